@@ -23,7 +23,7 @@
 
 **What lost.** To refuse that learner its transfer. It would never catch up, and the shard would stay on one disk.
 
-**Cost.** No format has changed. Two learners copy such a shard one after the other. One that has an old copy and no room for a new one holds up the other, until it has room or is removed.
+**Cost.** No format has changed. Two learners copy such a shard one after the other. One that has an old copy and no room for a new one held up the other, and could be replaced: see journals [1112](1112-a-full-learner-was-replaced.md) and [1113](1113-a-full-learner-held-up-an-empty-one.md).
 
 **Tests.** `lagging-learner-s-message-is-given-up` passes, and so do these:
 

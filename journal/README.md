@@ -645,6 +645,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1062](1062-an-old-tombstone-refused-a-read-since-now.md) An old tombstone refused a read since now.
 - [1110](1110-old-damage-refused-a-read-since.md) A damaged message refused a read since a later time.
 - [1111](1111-damage-in-a-cluster-of-two.md) Damage can stop a shard of a cluster of two, or keep the cluster from rest. It is open.
+- [1112](1112-a-full-learner-was-replaced.md) A learner without room was replaced, although it had the last intact copy of a message.
+- [1113](1113-a-full-learner-held-up-an-empty-one.md) A learner without room kept an empty one from getting a copy. It is partly open.
+- [1114](1114-a-failed-read-became-a-tombstone.md) A learner stored a tombstone because one read of its own message had failed.
 - [978](978-a-waiting-empty-disk-confirmed-writes.md) An empty disk that waited for its witnesses confirmed writes, and its volume's return hid a rollback.
 - [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot left nodes waiting.
 - [1120](1120-a-returned-volume-revived-an-excuse.md) A returned volume let a rolled-back disk use an excuse that had ended.

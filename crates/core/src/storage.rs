@@ -288,6 +288,8 @@ pub struct Import {
     /// The space of the replica's present copy. If its last checkpoint has a message intact that comes as a
     /// [tombstone](crate::message), the message is stored instead.
     pub replaces: SpaceId,
+    /// No other node may have those messages intact, so a tombstone is refused while its message here can't be read.
+    pub may_have_last_copy: bool,
     /// As an [`Export`] gave it.
     pub chunk: Bytes,
 }

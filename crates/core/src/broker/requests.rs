@@ -320,6 +320,11 @@ impl Broker {
         let is_waiting = |replica: &&Replica| replica.repair_status() == Repair::Waiting;
         let unrepairable: Vec<ShardId> = self.replicas.iter().filter(is_waiting).map(|it| it.shard).collect();
         let damaged = self.replicas.iter().find(|replica| replica.is_damaged_only_copy());
+        let is_irreplaceable = |replica: &&Replica| {
+            replica.is_learner_beside_damage()
+                && !replica.is_empty()
+                && replica.waited_for_room(self.host.now).is_some()
+        };
         let refuses_subjects = self.host.writers.is_refusing(self.host.now);
         let unled = self.unled_shards().first().copied();
         let (state, detail) = match behind {
@@ -331,6 +336,12 @@ impl Broker {
                 node_status::State::CatchingUp,
                 format!(
                     "as a witness for node {unknown}, it must hear from that node or from all of its other witnesses"
+                ),
+            ),
+            _ if let Some(Replica { shard, .. }) = self.replicas.iter().find(is_irreplaceable) => (
+                node_status::State::CatchingUp,
+                format!(
+                    "{without_room} replicas have no room on the disk to catch up; grow the disk, and keep its data, since another copy of shard {shard} is damaged"
                 ),
             ),
             _ if without_room > 0 => (
@@ -355,6 +366,10 @@ impl Broker {
                 (node_status::State::Serving, "a single node keeps one copy of the data".into())
             }
             0 => (node_status::State::Serving, String::new()),
+            _ if let Some(Replica { shard, .. }) = self.replicas.iter().find(|it| it.awaits_another_learner()) => (
+                node_status::State::CatchingUp,
+                format!("the only voter of shard {shard} is damaged, so the replica here waits until another node has caught up"),
+            ),
             _ => (
                 node_status::State::CatchingUp,
                 format!("{behind} replicas are being rebuilt from other nodes"),

@@ -76,8 +76,9 @@ impl Replica {
         if summary.is_exchanging() {
             return self.end_of_exchange(placed, host);
         }
-        if let Some(unwanted) = self.learners().find(|id| !placed.nodes.contains(&id.node().0)) {
-            return Some(Membership::Remove(unwanted));
+        let mut unwanted = self.learners().filter(|id| !placed.nodes.contains(&id.node().0));
+        if let Some(spare) = unwanted.find(|&id| !self.may_have_last_intact_copy(id, host)) {
+            return Some(Membership::Remove(spare));
         }
         if let Some(change) = self.next_voter_change(placed, host) {
             return Some(change);
@@ -96,7 +97,8 @@ impl Replica {
         // Of two voters, the damaged one would stop the shard until it was repaired, for which it may have no room.
         let goes_by_two =
             has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2 || self.is_damaged_only_copy();
-        let mut ready = self.learners().filter(|&id| self.followers.keeps_up(id, host.now));
+        let wanted = self.learners().filter(|id| placed.nodes.contains(&id.node().0));
+        let mut ready = wanted.filter(|&id| self.followers.keeps_up(id, host.now));
         let fewer = match goes_by_two {
             _ if has <= wants => None,
             true => self.reduction(placed, host),

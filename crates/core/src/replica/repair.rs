@@ -23,6 +23,7 @@ use super::transfer::PATIENCE;
 use crate::config::{Instant, SILENCE};
 use crate::consensus::Follower;
 use crate::host::Host;
+use crate::ids::ReplicaId;
 use crate::notes::{CheckpointNote, LogEnd};
 use crate::peer::{CatchUp, Report};
 
@@ -67,6 +68,10 @@ impl Repair {
     pub(super) fn finish(&mut self) {
         (self.is_damaged, self.is_backlog_full) = (false, false);
     }
+}
+
+fn is_alive(learner: &Follower, host: &Host) -> bool {
+    host.cluster.member(learner.id.node()).is_some_and(|member| !member.dead)
 }
 
 impl Replica {
@@ -130,24 +135,46 @@ impl Replica {
         if !self.is_damaged_only_copy() {
             return Source::Leader;
         }
-        let is_alive = |node| host.cluster.member(node).is_some_and(|member| !member.dead);
         // A learner that has not reported yet is taken to have everything, until its node is declared dead.
-        let reach = |learner: &Follower| match self.followers.last_report(learner.id.node()) {
-            None => u64::MAX,
-            Some((replica, _)) if replica != learner.id => 0,
-            Some(_) if self.followers.copy_reaches(learner) == Some(0) => 0,
-            Some((_, last_index)) => last_index.max(learner.matched),
-        };
+        let reach = |learner: &Follower| self.reach(learner).unwrap_or(u64::MAX);
         let furthest = self.repair.furthest_pull(host.now).map(|pull| pull.by);
         let rank = |learner: &Follower| (reach(learner), furthest == Some(learner.id.node()));
         let learners = || self.consensus.followers();
-        let others = || learners().filter(|it| it.id.node() != receiver && is_alive(it.id.node()));
+        let others = || learners().filter(|it| it.id.node() != receiver && is_alive(it, host));
         // The log must continue the learner's copy, or the receiver would never catch up.
         if let Some(source) = others().find(|it| reach(it) >= self.consensus.log().base().max(1)) {
             return Source::Learner(source.id.node());
         }
         let own = learners().filter(|it| it.id.node() == receiver).map(|it| rank(&it)).max();
-        if others().any(|it| Some(rank(&it)) > own) { Source::NoneYet } else { Source::Leader }
+        if !others().any(|it| Some(rank(&it)) > own) {
+            return Source::Leader;
+        }
+        // An empty learner with room for two copies takes the old copy of one that has no room, and so draws level with it.
+        let is_stuck = |learner: &Follower| self.followers.waits_for_room(learner.id);
+        let room = host.peers.all.get(&receiver).map_or(0, |peer| peer.health.room_for_moves);
+        let can_stand_in = matches!(own, Some((0, _))) && room / 2 > host.room.size_of(self.state.space);
+        match others().max_by_key(|it| (reach(it), !is_stuck(it))) {
+            Some(best) if can_stand_in && is_stuck(&best) && reach(&best) > 0 => {
+                Source::Learner(best.id.node())
+            }
+            _ => Source::NoneYet,
+        }
+    }
+
+    /// The last entry of a learner's good copy, or 0 if it has none. `None` until it has reported in this term.
+    fn reach(&self, learner: &Follower) -> Option<u64> {
+        let (replica, last_index) = self.followers.last_report(learner.id.node())?;
+        let has_copy = replica == learner.id && self.followers.copy_reaches(learner) != Some(0);
+        Some(if has_copy { last_index.max(learner.matched) } else { 0 })
+    }
+
+    /// Whether a learner may be the last to have intact what is damaged on this only voter. Its removal would delete that.
+    pub(super) fn may_have_last_intact_copy(&self, learner: ReplicaId, host: &Host) -> bool {
+        let living = || self.consensus.followers().filter(|it| is_alive(it, host));
+        let is_current = |it: &Follower| self.reach(it) >= Some(self.consensus.log().base().max(1));
+        self.is_damaged_only_copy()
+            && living().any(|it| it.id == learner && self.reach(&it) != Some(0))
+            && !living().any(|it| it.id != learner && is_current(&it))
     }
 
     /// Whether `receiver` may copy this replica's last checkpoint. A transfer that began before damage was found may
@@ -166,10 +193,19 @@ impl Replica {
     /// Whether this learner must take a checkpoint before it pulls one. A damaged member may cause tombstones to be
     /// sent, and the store can put in their place only the messages that a checkpoint has.
     pub(super) fn has_unsaved_messages_to_keep(&self) -> bool {
-        !self.repair.damaged_peers.is_empty()
-            && !self.has_vote()
-            && !self.repair.is_damaged
-            && self.state.saved_index() < self.consensus.committed()
+        self.is_learner_beside_damage() && self.state.saved_index() < self.consensus.committed()
+    }
+
+    /// Whether this is an undamaged learner of a shard that has a damaged member.
+    pub fn is_learner_beside_damage(&self) -> bool {
+        !self.repair.damaged_peers.is_empty() && !self.has_vote() && !self.repair.is_damaged
+    }
+
+    /// Whether this learner gets its transfer, or its vote, from a damaged only voter only once another has caught up.
+    pub fn awaits_another_learner(&self) -> bool {
+        self.is_learner_beside_damage()
+            && self.transfer.is_absent()
+            && (self.voters().count() == 1 || self.consensus.last_index() < self.demand.catch_up.log_base)
     }
 
     /// Whether the replica has nothing but its recent entries, because it started without its checkpoint.
@@ -263,9 +299,9 @@ mod tests {
     use runnel_proto::wire::Member;
 
     use super::*;
+    use crate::command::Membership;
     use crate::config::Config;
     use crate::consensus::{Consensus, EntryLog};
-    use crate::ids::ReplicaId;
     use crate::message::Address;
     use crate::peer::RaftMessage;
     use crate::storage::{EntryHeader, Log, Room};
@@ -307,6 +343,23 @@ mod tests {
             damaged.settle();
             damaged.replica.state.take_changes();
             damaged.replica.state.saved();
+            damaged
+        }
+
+        /// Node 2's log ends at 2, beyond the leader's reach, and it has no room. Node 3 is empty, and has so much `room`.
+        fn with_a_full_learner(room: u64) -> Damaged {
+            let mut damaged = Damaged::with_learners(&[2, 3]);
+            damaged.replica.consensus.propose_thriftily(bytes::Bytes::new());
+            damaged.settle();
+            let log = damaged.replica.consensus.log_mut();
+            log.drop_data(3, 3, 0);
+            log.compact(3);
+            let term = damaged.replica.consensus.term();
+            let full =
+                Report { replica: id(2).0, term, last_index: 2, waits_for_room: true, ..Report::default() };
+            damaged.replica.reported(NodeId(2), full, None, &mut damaged.host);
+            damaged.hear(3, 0);
+            damaged.host.peers.all.entry(NodeId(3)).or_default().health.room_for_moves = room;
             damaged
         }
 
@@ -369,6 +422,42 @@ mod tests {
         assert_eq!(damaged.replica.report(NodeId(3), &damaged.host).lead.unwrap().starts_after, 0);
         damaged.hear(2, 2);
         assert_eq!(damaged.source_of(3), Some(NodeId(2)));
+    }
+
+    #[test]
+    fn a_learner_is_not_removed_while_it_may_have_the_last_intact_copy_of_a_message() {
+        let mut damaged = Damaged::with_a_full_learner(0);
+        damaged.host.cluster.shards[1].nodes = vec![1, 3];
+        let is_removed = |it: &Damaged| matches!(it.replica.next_member_change(&it.host), Some(Membership::Remove(gone)) if gone == id(2));
+        assert!(!is_removed(&damaged));
+        damaged.host.cluster.members[1].dead = true;
+        assert!(is_removed(&damaged), "node 2 is dead");
+        damaged.host.cluster.members[1].dead = false;
+        damaged.hear(2, 3);
+        assert!(!is_removed(&damaged), "node 2 has caught up, and node 3 is still empty");
+        damaged.hear(3, 3);
+        assert!(is_removed(&damaged), "node 3 has copied it");
+    }
+
+    #[test]
+    fn an_empty_learner_takes_the_old_copy_of_a_full_one_and_then_copies_the_voter() {
+        let mut damaged = Damaged::with_a_full_learner(u64::MAX);
+        assert_eq!((damaged.source_of(3), damaged.allowed_to_pull()), (Some(NodeId(2)), [true, false]));
+        damaged.hear(3, 1);
+        assert_eq!(damaged.allowed_to_pull(), [true, false], "node 2 has more");
+        damaged.hear(3, 2);
+        assert_eq!(damaged.allowed_to_pull(), [true, true]);
+    }
+
+    /// A known issue. Its fix must give up no message that only the full learner has intact.
+    #[test]
+    #[should_panic(expected = "node 3 gets no copy")]
+    fn a_full_learner_holds_up_no_other_that_has_room_for_one_copy() {
+        let damaged = Damaged::with_a_full_learner(1);
+        assert!(
+            damaged.replica.source_for(NodeId(3), &damaged.host) != Source::NoneYet,
+            "node 3 gets no copy"
+        );
     }
 
     #[test]

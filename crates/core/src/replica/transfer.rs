@@ -221,6 +221,7 @@ impl Replica {
         let is_next = |pull: &&mut Pull| {
             (pull.id, pull.chunk) == (chunk.transfer, chunk.number) && pull.importing.is_none()
         };
+        let may_have_last_copy = self.is_learner_beside_damage();
         let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
@@ -233,7 +234,12 @@ impl Replica {
                     host.now
                 };
                 let job = *pull.importing.insert(host.jobs.expect(self.shard, Purpose::Import));
-                let import = Import { space: pull.space, replaces: self.state.space, chunk: chunk.data };
+                let import = Import {
+                    space: pull.space,
+                    replaces: self.state.space,
+                    may_have_last_copy,
+                    chunk: chunk.data,
+                };
                 host.jobs.push_after(noted, Job::Import(job, import));
             }
             None => self.transfer = Transfer::default(),

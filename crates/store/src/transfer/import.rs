@@ -65,7 +65,7 @@ impl Imports {
         &self,
         parts: &Parts,
         kept: &Kept,
-        &storage::Import { space, replaces, chunk: ref bytes }: &storage::Import,
+        &storage::Import { space, replaces, may_have_last_copy, chunk: ref bytes }: &storage::Import,
     ) -> Result<Result<Option<Saved>, Malformed>, Error> {
         let Ok(mut chunk) = Chunk::verify(bytes) else { return Ok(Err(Malformed)) };
         let imports = &mut *self.0.lock();
@@ -84,7 +84,18 @@ impl Imports {
         let mut unstored = import.haul.bytes() + import.writes.bytes() + bytes.len();
         let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
         for Tombstone { label, name, position, bytes } in std::mem::take(&mut import.tombstones) {
-            let own = intact_message(parts, replaces, Key { topic: label.topic, name: &name }, position)?;
+            let own = match intact_message(parts, replaces, Key { topic: label.topic, name: &name }, position)
+            {
+                Ok(own) => own,
+                Err(Fault::Disk(error)) => return Err(error),
+                // A read that has failed may succeed in the next transfer, and a tombstone is for good.
+                Err(Fault::Space(_, why)) if may_have_last_copy => {
+                    tracing::warn!(%position, "a transfer must start again, since this node may have a message that its sender has lost: {why}");
+                    return Ok(Err(Malformed));
+                }
+                // The space is being replaced, so its damage needs no repair.
+                Err(_) => None,
+            };
             unstored += own.as_ref().map_or(0, |message| message.0.len());
             import.haul.push(label, position, own.as_ref().map_or(&bytes, |message| &message.0));
         }
@@ -119,19 +130,14 @@ fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
     Ok(!view.catalog.is_retired(space) && view.index.range(keys::space(space)).next().transpose()?.is_none())
 }
 
-/// A message of a space's last checkpoint, if that has it and it can be read.
-fn intact_message(parts: &Parts, space: SpaceId, key: Key, at: Position) -> Result<Option<Verified>, Error> {
+/// A message of a space's last checkpoint, if that has it.
+fn intact_message(parts: &Parts, space: SpaceId, key: Key, at: Position) -> Result<Option<Verified>, Fault> {
     let view = parts.ledger.view();
-    let found = read::record(&view, space, key).and_then(|record| {
-        let Some(record) = record.filter(|record| record.holds(at)) else { return Ok(None) };
-        Finder::new(space, key, &Vec::from_iter(record.tail())).find(parts, &*view.index, at)
-    });
-    match found {
-        Ok(message) => Ok(message.filter(|message| !message.stored().is_tombstone())),
-        Err(Fault::Disk(error)) => Err(error),
-        // The space is being replaced, so its damage needs no repair.
-        Err(_) => Ok(None),
-    }
+    let Some(record) = read::record(&view, space, key)?.filter(|record| record.holds(at)) else {
+        return Ok(None);
+    };
+    let message = Finder::new(space, key, &Vec::from_iter(record.tail())).find(parts, &*view.index, at)?;
+    Ok(message.filter(|message| !message.stored().is_tombstone()))
 }
 
 impl Import {

@@ -28,7 +28,7 @@ fn export_all(store: &Store) -> Vec<Bytes> {
 }
 
 fn import(store: &Store, space: SpaceId, chunk: &Bytes) -> Result<Result<Option<Saved>, Malformed>, Error> {
-    let import = Import { space, replaces: SPACE, chunk: chunk.clone() };
+    let import = Import { space, replaces: SPACE, may_have_last_copy: true, chunk: chunk.clone() };
     let Done::Imported(_, result) = run(store, Job::Import(JobId(0), import))? else {
         panic!("not imported")
     };
@@ -288,6 +288,36 @@ fn a_tombstone_replaces_no_message_that_the_receiver_has_intact() {
         let is_lost = [1, COUNT].contains(&at);
         let expected = if is_lost { Err(Missing::Lost) } else { Ok(voter.shard.bodies[&first].clone()) };
         assert_eq!(body, expected, "message {at}");
+    }
+}
+
+#[test]
+fn a_tombstone_replaces_no_last_copy_that_the_receiver_merely_cannot_read() {
+    for may_have_last_copy in [true, false] {
+        let drives = [Drive::new(0), Drive::new(1)];
+        let [(voter, sent), (learner, received)] = drives.each_ref().map(|drive| {
+            let mut rig = Rig::on(drive);
+            rig.send("chat", 20);
+            let location = rig.last_entry.1;
+            rig.checkpoint().unwrap();
+            (rig, location)
+        });
+        flip(&drives[0], sent);
+        let address = received.address.0;
+        drives[1].spoil_sector(&format!("{:010}.log", address >> 32), u64::from(address as u32));
+        let copy = |chunk| {
+            let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
+            let Ok(Done::Exported(_, chunk)) = run(&voter.store, Job::Export(JobId(0), export)) else {
+                panic!()
+            };
+            let import = Import { space: COPY, replaces: SPACE, may_have_last_copy, chunk: chunk? };
+            let Ok(Done::Imported(_, result)) = run(&learner.store, Job::Import(JobId(0), import)) else {
+                panic!()
+            };
+            Some(result)
+        };
+        let is_installed = (0..).map_while(copy).any(|result| matches!(result, Ok(Some(_))));
+        assert_eq!(is_installed, !may_have_last_copy);
     }
 }
 
