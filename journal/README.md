@@ -628,6 +628,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1176](1176-a-late-token-left-a-task-working.md) A late token left an A2A task working for ever.
 - [1177](1177-a-task-at-its-limit-hung-subscribers.md) An A2A task at its topic's limit hung its subscribers.
 - [1178](1178-a-subagent-s-last-batch-was-never-written.md) A Claude subagent's last batch was never written after an outage.
+- [1179](1179-an-outage-at-the-start-of-a-round.md) An outage at the start of a round fails an A2A task. It is open.
 - [1055](1055-no-room-to-settle-a-parked-turn.md) A limit on unread messages leaves no room to settle a parked turn. One form is open.
 - [993](993-an-empty-disk-ignored-late-beats.md) An empty disk ignored its leaders over slow links.
 - [994](994-a-leap-within-widened-bounds.md) A leap just outside bounds which a pause had widened was followed. One that a gaining monotonic clock hides still is.

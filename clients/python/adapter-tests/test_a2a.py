@@ -44,6 +44,7 @@ from conftest import PATIENCE, Spawn, kill_leader, until
 from google.protobuf.message import DecodeError
 
 import runnel
+from runnel.adapters._records import RecordLog
 from runnel.adapters.a2a import RunnelRequestHandler, RunnelTaskEventStream, RunnelTaskStore
 from runnel.testing import LocalCluster
 
@@ -530,3 +531,27 @@ async def test_a_task_that_completes_during_a_load_does_not_pass_for_failed(
 
     monkeypatch.setattr(client, "inspect", complete_first)
     assert (await store.get("task", CONTEXT)).task == task(COMPLETED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open bug: see journal 1179")
+async def test_an_outage_at_the_start_of_a_round_does_not_fail_the_task(
+    store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    agent, last = AskingAgent(), RecordLog.last
+    agent.may_complete.set()
+
+    async def fail_once_for_the_agent(log: RecordLog) -> Any:
+        if not asyncio.current_task().get_name().startswith("producer"):
+            return await last(log)
+        monkeypatch.setattr(RecordLog, "last", last)
+        raise runnel.Refused(runnel.Code.UNAVAILABLE)
+
+    card, stream = agent_card("http://127.0.0.1/"), RunnelTaskEventStream(store)
+    async with contextlib.aclosing(RunnelRequestHandler(agent, store, card, event_stream=stream)) as handler:
+        asked = await handler.on_message_send(SendMessageRequest(message=message("begin")), CONTEXT)
+        follow_up = SendMessageRequest(message=message("go on"))
+        follow_up.message.task_id = asked.id
+        monkeypatch.setattr(RecordLog, "last", fail_once_for_the_agent)
+        with contextlib.suppress(runnel.Refused):
+            await handler.on_message_send(follow_up, CONTEXT)
+    assert (await store.get(asked.id, CONTEXT)).task.status.state != FAILED
