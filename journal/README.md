@@ -671,6 +671,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1131](1131-a-needless-handover-between-slow-disks.md) Two slow disks, which used to serve, stopped shards for 15 s and more.
 - [1150](1150-a-second-split-was-not-measured.md) A change of `history` during a pass left a split unmeasured.
 - [1141](1141-settling-took-a-stops-room.md) The settling of a later turn took the room of a parked turn's stop.
-- [1190](1190-a-restart-ended-a-quarantine.md) One node's restart ended its clock's quarantine. It is open.
+- [1190](1190-a-restart-ended-a-quarantine.md) One node's restart ended its clock's quarantine.
 - [1191](1191-a-stopped-turn-is-parked-again.md) A stopped turn that is parked a second time stays parked. It is open.
 - [1192](1192-damage-after-a-move-is-aimed-back.md) A damaged node exits instead of rebuilding, after a move is aimed back. It is open.

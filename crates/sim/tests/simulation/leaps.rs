@@ -176,6 +176,35 @@ fn a_leap_of_a_sixth_of_a_pause_is_not_followed_although_every_process_then_rest
     });
 }
 
+/// Lets every node put a leap in quarantine, and keeps A away for long enough that its bounds widen to reach its clock.
+fn wake_and_lose_a_node(world: &mut World, leap: i64, leave: fn(&mut World), come_back: fn(&mut World)) {
+    wake_with_all_clocks_ahead(world, leap);
+    let client = world.add_client();
+    for _ in 0..2 {
+        world.run_for(seconds(1));
+        world.sent(client);
+    }
+    world.run_for(Duration::from_millis(300));
+    leave(world);
+    world.run_for(seconds(3));
+    come_back(world);
+    world.run_for(seconds(3));
+}
+
+#[test]
+fn a_quarantine_outlasts_the_restart_of_one_node() {
+    assert_ignores_a_leap_in_a_pause(560, 1_000_000, |world, leap| {
+        wake_and_lose_a_node(world, leap, |world| world.kill(A), |world| world.start(A))
+    });
+}
+
+#[test]
+fn a_quarantine_outlasts_the_pause_of_one_node() {
+    assert_ignores_a_leap_in_a_pause(560, 1_000_000, |world, leap| {
+        wake_and_lose_a_node(world, leap, |world| world.pause(A), |world| world.unpause(A))
+    });
+}
+
 /// The other side of the limit: what a slow monotonic clock misses in a pause is no leap.
 #[test]
 fn right_clocks_are_believed_at_once_after_a_pause_although_monotonic_clocks_lose() {

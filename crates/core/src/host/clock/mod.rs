@@ -68,6 +68,11 @@ fn drift_micros(span: Micros) -> Micros {
     micros(drift(Duration::from_micros(span.max(0) as u64)))
 }
 
+/// How far outside `bounds` a wall clock may be without having leapt, while no sound clock has a vote.
+fn leap_margin(bounds: Interval) -> Micros {
+    (SMALLEST_LEAP - bounds.width() / 2).clamp(0, NEAR)
+}
+
 /// A disagreement between a node's wall clock and its bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Leap {
@@ -93,6 +98,12 @@ impl Bounds {
     #[inline]
     fn at(&self, now: Micros) -> Interval {
         self.interval.widened(drift_micros(now - self.updated_at))
+    }
+
+    /// The bounds going by a wall clock that now has this offset, if it has kept pace with the monotonic clock.
+    fn coasted(&self, wall_offset: Micros) -> Option<Interval> {
+        let step = wall_offset - self.wall_offset;
+        (step.abs() <= JUMP).then(|| self.interval.shifted(step))
     }
 }
 
@@ -395,9 +406,7 @@ impl Clock {
         // Without a sound vote, a leap that fits the bounds is followed. So the margin is then not added to the drift of a
         // pause. But bounds that a dispute has widened end at the two clocks, and either may be right.
         let margin = match expected {
-            Some(it) if !has_sound_vote && self.dispute.is_none() => {
-                (SMALLEST_LEAP - it.width() / 2).clamp(0, NEAR)
-            }
+            Some(it) if !has_sound_vote && self.dispute.is_none() => leap_margin(it),
             _ => NEAR,
         };
         let fits =
@@ -410,7 +419,8 @@ impl Clock {
             && !self.reckoning.agrees_with(self.own.interval)
             && members > 2
             && !voters.iter().chain(&reckonings).any(backs_wall);
-        self.track_leap(expected.is_none() || fits(&self.own) && !has_left_reckoning);
+        let is_still_out = !has_sound_vote && self.dispute.is_none() && self.is_outside_coasted_bounds();
+        self.track_leap(expected.is_none() || fits(&self.own) && !has_left_reckoning && !is_still_out);
         // A peer's clock that fits its own bounds casts doubt on this node's, unless this node has seen clocks leap.
         let is_open_to_doubt = self.own.trust != Trust::Wrong;
         let is_sound = |it: &Reading| {
@@ -479,6 +489,14 @@ impl Clock {
         if let Some(bounds) = &mut self.bounds {
             bounds.is_backed = voters.iter().any(|it| matches!(it.trust, Trust::Right | Trust::Unknown));
         }
+    }
+
+    /// Whether a quarantined wall clock is as far outside the bounds as it was. A restart or a pause widens the bounds,
+    /// perhaps until they reach the clock, but that does not show that its leap is over.
+    fn is_outside_coasted_bounds(&self) -> bool {
+        let coasted = self.bounds.and_then(|bounds| bounds.coasted(self.wall_offset()));
+        self.trust() == Trust::Quarantined
+            && coasted.is_some_and(|it| !it.widened(leap_margin(it)).overlaps(self.own.interval))
     }
 
     /// This node's vote, unless that is known to be wrong.
@@ -552,9 +570,8 @@ impl Clock {
     /// Advances the bounds without a vote, and checks them against those of peers that are coasting too.
     fn coast(&mut self, quarantined: &[Reading]) {
         let Some(bounds) = self.bounds else { return };
-        let (now, step) = (self.own.at, self.wall_offset() - bounds.wall_offset);
-        let has_run_steadily = step.abs() <= JUMP;
-        let interval = if has_run_steadily { bounds.interval.shifted(step) } else { bounds.at(now) };
+        let now = self.own.at;
+        let interval = bounds.coasted(self.wall_offset()).unwrap_or(bounds.at(now));
         self.set_bounds(
             interval.stretched_to_median(quarantined, now).tightened_by_narrower(quarantined, now),
         );
