@@ -572,6 +572,12 @@ fn one_node_without_room_holds_back_no_change_of_topics_and_survives_a_flood_of_
         let change = TopicChange { name: TOPIC.into(), history: Some(history), ..TopicChange::default() };
         assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
     }
+    // A change of `history` is answered only after a pass, so these come faster.
+    for limit in 1_000..1_400 {
+        let change =
+            TopicChange { name: TOPIC.into(), max_unread_messages: Some(limit), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+    }
 }
 
 /// Ten topics here are about the most that a real cluster can have.

@@ -155,11 +155,17 @@ fn a_loan_and_its_extended_deadline_outlast_a_failover() {
 
 #[test]
 fn an_extend_that_is_read_in_time_counts_however_long_the_log_takes() {
+    extend_in_time(|world, node| world.slow_disk(node, Some(Duration::from_millis(700))));
+    // A slow disk may by chance be quick enough for the extension to be applied before the recall.
+    extend_in_time(|world, node| world.slow_syncs(node, Duration::from_millis(900)));
+}
+
+fn extend_in_time(slow_down: fn(&mut World, runnel_client::NodeId)) {
     play(3, |world, client| {
         let (position, (_, worker)) = (world.sent(client), join(world, seconds(2)));
         let loan = borrowed(world, worker, seconds(1));
         world.run_for(Duration::from_millis(1_700));
-        [A, B, C].into_iter().for_each(|node| world.slow_disk(node, Some(Duration::from_millis(700))));
+        [A, B, C].into_iter().for_each(|node| slow_down(world, node));
         let extend = world.call_hold(loan, HoldOperation::Extend(seconds(8)));
         world.outcome(extend).unwrap();
         world.heal();
