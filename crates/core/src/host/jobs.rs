@@ -168,6 +168,11 @@ impl Jobs {
         if address < self.synced { self.push(job) } else { self.waiting.push((address, job)) }
     }
 
+    /// Whether a client's read waits for a sync.
+    pub fn has_unsynced_read(&self) -> bool {
+        self.waiting.iter().any(|(_, job)| matches!(job, Job::Read(..)))
+    }
+
     pub fn synced(&mut self, end: Address) {
         self.synced = end;
         self.ready.extend(self.waiting.extract_if(.., |(address, _)| *address < end).map(|(_, job)| job));

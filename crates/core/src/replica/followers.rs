@@ -12,7 +12,7 @@ use super::Replica;
 use super::repair::Source;
 use crate::config::{BEAT, Instant, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
-use crate::host::{Extremes, Fetch, Host, Purpose};
+use crate::host::{Extremes, Fetch, Host, Load, Purpose};
 use crate::ids::ReplicaId;
 use crate::notes::LogEnd;
 use crate::peer::{Lead, Membership, Report};
@@ -40,8 +40,8 @@ const SLOW_LINK: Duration = Duration::from_millis(200);
 const TOO_SLOW_TO_BALANCE: Duration = Duration::from_millis(1_000);
 /// A leader whose disk hangs makes way for a reluctant node if that one's syncs are this many times quicker.
 const QUICKER_SYNCS: u32 = 4;
-/// A failover that needs slower syncs than this takes over 10 s, so it is not worth it for a disk that may only be slow.
-const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_100);
+/// A failover that needs slower syncs than this takes over 10 s, so it is begun only if calls wait for a disk that hangs.
+const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_200);
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -481,13 +481,14 @@ impl Replica {
         if host.now < self.followers.next_hurried_handover_at {
             return None;
         }
+        let is_held_up = host.jobs.has_unsynced_read() || host.disk_load >= Load::High;
         let quicker = followers.iter().filter_map(|follower| {
             let peer = host.peers.all.get(&follower.id.node())?;
             let millis = if peer.health.reluctant { peer.health.longest_sync_millis? } else { 0 };
             let (sync, is_full) = (Duration::from_millis(millis.into()), peer.health.nearly_full);
             let is_there = peer.health.serving && peer.heard_within(host.now, 3 * BEAT);
-            let is_quicker =
-                sync + BEAT < hung_for && (sync <= SYNC_FOR_A_FAILOVER || QUICKER_SYNCS * sync <= hung_for);
+            let is_quicker = sync + BEAT < hung_for
+                && (sync <= SYNC_FOR_A_FAILOVER || is_held_up && QUICKER_SYNCS * sync <= hung_for);
             (is_there && is_quicker).then_some((follower, sync, is_full))
         });
         if !self.is_majority(&quicker.clone().map(|(it, ..)| it.id).collect::<SmallVec<[_; 4]>>(), None) {

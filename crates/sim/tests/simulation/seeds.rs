@@ -35,7 +35,10 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
     let (seed, message) = EXPECTED_FAILURE;
     let is_only_that = |report: &str| {
         let is_single = report.matches("VIOLATED").count() == 1 && report.contains("VIOLATED (1)");
-        report.starts_with(message) && is_single && !report.contains("is flawed")
+        report.starts_with(message)
+            && report.contains("since_ms")
+            && is_single
+            && !report.contains("is flawed")
     };
     campaign.failures.retain(|failure| failure.seed != seed || !is_only_that(&failure.message));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);

@@ -220,13 +220,22 @@ fn voters_do_not_wait_for_a_candidate_that_has_died() {
 
 #[test]
 fn a_slow_leader_keeps_its_shard_if_a_failover_would_need_a_disk_that_is_nearly_as_slow() {
+    keeps_its_shard_beside_a_very_slow_disk(|world| world.slow_syncs(A, seconds(2)));
+}
+
+#[test]
+fn a_leader_whose_hung_disk_holds_nothing_up_begins_no_very_slow_failover() {
+    keeps_its_shard_beside_a_very_slow_disk(|world| world.hang_disk(A));
+}
+
+fn keeps_its_shard_beside_a_very_slow_disk(harm: fn(&mut World)) {
     let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
     play_so_often(1, setup, |world, client| {
         world.sent(client);
         world.slow_syncs(B, Duration::from_millis(1_500));
         load_for(world, client, seconds(5));
         let before = term(world, A);
-        world.slow_syncs(A, seconds(2));
+        harm(world);
         load_for(world, client, seconds(15));
         assert_eq!(term(world, C), before, "the shard has been handed over");
     });
