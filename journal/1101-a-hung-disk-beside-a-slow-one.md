@@ -16,7 +16,7 @@ disks, to the voter with the quickest. That one must be four times quicker, so a
 | The successor campaigns without first confirming its last entries, so that those and its vote share a sync | 9.1 s. With real processes 10.5 s, since the evidence came late and the slow node was chosen. |
 | Choose by the reported times of syncs, and not by commits | 8.4 s. With real processes 7.9 to 9.0 s in nine faults, at a load of 200 on 32 cores. |
 
-**Cost.** Beats have one more field, which is safe to ignore, so the node protocol stays at 5. A leader with one sync of 1.5 s may now hand over beside a slow disk, and its shards then wait for up to 7 s.
+**Cost.** Beats have one more field, which is safe to ignore. A leader with one sync of 1.5 s may now hand over beside a slow disk, and its shards then wait for up to 7 s.
 
 **What is left.** The handover is a failover, whose steps take [two syncs each](590-a-slow-disk-and-a-death-under-load.md). So it takes over 10 s if the slow disk's syncs take well over a second. By the same count it does if both other disks
 take a second, since the leader then waits for 4 s first.

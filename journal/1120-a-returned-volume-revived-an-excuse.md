@@ -24,7 +24,8 @@ A record on an empty folder still lets a run start if an operator has chosen tha
 **Cost.** For ending an excuse and for starting, a witness on an empty folder counts as down until each of its shards has a majority without it, and its own witnesses have answered. In the case above node 1 now confirms nothing until a volume returns,
 or an operator vouches or salvages. A node that restarts with too few other witnesses is `waiting`, where it used to be `serving` and confirm nothing.
 
-Beats have two new fields, which are sent only to a node on an empty folder. The protocol between nodes stays at 5, by rule 2 of [the versions](../docs/versions.md#changing-a-format): an empty node that ignores them only waits.
+Beats have two new fields, which are sent only to a node on an empty folder. A tester showed that an earlier build on the empty folder ignores them, and that every shard then waits for good.
+So the protocol between nodes is now 6, and such builds refuse each other. Stop all nodes to upgrade. Their folders are read as they are.
 
 **Tests.** The case passes.
 

@@ -12,7 +12,7 @@ A seat says whether all counts in its sum are under 3 s old, and tells the other
 A tester of that fix found that a seat's own follower renewed its count without a leader (`cut-off-follower-on-a-seat`). Such a replica could also lower a count, and lift the limit, once the other two had died (`lagging-survivor-lifts-a-limit`).
 A count now says whether its replica hears a leader. One that does not only fills a gap, or replaces that of an earlier entry.
 
-**Cost.** Beats to seats carry one more item for each limited topic. A sum uses its `index`, which was always 0, and a count has a new flag. A node that ignores them behaves as before, so the protocol stays at 5.
+**Cost.** Beats to seats carry one more item for each limited topic. A sum uses its `index`, which was always 0, and a count has a new flag. A node that ignores them behaves as before.
 
 **Tests.** `topics::a_follower_that_is_cut_off_from_its_leader_keeps_no_topic_full` and `topics::a_seat_that_is_cut_off_from_a_shard_keeps_no_topic_full_and_lets_none_overflow`,
 with the mutants `limit-counts-a-follower-that-is-cut-off` and `limit-takes-an-old-sum-for-fresh`. The second has a twin with five nodes, whose mutant is `limit-takes-a-leaderless-count-for-fresh`.

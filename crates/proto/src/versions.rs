@@ -6,7 +6,7 @@ use std::fmt;
 /// Of the protocol between clients and nodes.
 pub const CLIENT_PROTOCOL: Versions = Versions { oldest: 2, newest: 2 };
 /// Of all that passes between nodes, entries and shard transfers included.
-pub const NODE_PROTOCOL: Versions = Versions { oldest: 5, newest: 5 };
+pub const NODE_PROTOCOL: Versions = Versions { oldest: 6, newest: 6 };
 /// Of everything in a data folder.
 pub const DISK_FORMAT: Versions = Versions { oldest: 5, newest: 5 };
 
