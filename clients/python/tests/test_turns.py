@@ -188,6 +188,23 @@ async def test_a_watcher_of_a_closed_conversation_waits_and_sees_its_deletion(
     await until(lambda: not device.turns)
 
 
+async def test_a_slow_watcher_of_a_closed_conversation_sees_its_parking(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.send("c", "hello")
+    await client.append("c", close=True, topic=topic)
+    async with contextlib.aclosing(turns.watch("c")) as slow:
+        await anext(slow)
+        lease = await client.lease("c", span=60, topic=topic)
+        while not (await lease.fail()).parked:
+            pass
+        deadline = time.monotonic() + PATIENCE
+        while (event := await anext(slow))["type"] != "turn":
+            assert time.monotonic() < deadline, "the watcher shows no parking"
+            await asyncio.sleep(0.3)
+    assert event["turn"]["status"] == "parked"
+
+
 async def test_a_slow_watcher_gets_the_text_before_the_end(
     turns: Turns, spawn: Spawn, device: Device
 ) -> None:

@@ -123,6 +123,23 @@ test("a watcher of a closed conversation waits, and sees its deletion", async (t
   await until(() => !device.turns.length);
 });
 
+test("a slow watcher of a closed conversation sees its parking", async (t) => {
+  const { topic, turns } = await setUp(t);
+  await turns.send("closed", "hello");
+  await client.append("closed", [], { close: true, topic });
+  const deadline = performance.now() + PATIENCE_MS;
+  for await (const event of turns.watch("closed")) {
+    if (event.type === "turn") return equal(event.turn.status, "parked");
+    if (event.type === "snapshot") {
+      const lease = await client.lease("closed", { span: 60_000, topic });
+      while (!(await lease.fail()).parked);
+    }
+    ok(performance.now() < deadline, "the watcher shows no parking");
+    await sleep(300);
+  }
+  ok(false, "the watcher has ended");
+});
+
 test("a slow watcher gets the text before the end", async (t) => {
   const { turns, serve, sees } = await setUp(t);
   serve(echo);

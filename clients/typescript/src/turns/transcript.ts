@@ -363,6 +363,8 @@ export class Transcript<Content> {
         }
         this.position = page.nextAfter;
         records = page.isFinished ? track(this.#followLater(), changed) : undefined;
+        // That follow may end before every heartbeat, so there would be no silence.
+        if (page.isFinished && this.#mayBeParked()) parking ??= track(this.inspectAndWake(), changed);
       }
       yield* events.length ? events : [{ type: "heartbeat" }];
     }

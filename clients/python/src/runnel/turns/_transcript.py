@@ -369,6 +369,9 @@ class Transcript:
                     self.position = records.result().next_after
                     is_closed = records.result().is_finished
                     records = asyncio.ensure_future(self._follow_later()) if is_closed else None
+                    if is_closed:
+                        # That follow may end before every heartbeat, so there would be no silence.
+                        inspection = inspection or self._inspect()
                 for event in events or [{"type": "heartbeat"}]:
                     yield event
         finally:
