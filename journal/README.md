@@ -675,3 +675,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1191](1191-a-stopped-turn-is-parked-again.md) A stopped turn that is parked a second time stays parked. It is open.
 - [1192](1192-damage-after-a-move-is-aimed-back.md) A damaged node exits instead of rebuilding, after a move is aimed back. It is open.
 - [1153](1153-a-watcher-of-a-closed-conversation-missed-its-parking.md) A watcher of a closed conversation missed its parking.
+- [1154](1154-a-carry-panicked-the-parser-of-durations.md) A carry made the parser of durations panic.

@@ -12,19 +12,32 @@ const MILLIS_LIMIT: u128 = 1 << 53;
 /// The year 10000, which a timestamp's four digits can't show.
 const END_OF_TIMESTAMPS: u64 = 253_402_300_800_000;
 
+/// Adds up the terms first, because humantime panics if some of them come to exactly 2^64 seconds.
+fn parse_any_duration(text: &str) -> Result<Duration> {
+    let (mut rest, mut sum) = (text, Duration::ZERO);
+    while let Some(unit) = rest.find(char::is_alphabetic) {
+        let after = rest[unit..].trim_start_matches(char::is_alphabetic);
+        let term = &rest[..rest.len() - after.len()];
+        sum = sum.saturating_add(humantime::parse_duration(term).unwrap_or_default());
+        rest = after;
+    }
+    ensure!(sum < Duration::MAX, "that is too long");
+    Ok(humantime::parse_duration(text)?)
+}
+
 /// Such as `90s`, `1h 30m` or `never`.
 pub fn parse_duration(text: &str) -> Result<u64> {
     if matches!(text, "never" | "forever") {
         return Ok(NEVER);
     }
-    let millis = humantime::parse_duration(text)?.as_millis();
+    let millis = parse_any_duration(text)?.as_millis();
     ensure!(millis < MILLIS_LIMIT, "that is too long; say `never`");
     Ok(millis as u64)
 }
 
 /// A duration that can't be `never`, such as a timeout. It is short enough to be added to any clock's time.
 pub fn parse_finite_duration(text: &str) -> Result<Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = parse_any_duration(text)?;
     ensure!(duration.as_millis() < MILLIS_LIMIT, "that is too long");
     Ok(duration)
 }
@@ -39,7 +52,7 @@ pub fn parse_time(text: &str) -> Result<SystemTime> {
 
 /// A time, or how long ago it was.
 pub fn parse_past(text: &str) -> Result<u64> {
-    let time = match humantime::parse_duration(text) {
+    let time = match parse_any_duration(text) {
         Ok(ago) => SystemTime::now().checked_sub(ago).unwrap_or(UNIX_EPOCH),
         Err(_) => {
             parse_time(text).context("expected an age such as 10m, or a time such as 2031-05-04T12:00:00Z")?
@@ -92,6 +105,15 @@ mod tests {
         assert_eq!(parse_past("400000years").unwrap(), 0);
         assert!(parse_size("4GiB").is_err());
         assert_eq!(time(1 << 52), "never");
+    }
+
+    #[test]
+    fn terms_that_overflow_only_by_their_carry_are_an_error() {
+        for text in ["18446744073709551615s1000000000ns", "500ms 18446744073709551615.5s"] {
+            assert!(parse_duration(text).is_err() && parse_finite_duration(text).is_err(), "{text}");
+            assert!(parse_past(text).is_err(), "{text}");
+        }
+        assert_eq!(parse_duration("1h 30 min1.5s 2000µs").unwrap(), 5_401_502);
     }
 
     #[test]
