@@ -676,3 +676,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1192](1192-damage-after-a-move-is-aimed-back.md) A damaged node exits instead of rebuilding, after a move is aimed back. It is open.
 - [1153](1153-a-watcher-of-a-closed-conversation-missed-its-parking.md) A watcher of a closed conversation missed its parking.
 - [1154](1154-a-carry-panicked-the-parser-of-durations.md) A carry made the parser of durations panic.
+- [1151](1151-measuring-held-up-other-topics.md) Measuring one long channel held up other topics.
+- [1152](1152-a-changing-history-waits-for-other-topics.md) A `history` that keeps changing waits for other topics' passes. It is open.

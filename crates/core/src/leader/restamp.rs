@@ -31,6 +31,8 @@ const PER_TICK: usize = 500;
 const MAX_PINNED: usize = 32;
 /// One job measures at most so many messages.
 const MEASURED_AT_ONCE: u32 = 8_192;
+/// A pass that has measured so many messages in its turn pauses, if another topic waits.
+const MEASURED_PER_TURN: u64 = 4 * MEASURED_AT_ONCE as u64;
 
 /// A topic whose stamps have yet to be split for its present `history`.
 pub struct Unsplit {
@@ -58,6 +60,10 @@ pub struct Restamp {
     search: Option<(JobId, Search)>,
     /// Whether it has asked for a page since it got the turn.
     has_had_page: bool,
+    /// The messages that it has measured since it got the turn.
+    measured_in_turn: u64,
+    /// The first channel's split, if its measuring goes on in the next turn.
+    paused: Option<Split>,
     has_ended: bool,
 }
 
@@ -65,6 +71,16 @@ impl Restamp {
     /// Whether it has finished a page and has more to go, so that another pass can take over.
     fn is_between_pages(&self) -> bool {
         self.has_had_page && self.names.is_empty() && self.pinned.is_empty() && self.sweep.can_ask()
+    }
+
+    /// Whether it has paused a split, and has not had a new turn since.
+    fn is_paused(&self) -> bool {
+        self.paused.is_some() && self.measured_in_turn > 0
+    }
+
+    /// Whether another pass can take over. Only the pass that has the turn is given the results of jobs.
+    fn can_yield(&self) -> bool {
+        self.is_between_pages() || self.is_paused() && (self.sweep.can_ask() || self.sweep.is_over())
     }
 }
 
@@ -141,16 +157,23 @@ impl Leading<'_> {
         self.continue_restamp();
     }
 
-    /// Goes on with the present pass or another. Topics take turns by the page, so a small one waits for no large one.
+    /// Goes on with the present pass or another. Topics take turns by the page, or sooner if there is much to measure,
+    /// so a small one waits for no large one.
     fn choose_restamp(&mut self) {
         let Leader { restamp, unsplit_topics, last_restamped, .. } = &mut *self.leader;
         if let Some(present) = restamp
             && let Some(unsplit) = unsplit_topics.get_mut(&present.topic)
         {
-            if !present.is_between_pages() {
+            if !present.can_yield() {
                 return;
             }
             present.has_had_page = false;
+            present.measured_in_turn = 0;
+            // A waiting pass pins nothing. Names are taken from the back, so the first channel will be the first again.
+            for slot in present.pinned.drain(..).rev() {
+                present.names.push(self.state.table.get(slot).0.name.into());
+                self.state.table.unpin(slot);
+            }
             unsplit.waiting = restamp.take();
         }
         let next = unsplit_topics.keys().copied().min_by_key(|&topic| Some(topic) <= *last_restamped);
@@ -174,6 +197,8 @@ impl Leading<'_> {
             split_at: None,
             search: None,
             has_had_page: false,
+            measured_in_turn: 0,
+            paused: None,
             has_ended: false,
         })
     }
@@ -208,7 +233,9 @@ impl Leading<'_> {
         if self.host.load != Load::Normal || !self.has_room_for_upkeep() {
             return;
         }
-        while let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.search.is_none()) {
+        while let Some(restamp) =
+            self.leader.restamp.as_mut().filter(|it| it.search.is_none() && !it.is_paused())
+        {
             let topic = restamp.topic;
             while restamp.pinned.len() < MAX_PINNED
                 && let Some(name) = restamp.names.pop()
@@ -223,6 +250,10 @@ impl Leading<'_> {
             };
             if !self.state.table.is_loaded(slot) {
                 return;
+            }
+            if let Some(split) = restamp.paused.take() {
+                self.measure_or_log(slot, split);
+                continue;
             }
             let (record, summary) = (self.state.record(slot), &self.state.summary);
             let Some((first, boundary)) = next_split(&record, summary, topic, restamp.from) else {
@@ -290,6 +321,11 @@ impl Leading<'_> {
         split.next += extent.messages;
         split.measured.messages += extent.messages;
         split.measured.bytes += extent.bytes;
+        restamp.measured_in_turn += extent.messages;
+        if restamp.measured_in_turn >= MEASURED_PER_TURN && self.leader.unsplit_topics.len() > 1 {
+            restamp.paused = Some(split);
+            return;
+        }
         let slot = restamp.pinned[0];
         self.measure_or_log(slot, split);
         self.continue_restamp();

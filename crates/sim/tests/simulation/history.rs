@@ -323,6 +323,57 @@ fn a_change_of_a_small_topic_s_history_does_not_wait_for_a_large_one_s() {
     });
 }
 
+#[test]
+#[should_panic(expected = "a changing history waits for another topic's pass")]
+fn a_history_that_keeps_changing_does_not_wait_for_another_topic_s_pass() {
+    play_so_often(1, with_short_memory, |world, client| {
+        create_logs(world, client);
+        for (topic, prefix) in [("logs", "a"), ("default", "a"), ("default", "b"), ("default", "c")] {
+            add_many_channels_to(world, client, topic, prefix);
+        }
+        let large = begin_change(world, client, "default", 20_000);
+        world.run_for(Duration::from_millis(50));
+        let small = begin_change(world, client, "logs", 20_000);
+        for number in 1..100 {
+            world.run_for(Duration::from_millis(100));
+            if world.has_ended(small) || world.has_ended(large) {
+                break;
+            }
+            begin_change(world, client, "logs", 20_000 - 4 * number);
+        }
+        let is_first = world.has_ended(small) && !world.has_ended(large);
+        assert!(is_first, "a changing history waits for another topic's pass");
+    });
+}
+
+#[test]
+fn a_change_of_history_does_not_wait_until_another_topic_s_long_channel_has_been_measured() {
+    play_so_often(1, with_short_memory, |world, client| {
+        let logs = create_logs(world, client);
+        for _ in 0..1_400 {
+            for send in Vec::from_iter((0..100).map(|_| world.send(client, &log(), 1))) {
+                world.outcome(send).unwrap();
+            }
+        }
+        world.run_for(seconds(40));
+        assert!(log_takes(world, client, 2_000));
+        for node in [A, B, C] {
+            world.slow_disk(node, Some(Duration::from_millis(200)));
+        }
+        let long = begin_change(world, client, "logs", 20_000);
+        world.run_for(Duration::from_millis(200));
+        let small = begin_change(world, client, "default", 20_000);
+        world.outcome(small).unwrap();
+        assert!(!world.has_ended(long), "a small topic waits for a long channel");
+        world.outcome(long).unwrap();
+        for (limit, is_taken) in [(2_000, false), (2_100, true)] {
+            let change = TopicChange { max_unread_bytes: Some(limit), ..logs.clone() };
+            assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+            assert_eq!(log_takes(world, client, 10), is_taken, "a paused split is miscounted");
+        }
+    });
+}
+
 fn log() -> Subject {
     Subject::new("logs", "log")
 }
