@@ -611,4 +611,12 @@ mod tests {
             assert_eq!(replica.demand.catch_up.log_bytes, Some(expected));
         }
     }
+
+    #[test]
+    fn what_the_other_voters_have_is_not_forgotten_when_a_new_leader_does_not_know_it() {
+        let (mut demand, on_all_others) = (Demand::default(), Some(LogEnd { term: 2, index: 9 }));
+        demand.hear(CatchUp { on_all_others, ..CatchUp::default() }, Instant::ZERO);
+        demand.hear(CatchUp::default(), Instant::ZERO);
+        assert_eq!(demand.catch_up.on_all_others, on_all_others);
+    }
 }
