@@ -5,8 +5,9 @@ Node 2 began its run, so its volume was later set aside as old. A salvage lost a
 
 **Cause.** A damaged replica counted towards the majority that stands for a leader. But what it had applied was gone, and the intact one was behind.
 
-**Fix.** A node tells an empty disk only of replicas that still have all that they confirmed. That also leaves out one that has discarded its log and begun no new one.
+**Fix.** A node tells an empty disk nothing of a damaged replica. One that has discarded its log counts only if an intact one has all of that log, which is the rule for its vote too.
+The first form of the fix never counted such a replica, and the drawn seed 7500063 then waited for good.
 
-**Cost.** Beside such a replica, an empty disk waits for its volume or a vouch.
+**Cost.** Beside a damaged replica, an empty disk waits for its volume or a vouch.
 
 **Test.** `a_damaged_replica_lets_no_empty_folder_condemn_the_only_good_copy`, with the mutant `empty-disk-counts-a-damaged-replica`.

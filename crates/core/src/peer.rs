@@ -210,6 +210,12 @@ pub struct Membership {
     /// The replica has a copy of the shard, and has found no damage in it.
     #[prost(bool, tag = "6")]
     pub is_intact: bool,
+    /// Where its log ends.
+    #[prost(message, optional, tag = "7")]
+    pub log_end: Option<LogEnd>,
+    /// Where its log ended, if it has discarded that and begun no new one.
+    #[prost(message, optional, tag = "8")]
+    pub discarded: Option<LogEnd>,
 }
 
 /// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.

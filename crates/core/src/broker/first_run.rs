@@ -7,7 +7,7 @@
 //!
 //! A peer that needs its record to start, or to end an [excuse](crate::excuse), can take part in no election, so each would
 //! wait for the other. While a peer says so, it is enough that a majority of a shard's voters are running on disks that
-//! their witnesses have accepted, with replicas that have lost nothing. The former disk has nothing committed that they lack.
+//! their witnesses have accepted, and have lost nothing that none of them has. The former disk has nothing committed that they lack.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,7 +45,10 @@ fn is_majority(shard: &Shard, replicas: &[&Membership]) -> bool {
     [&latest.old_voters, &latest.new_voters].into_iter().all(|voters| {
         let present = || replicas.iter().filter(|it| voters.contains(&it.replica));
         let electorate = if has_grown { voters.len().max(REPLICAS) } else { voters.len() };
-        2 * present().count() > electorate && present().any(|it| it.is_intact)
+        // As in an election, one that has discarded its log backs only a replica that has all of it.
+        present()
+            .filter(|it| it.is_intact)
+            .any(|intact| 2 * present().filter(|it| it.discarded <= intact.log_end).count() > electorate)
     })
 }
 
@@ -108,7 +111,7 @@ impl Broker {
         }
         let shared =
             self.host.cluster.shards_on(node).filter_map(|shard| self.replicas.get(ShardId(shard.id)));
-        shared.filter(|replica| replica.has_all_it_confirmed()).map(Replica::membership).collect()
+        shared.filter_map(Replica::membership).collect()
     }
 
     /// Whether the node's former disk may yet take this one's place. One that has missed a salvage would be refused.
@@ -134,6 +137,7 @@ mod tests {
     use super::*;
     use crate::broker::Start;
     use crate::config::Config;
+    use crate::notes::LogEnd;
     use crate::peer::Lead;
     use crate::storage::Recovered;
 
@@ -148,7 +152,15 @@ mod tests {
 
     fn replica(replica: u64, index: u64, voters: &[u64]) -> Membership {
         let (old_voters, new_voters) = (voters.to_vec(), voters.to_vec());
-        Membership { shard: 1, replica, index, old_voters, new_voters, is_intact: true }
+        Membership {
+            shard: 1,
+            replica,
+            index,
+            old_voters,
+            new_voters,
+            is_intact: true,
+            ..Membership::default()
+        }
     }
 
     #[test]
@@ -165,6 +177,12 @@ mod tests {
         let [bare_one, bare_two] = [&one, &two].map(|it| Membership { is_intact: false, ..it.clone() });
         assert!(is_majority(&[&one, &two]) && is_majority(&[&one, &bare_two]));
         assert!(!is_majority(&[&one]) && !is_majority(&[&bare_one, &bare_two]));
+
+        let end = |index| Some(LogEnd { term: 1, index });
+        let up_to_nine = Membership { log_end: end(9), ..one.clone() };
+        let discarded_at = |index| Membership { discarded: end(index), ..log_only.clone() };
+        assert!(is_majority(&[&up_to_nine, &discarded_at(9)]));
+        assert!(!is_majority(&[&up_to_nine, &discarded_at(10)]));
 
         let rebuilt = replica(12, 9, &[1, 2, 3]);
         let after_a_move = replica(2, 10, &[2, 3, 4]);

@@ -239,25 +239,25 @@ impl Replica {
         }
     }
 
-    /// Whether no entry that it has confirmed is left only with one other replica. Damage may have taken such an entry,
-    /// and so may a discarded log, unless a new one has begun after an entry that both other voters have.
-    pub fn has_all_it_confirmed(&self) -> bool {
-        self.has_log() && !self.repair.is_damaged
-    }
-
-    /// What a node that may have an empty disk is told of this replica.
-    pub fn membership(&self) -> Membership {
+    /// What a node that may have an empty disk is told of this replica. Damage may have taken entries that only the
+    /// former disk has, so a damaged one tells nothing.
+    pub fn membership(&self) -> Option<Membership> {
+        if self.repair.is_damaged {
+            return None;
+        }
         let summary = &self.state.summary;
         let without =
             |these: &[u64]| summary.voters.iter().copied().filter(|id| !these.contains(id)).collect();
-        Membership {
+        Some(Membership {
             shard: self.shard.0,
             replica: self.id().0,
             index: summary.index,
             old_voters: without(&summary.coming),
             new_voters: without(&summary.going),
-            is_intact: self.has_copy() && !self.repair.is_damaged,
-        }
+            is_intact: self.has_copy(),
+            log_end: Some(LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() }),
+            discarded: self.discarded.filter(|_| !self.has_log()),
+        })
     }
 
     /// How long this replica takes to hear back from a majority of the voters, going by one extreme of each peer's
