@@ -148,6 +148,20 @@ fn a_stall_is_blamed_on_witnesses_that_are_late_but_not_lacking() {
     assert_eq!(slow_disks, [(Cause::SlowDisk, [4, 5].into())].into());
 }
 
+/// These round trips are too short to make a witness late, so only the links between the voters can explain the stall.
+#[test]
+fn a_stall_is_blamed_on_slow_links_between_voters_that_are_no_fault_while_they_serve() {
+    let mut statuses = statuses();
+    for status in &mut statuses[..3] {
+        status.peers.iter_mut().filter(|peer| peer.node <= 3).for_each(|peer| peer.round_trip = 600);
+    }
+    assert!(Diagnosis::new(&cluster(), &statuses).is_healthy());
+
+    statuses[0].replicas[1].set_service(Service::NoLease);
+    let diagnosis = Diagnosis::new(&cluster(), &statuses);
+    assert_eq!(diagnosis.problem_of(1).unwrap().causes, [(Cause::SlowLinks, [1, 2, 3].into())].into());
+}
+
 #[test]
 fn short_disks_are_a_problem_once_a_subject_is_refused_for_them() {
     let mut statuses = statuses();

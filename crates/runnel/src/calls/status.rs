@@ -305,3 +305,20 @@ pub fn state_in_words(status: &NodeStatus) -> &'static str {
         NodeState::CatchingUp => "catching up",
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_of_the_token_is_found_although_the_client_reports_only_a_frozen_node() {
+        let failure = |code| Failure::Refused(Error::new(code, "a reason"));
+        let denial_beside = |other: Outcome<NodeStatus>| {
+            let node = |status| Node { address: "host:7400".into(), member: None, placed: 0, status };
+            let nodes = vec![node(other), node(Err(failure(Code::Unauthenticated)))];
+            Undescribed { failure: failure(Code::Unavailable), nodes }.denial().map(|it| it.error().code())
+        };
+        assert_eq!(denial_beside(Err(failure(Code::Unavailable))), Some(Code::Unauthenticated));
+        assert_eq!(denial_beside(Ok(NodeStatus::default())), None);
+    }
+}

@@ -104,6 +104,22 @@ fn a_node_that_stops_stays_until_its_successor_has_been_elected_over_slow_disks(
     });
 }
 
+/// With these syncs an election outlasts the time for which a node stays in any case, and at times its patience too.
+#[test]
+fn a_node_that_stops_waits_up_to_a_second_for_a_slow_election_of_its_successor() {
+    crate::cast::play(3, |world, client| {
+        world.sent(client);
+        world.node_ids().into_iter().for_each(|node| world.slow_syncs(node, seconds(1) / 5));
+        world.run_for(seconds(3));
+        let patience_ends_at = world.now() + seconds(1);
+        world.stop(world.leader(SHARD).unwrap());
+        assert!(
+            world.leader(SHARD).is_some() || world.now() >= patience_ends_at,
+            "the node has left during the election"
+        );
+    });
+}
+
 #[test]
 fn a_leader_whose_disk_hangs_hands_over_beside_a_slow_disk() {
     for slow in [B, C] {

@@ -10,7 +10,7 @@ use runnel_client::{
 };
 use runnel_sim::{ClientId, Setup, Subject, Terms, Ticket, World};
 
-use crate::cast::{A, GROUP, SHARD, play_on, seconds};
+use crate::cast::{A, B, C, GROUP, SHARD, Script, play_on, seconds};
 
 /// Its topic has a group, and is left to the model.
 fn feed() -> Subject {
@@ -98,6 +98,31 @@ fn a_deposed_leader_gives_a_displaced_lease_nothing() {
         leased(world, successor);
         let read = follow_for(world, holder, token, after(Position::new(first.life, 0), 0, true));
         assert_eq!(late(world, holder, read).unwrap_err().code(), Code::Displaced);
+    });
+}
+
+/// A parked follow has been behind the log already, so the leader's lease is checked only as the message leaves.
+#[test]
+fn a_deposed_leader_gives_a_parked_lease_no_message_whose_commit_it_hears_of_late() {
+    const MOMENT: Duration = Duration::from_millis(20);
+    play(|world, [holder, successor], first| {
+        let token = leased(world, holder);
+        let read = follow_for(world, holder, token, after(first, 10_000, false));
+        world.run_for(5 * MOMENT);
+
+        // The followers confirm the message only once A is paused, so their answers wait in A's inbox.
+        [B, C].into_iter().for_each(|node| world.hang_disk(node));
+        world.send(holder, &feed(), 100);
+        world.run_for(MOMENT);
+        world.pause(A);
+        [B, C].into_iter().for_each(|node| world.release_disk(node));
+        world.run_for(MOMENT);
+
+        depose(world, holder, successor);
+        leased(world, successor);
+        world.unpause(A);
+        assert_eq!(late(world, holder, read).unwrap_err().code(), Code::Displaced);
+        assert!(world.counter(A, "unleased_deliveries") > 0, "the script never brought A to deliver");
     });
 }
 

@@ -119,6 +119,23 @@ fn a_dead_node_that_returns_with_an_early_disk_outruns_its_later_one() {
     tell(RETURN_FROM_THE_DEAD);
 }
 
+/// The later disk also deletes its replicas when it hears that the node was given up, so the whole story loses no
+/// write even if the early disk stays behind. This test stops before that disk returns, and compares their marks.
+#[test]
+fn a_dead_node_s_early_disk_begins_above_every_run_of_its_later_one() {
+    let (_, before_the_return) = RETURN_FROM_THE_DEAD.split_last().unwrap();
+    let mut compared = 0;
+    for seed in 0..100 {
+        let mut world = World::new(seed, SIZES, Chance::new(seed));
+        before_the_return.concat().into_iter().for_each(|step| world.take(step));
+        if let Some((running, put_by)) = world.marks_after_being_given_up() {
+            assert!(running.run > put_by.run, "seed {seed}: {running:?} has not outrun {put_by:?}");
+            compared += 1;
+        }
+    }
+    assert!(compared >= 10, "only {compared} histories got that far");
+}
+
 #[test]
 fn a_disk_that_leaps_past_a_former_one_leaves_its_replicas_behind() {
     tell(LEAP);

@@ -225,6 +225,12 @@ impl World {
         [witnessed, self.descriptions.windows(2).filter(ends).count(), self.found_out, self.excused_starts]
     }
 
+    /// The marks of the node's disk and of the one that was put by, if the node was given up and has begun a run.
+    pub fn marks_after_being_given_up(&self) -> Option<(Mark, Mark)> {
+        let (broker, put_by) = (&self.machines[0].broker, self.put_by.as_ref()?);
+        (self.given_up > 0 && broker.witnessing.has_begun()).then(|| (broker.mark(), put_by.mark))
+    }
+
     fn cluster(&self) -> &Cluster {
         self.descriptions.last().expect("it was founded")
     }
