@@ -595,3 +595,22 @@ async def test_a_subagent_s_last_batches_are_written_when_their_own_session_goes
         assert await store.load(KEY) is None
     await store.append(KEY, [message("3", None if is_session_replaced else "2")])
     assert await other.load(subagent) == (None if is_session_replaced else messages)
+
+
+async def test_a_subagent_s_failed_batch_does_not_follow_what_another_store_has_added(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    prefix, subagent = uuid.uuid4().hex, KEY | {"subpath": "subagents/agent-1"}
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    await store.append(KEY, [message("1")])
+    await store.append(subagent, [message("a")])
+
+    async def fail(*_: Any, **__: Any) -> None:
+        raise runnel.Unknown(runnel.Code.DEADLINE)
+
+    with monkeypatch.context() as patch, pytest.raises(runnel.Unknown):
+        patch.setattr(client, "append", fail)
+        await store.append(subagent, [message("given up", "a")])
+    await other.append(subagent, [message("b", "a")])
+    await store.append(KEY, [message("2", "1")])
+    assert await other.load(subagent) == [message("a"), message("b", "a")]

@@ -118,8 +118,17 @@ class RunnelSessionStore(SessionStore):
         with suppress(Refused, Unknown):
             for batch in self._failed.get(channel, []):
                 is_same_session = batch.session_life in (None, self._lives.get(self._channel(main)))
-                if is_same_session and batch in self._failed.get(channel, []):
+                if (
+                    is_same_session
+                    and await self._continues_transcript(channel, batch)
+                    and batch in self._failed.get(channel, [])
+                ):
                     await self.append(key, batch.entries)
+
+    async def _continues_transcript(self, channel: str, batch: _FailedBatch) -> bool:
+        """The SDK reads a subagent back from its last message, so an old batch would hide later ones."""
+        stored = list(filter(_is_message, _entries_in(await self._log(channel).replay())))
+        return not stored or stored[-1]["uuid"] in {*batch.uuids, *map(_parent_of, batch.entries)}
 
     async def _append(self, log: RecordLog, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         first = next(filter(_is_message, entries), None)
