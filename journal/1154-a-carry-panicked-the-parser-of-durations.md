@@ -4,8 +4,8 @@
 
 **Cause.** `humantime` 2.4.0 checks its sums, except for the carry of exactly a billion nanoseconds into the largest number of seconds.
 
-**Fix.** The terms are first parsed one by one and added up. A sum that no duration can hold is a usage error.
+**Fix.** The terms are first parsed one by one and added up. A sum that no duration can hold is a usage error. `handshake_time` in a configuration file gets the same check.
 
-**Cost.** None. `runnel bench`, and `handshake_time` in a configuration file, still call `humantime` directly.
+**Cost.** None. The scenarios of `runnel bench` still go to `humantime` directly.
 
 **Test.** `terms_that_overflow_only_by_their_carry_are_an_error`, with the mutant `cli-duration-carry-panics`.

@@ -139,7 +139,8 @@ pub struct Settings {
     /// How long they have for TLS, and again for saying who they are [default: 3s]
     #[arg(long, env = "RUNNEL_HANDSHAKE_TIME", value_name = "DURATION", help_heading = "Limits")]
     #[arg(value_parser = crate::units::parse_finite_duration)]
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "humantime_serde::serialize", skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "crate::units::finite_duration_in_file")]
     pub handshake_time: Option<Duration>,
     /// The largest frame from them [default: 16KiB]
     #[arg(long, env = "RUNNEL_MAX_HELLO_BYTES", value_name = "SIZE", help_heading = "Limits")]
@@ -417,6 +418,13 @@ fn raise_open_file_limit() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_duration_in_the_file_has_the_bounds_of_its_flag() {
+        let parse = |text| toml::from_str::<Settings>(&format!("handshake_time = '{text}'"));
+        assert_eq!(parse("5s").unwrap().handshake_time, Some(Duration::from_secs(5)));
+        assert!(parse("300000000000years").is_err() && parse("18446744073709551615s1000000000ns").is_err());
+    }
 
     #[test]
     fn a_variable_turns_off_a_switch_of_the_file_and_an_empty_one_hides_no_address() {

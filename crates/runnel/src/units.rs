@@ -42,6 +42,14 @@ pub fn parse_finite_duration(text: &str) -> Result<Duration> {
     Ok(duration)
 }
 
+/// The same, as a setting in a file.
+pub fn finite_duration_in_file<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<Option<Duration>, D::Error> {
+    let text: String = serde::Deserialize::deserialize(from)?;
+    parse_finite_duration(&text).map(Some).map_err(serde::de::Error::custom)
+}
+
 /// Such as `2031-05-04T12:00:00Z`.
 pub fn parse_time(text: &str) -> Result<SystemTime> {
     const EXPECTED: &str = "expected a time in UTC, such as 2031-05-04T12:00:00Z";
