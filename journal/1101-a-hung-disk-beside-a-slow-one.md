@@ -7,7 +7,7 @@ in six of six faults. An earlier build did the same. Without the slow disk they 
 because one of its witnesses hung and the other was slow. The leader kept beating, so nobody stood for election.
 
 **Fix.** A node that is reluctant only for slow syncs or witnesses now tells its peers how long its longest recent sync took. Once one sync of a leader has taken 1.5 s, it hands over if a majority has quicker
-disks, to the voter with the quickest. That one must be four times quicker, so a shard does not go round among slow disks.
+disks, to the voter with the quickest. That one must be four times quicker, so a shard does not go round among slow disks. [1131](1131-a-needless-handover-between-slow-disks.md) has narrowed that.
 
 | What was tried | Longest wait in the simulator |
 |---|---|

@@ -8,3 +8,4 @@
 **Fix.** The last split counts only if it is before the new one.
 
 **Test.** `a_split_for_a_change_that_comes_during_a_pass_is_measured`, with the mutant `history-second-split-is-not-measured`.
+Its last send comes just before the first change, so that the channel is unsaved and the pass meets it twice. With a pause there, the mutant survived.

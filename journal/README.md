@@ -668,7 +668,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1184](1184-a-backup-was-copied-over-a-folder.md) The guide let a backup be copied over newer files.
 - [1185](1185-watchers-of-a-closed-conversation-spun.md) Watchers of a closed conversation looped without waiting.
 - [1122](1122-an-empty-folder-counted-a-damaged-replica.md) An empty folder counted a damaged replica, and condemned the only good copy.
-- [1131](1131-a-needless-handover-between-slow-disks.md) Two slow disks, which used to serve, stopped shards for 15 s and more.
+- [1131](1131-a-needless-handover-between-slow-disks.md) Slow disks, which used to serve, stopped shards for 15 s and more.
 - [1150](1150-a-second-split-was-not-measured.md) A change of `history` during a pass left a split unmeasured.
 - [1141](1141-settling-took-a-stops-room.md) The settling of a later turn took the room of a parked turn's stop.
 - [1190](1190-a-restart-ended-a-quarantine.md) One node's restart ended its clock's quarantine.

@@ -38,10 +38,12 @@ const HANDOVER_GAP: Duration = Duration::from_millis(200);
 const SLOW_LINK: Duration = Duration::from_millis(200);
 /// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
 const TOO_SLOW_TO_BALANCE: Duration = Duration::from_millis(1_000);
-/// A leader whose disk hangs makes way for a reluctant node if that one's syncs are this many times quicker.
-const QUICKER_SYNCS: u32 = 4;
-/// A failover that needs slower syncs than this takes over 10 s, so it is begun only if calls wait for a disk that hangs.
+/// A leader whose disk hangs makes way for a reluctant node only if that one's syncs take no longer than this.
+const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(500);
+/// A failover that needs slower syncs than the first of these may take over 10 s, so it is begun only if calls wait for
+/// the hung disk. Beyond the second it would stop all calls for much longer than that.
 const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_200);
+const SYNC_FOR_A_LATE_FAILOVER: Duration = Duration::from_millis(1_400);
 
 /// What a leader has heard of one node's replica.
 #[derive(Clone, Copy, Default)]
@@ -474,7 +476,7 @@ impl Replica {
     /// The voter that should lead, even if it is reluctant to, because this node's disk hangs. The followers can commit
     /// without that disk, but no backlog can be read from it.
     ///
-    /// A majority must have quicker disks, and the successor a much quicker one. So a shard does not go round among
+    /// A majority must have quicker disks, and the successor a quick one. So a shard does not go round among
     /// disks that are all slow.
     fn successor_of_hung_disk(&self, followers: &[Follower], host: &Host) -> Option<ReplicaId> {
         let hung_for = host.hung_sync?;
@@ -488,7 +490,8 @@ impl Replica {
             let (sync, is_full) = (Duration::from_millis(millis.into()), peer.health.nearly_full);
             let is_there = peer.health.serving && peer.heard_within(host.now, 3 * BEAT);
             let is_quicker = sync + BEAT < hung_for
-                && (sync <= SYNC_FOR_A_FAILOVER || is_held_up && QUICKER_SYNCS * sync <= hung_for);
+                && (sync <= SYNC_FOR_A_FAILOVER
+                    || is_held_up && sync <= SYNC_FOR_A_LATE_FAILOVER.min(hung_for / 2));
             (is_there && is_quicker).then_some((follower, sync, is_full))
         });
         if !self.is_majority(&quicker.clone().map(|(it, ..)| it.id).collect::<SmallVec<[_; 4]>>(), None) {
@@ -503,7 +506,7 @@ impl Replica {
         };
         quicker
             .filter(|&(follower, sync, is_full)| {
-                can_lead(follower) && !is_full && QUICKER_SYNCS * sync <= hung_for
+                can_lead(follower) && !is_full && sync <= SYNC_OF_A_SUCCESSOR
             })
             .min_by_key(|&(follower, sync, _)| (sync, follower.id))
             .map(|(follower, ..)| follower.id)

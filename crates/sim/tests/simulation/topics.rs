@@ -342,6 +342,7 @@ fn a_seat_that_is_cut_off_from_a_shard_keeps_no_topic_full_and_lets_none_overflo
 
 #[test]
 fn a_seat_that_is_cut_off_from_a_shard_of_its_own_keeps_no_topic_full_and_lets_none_overflow() {
+    cut_a_seat_off_from_a_shard(5, 1);
     cut_a_seat_off_from_a_shard(5, 3);
 }
 
