@@ -18,6 +18,14 @@ const ONCE_FAILED: &[u64] = &[
 const EXPECTED_FAILURE: (u64, &str) =
     (12_000_053, "a page starts after what was asked for, and does not say so");
 
+/// This bug is open, and is among the README's known issues. Journal 1201 has the stories of these seeds.
+#[test]
+#[should_panic(expected = "lack witnesses")]
+fn nodes_serve_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {
+    let failures = simulate_all(&[22_362_110..22_362_111, 22_365_037..22_365_038]).failures;
+    assert!(failures.is_empty(), "nodes lack witnesses: {failures:#?}");
+}
+
 #[test]
 fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
     let mut campaign = simulate_all(&[
