@@ -1,6 +1,7 @@
 """A node whose shards all have leaders waits for its witnesses without its volume, and gets it back. Another's rollback then goes unseen."""
 import asyncio, os
 import runnel
+from cluster import addr
 from ledger import Ledger
 from operator_steps import founded_by_init, put_back, snapshot
 from probes import connect, with_majority
@@ -8,6 +9,8 @@ from verdict import judge, require, say
 
 # With CONTROL=1 the node has its volume throughout.
 CONTROL = os.environ.get("CONTROL")
+# With ASKS=status or ASKS=salvage an operator asks that command, and vouches if it offers that without a warning.
+ASKS = os.environ.get("ASKS")
 SHARDS = int(os.environ.get("SHARDS", 1))
 
 
@@ -27,6 +30,16 @@ async def main():
     if not CONTROL:
         os.rename(cluster.data(unmounted), f"{cluster.root}/volume")
     cluster.start(unmounted)
+    if ASKS:
+        await asyncio.sleep(4)
+        if ASKS == "status":
+            advice = cluster.cli("node", "status", addr(unmounted)).stdout.strip()
+        else:
+            advice = cluster.cli("cluster", "salvage", "--lost", f"{stale},{spare}").stderr.strip()
+            require("nothing to salvage" in advice, f"The salvage was not needless: {advice}")
+        say(advice)
+        if "node vouch" in advice and "empty" not in advice:
+            cluster.cli("node", "vouch", addr(unmounted), check=True)
     for _ in range(12):
         # To refuse these sends is right. To acknowledge and lose them is not.
         taken = await ledger.round(timeout=2)
