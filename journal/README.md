@@ -597,6 +597,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [977](977-records-on-a-temporary-folder.md) Records on a temporary empty folder hid a rollback.
 - [1000](1000-the-eighth-check.md) The eighth check of the promises: a death just after growth stops every shard, and three tests were wrong.
 - [1100](1100-the-ninth-check.md) The ninth check of the promises: a hung disk beside a slow one stops shards, and a freeze over slow links took 15 s.
+- [1200](1200-the-tenth-check.md) The tenth check of the promises: no message was lost, four runs failed, and one open case does not judge its bug.
 - [951](951-a-file-in-set-aside-stopped-a-node.md) A plain file in `set-aside/` stopped its node.
 - [952](952-a-relay-gave-up-before-the-leader.md) A relay closed a vanished worker's connection before the leader could count an attempt.
 - [953](953-a-drained-node-cut-its-requests.md) A drained node cut its HTTP requests when all nodes stopped.
