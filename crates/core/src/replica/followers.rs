@@ -38,8 +38,9 @@ const HANDOVER_GAP: Duration = Duration::from_millis(200);
 const SLOW_LINK: Duration = Duration::from_millis(200);
 /// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
 const TOO_SLOW_TO_BALANCE: Duration = Duration::from_millis(1_000);
-/// A leader whose disk hangs makes way for a reluctant node only if that one's syncs take no longer than this.
-const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(500);
+/// A leader whose disk hangs makes way for a reluctant node only if that one's syncs take no longer than this, or
+/// twice as long once calls wait for the hung disk.
+const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(250);
 /// A failover that needs slower syncs than the first of these may take over 10 s, so it is begun only if calls wait for
 /// the hung disk. Beyond the second it would stop all calls for much longer than that.
 const SYNC_FOR_A_FAILOVER: Duration = Duration::from_millis(1_200);
@@ -506,7 +507,7 @@ impl Replica {
         };
         quicker
             .filter(|&(follower, sync, is_full)| {
-                can_lead(follower) && !is_full && sync <= SYNC_OF_A_SUCCESSOR
+                can_lead(follower) && !is_full && sync <= SYNC_OF_A_SUCCESSOR * (1 + u32::from(is_held_up))
             })
             .min_by_key(|&(follower, sync, _)| (sync, follower.id))
             .map(|(follower, ..)| follower.id)

@@ -246,14 +246,17 @@ fn a_leader_whose_hung_disk_holds_nothing_up_begins_no_very_slow_failover() {
 
 #[test]
 fn a_very_slow_leader_does_not_hand_over_to_a_slow_disk() {
-    keeps_its_shard_beside_a_very_slow_disk(|world| {
-        [B, C].into_iter().for_each(|node| world.slow_syncs(node, Duration::from_millis(900)));
-        world.run_for(seconds(10));
-        world.slow_syncs(A, Duration::from_millis(4_500));
-    });
+    for syncs in [[900, 900], [1_000, 400]] {
+        keeps_its_shard_beside_a_very_slow_disk(|world| {
+            world.slow_syncs(B, Duration::from_millis(syncs[0]));
+            world.slow_syncs(C, Duration::from_millis(syncs[1]));
+            world.run_for(seconds(10));
+            world.slow_syncs(A, Duration::from_millis(4_500));
+        });
+    }
 }
 
-fn keeps_its_shard_beside_a_very_slow_disk(harm: fn(&mut World)) {
+fn keeps_its_shard_beside_a_very_slow_disk(harm: impl Fn(&mut World)) {
     let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
     play_so_often(1, setup, |world, client| {
         world.sent(client);
