@@ -614,3 +614,22 @@ async def test_a_subagent_s_failed_batch_does_not_follow_what_another_store_has_
     await other.append(subagent, [message("b", "a")])
     await store.append(KEY, [message("2", "1")])
     assert await other.load(subagent) == [message("a"), message("b", "a")]
+
+
+async def test_a_subagent_s_failed_batch_follows_the_result_of_a_parallel_call(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store, subagent = RunnelSessionStore(client, prefix=uuid.uuid4().hex), KEY | {"subpath": "subagents/a"}
+    result = message("result 1", "call 1") | {"message": {"content": [{"type": "tool_result"}]}}
+    stored, last = [message("call 1"), message("call 2", "call 1"), result], message("result 2", "call 2")
+    await store.append(KEY, [message("1")])
+    await store.append(subagent, stored)
+
+    async def fail(*_: Any, **__: Any) -> None:
+        raise runnel.Unknown(runnel.Code.DEADLINE)
+
+    with monkeypatch.context() as patch, pytest.raises(runnel.Unknown):
+        patch.setattr(client, "append", fail)
+        await store.append(subagent, [last])
+    await store.append(KEY, [message("2", "1")])
+    assert await store.load(subagent) == [*stored, last]

@@ -128,7 +128,11 @@ class RunnelSessionStore(SessionStore):
     async def _continues_transcript(self, channel: str, batch: _FailedBatch) -> bool:
         """The SDK reads a subagent back from its last message, so an old batch would hide later ones."""
         stored = list(filter(_is_message, _entries_in(await self._log(channel).replay())))
-        return not stored or stored[-1]["uuid"] in {*batch.uuids, *map(_parent_of, batch.entries)}
+        known = {*batch.uuids, *map(_parent_of, batch.entries)}
+        # The results of parallel calls each descend from their own call, so one may lie after the parent.
+        while len(stored) > 1 and stored[-1]["uuid"] not in known and _is_tool_result(stored[-1]):
+            stored.pop()
+        return not stored or stored[-1]["uuid"] in known
 
     async def _append(self, log: RecordLog, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         first = next(filter(_is_message, entries), None)
@@ -378,6 +382,14 @@ def _uuids_of(entries: Iterable[SessionStoreEntry]) -> set[str]:
 def _is_message(entry: SessionStoreEntry) -> bool:
     """A title or a tag that the SDK adds through the store has a `uuid` too, but is outside the chain."""
     return "uuid" in entry and ("parentUuid" in entry or entry.get("type") == "user")
+
+
+def _is_tool_result(entry: SessionStoreEntry) -> bool:
+    message = entry.get("message")
+    content = message.get("content") if isinstance(message, dict) else None
+    return isinstance(content, list) and any(
+        isinstance(block, dict) and block.get("type") == "tool_result" for block in content
+    )
 
 
 def _has_message(last: Record | None) -> bool:
