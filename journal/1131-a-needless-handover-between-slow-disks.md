@@ -13,7 +13,7 @@
 
 **Fix.** Such a handover is begun only if it has a chance to end in 10 s. The successor's syncs must take at most 250 ms, and a majority's at most 1.2 s. Those become 500 ms and 1.4 s once reads or writes pile up for the leader's disk.
 
-**What is left.** Beside slower disks a hung leader keeps its shards, as it did before 1101, and calls that need its disk wait (`one-read-beside-a-hung-disk`, which is expected to fail).
+**What is left.** Beside slower disks a hung leader keeps its shards, as it did before 1101, and calls that need its disk wait (`one-read-beside-a-hung-disk`, which is expected to fail; it now judges the reads too).
 Beside syncs of a second the handover takes 8 to 9 s. On a busy machine it has taken 10 to 12 s in about one fault of three, in part because a single longer sync is remembered for up to 10 s (`one-longer-sync-before-a-hang`).
 Once calls wait for the leader's disk, a handover beside slower disks can take 16 s, and status may not name those shards meanwhile.
 A leader with syncs of 1.7 s also hands over there, where sends used to wait for 2 s. To wait for a blocked call first made a real hang take over 10 s. The old bug stopped shards for as long as a disk hung, so the fix stays.

@@ -13,3 +13,5 @@ The last six fit the known issue of too many lost witnesses. No fix was tried: t
 Seed 16350040, from another run, fails with "the log's time is behind" while only two nodes run and a clock drifts. It fails at fd3bc17 too, and fits [553](553-two-clocks-that-nothing-tells-apart.md).
 
 **The mutants.** All of `scripts/mutants` ran at fd3bc17. One no longer compiled, and nine survived, mostly because a script's timing had shifted. The first was planted afresh, and each of the others now has a sharper test. All ten are killed.
+
+**Chaos.** `chaos` and `chaos-long` ran once each at 0e1486e, with `--history`, and had no violation.

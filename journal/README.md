@@ -681,3 +681,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1152](1152-a-changing-history-waits-for-other-topics.md) A `history` that keeps changing waits for other topics' passes. It is open.
 - [1186](1186-an-old-batch-hid-a-subagents-messages.md) An old failed batch hid a Claude subagent's later messages.
 - [1201](1201-thirty-thousand-fresh-seeds.md) Ten of 30,000 fresh seeds failed, and ten of 621 mutants needed attention.
+- [1202](1202-a-flood-of-arrays-moves-leaders.md) A flood of arrays still moves leaders now and then.

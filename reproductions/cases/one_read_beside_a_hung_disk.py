@@ -31,6 +31,7 @@ async def main():
         for shard, name in pulses.channels.items():
             pulses.spawn(read(shard, name))
     is_well, summary = await observe(pulses, 45)
-    judge(is_well, f"With syncs of {SYNC_MS} ms beside a hung disk, {summary} Reads: {reads}")
+    are_read = all(it != "never" and it[0] <= 10 and isinstance(it[1], int) for it in reads.values())
+    judge(is_well and are_read, f"With syncs of {SYNC_MS} ms beside a hung disk, {summary} Reads: {reads}")
 
 asyncio.run(main())
