@@ -45,3 +45,6 @@ Each of these takes a second fault beside the damage.
 - **A learner with damage of its own** exports nothing, so the other gets tombstones. When it is repaired, it keeps what it has intact.
 - **An unfinished copy** is dropped if its transfer breaks off, as when either node restarts.
 - **Entries that a learner has not heard to be committed** are not used. They may be other messages than those that got the positions.
+
+`scripts/test` does not run that case. In one whole run it could not be set up, since it saw no second transfer to the learner, and so gave no verdict. Why is not known.
+Run it by hand after a change to transfers: no other test checks that a learner passes its old copy to the import.
