@@ -434,7 +434,7 @@ async def test_a_compacted_fork_whose_original_is_not_stored_is_accepted(
     assert await store.load(KEY) == [*fork, last]
 
 
-@pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="see the known issues")
 async def test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_key(
     client: runnel.Client,
 ) -> None:

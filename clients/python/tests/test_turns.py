@@ -1378,7 +1378,7 @@ async def test_an_interrupt_that_reaches_the_limit_on_unread_messages_ends_the_p
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=runnel.Refused, reason="see the README's known issues"
+                strict=True, raises=runnel.Refused, reason="see the known issues"
             ),
         ),
     ],
@@ -1447,7 +1447,7 @@ async def test_accepted_messages_are_answered_at_a_limit_on_what_is_unread(
         await Turns.open(client, topic)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the known issues")
 async def test_a_turn_goes_on_although_its_workers_have_used_up_their_headroom(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, caplog: pytest.LogCaptureFixture
 ) -> None:

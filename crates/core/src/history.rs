@@ -426,7 +426,7 @@ mod tests {
         assert!(!stops_a_newer_backup(3, 1));
     }
 
-    /// This bug is among the README's known issues. Journal 1034 shows that it cannot be fixed.
+    /// This bug is among the known issues. Journal 1034 shows that it cannot be fixed.
     #[test]
     #[should_panic(expected = "the restored nodes stop")]
     fn the_machine_of_a_salvage_does_not_stop_a_newer_backup_that_it_has_missed() {
@@ -449,7 +449,7 @@ mod tests {
         assert!(is_recognised_after_many(false));
     }
 
-    /// This bug is open, and is among the README's known issues.
+    /// This bug is open, and is among the known issues.
     #[test]
     #[should_panic(expected = "the restore has been forgotten")]
     fn a_restore_is_recognised_after_any_number_of_cold_starts() {

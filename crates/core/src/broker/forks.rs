@@ -169,7 +169,7 @@ mod tests {
         assert!(broker.is_removed());
     }
 
-    /// This bug is among the README's known issues. Journals 904 and 1034 show that it cannot be fixed.
+    /// This bug is among the known issues. Journals 904 and 1034 show that it cannot be fixed.
     #[test]
     #[should_panic(expected = "the restored node stops")]
     fn two_machines_that_missed_a_newer_backup_do_not_stop_five_nodes_that_needed_no_vouch() {

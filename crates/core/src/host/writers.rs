@@ -274,7 +274,7 @@ mod tests {
         assert!(free > FREE / 10, "{free} bytes are left");
     }
 
-    /// This bug is open, and is among the README's known issues.
+    /// This bug is open, and is among the known issues.
     #[test]
     #[should_panic(expected = "the honest subject is refused first")]
     fn a_subject_that_fills_the_disk_over_days_is_refused_before_a_busy_honest_one() {
@@ -289,7 +289,7 @@ mod tests {
         }
     }
 
-    /// This bug is open, and is among the README's known issues.
+    /// This bug is open, and is among the known issues.
     #[test]
     #[should_panic(expected = "it is charged for the import")]
     fn a_busy_subject_is_not_charged_for_an_import_by_somebody_else() {

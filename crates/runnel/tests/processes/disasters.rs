@@ -784,7 +784,7 @@ async fn a_restored_single_node_that_has_grown_again_refuses_the_machines_of_its
     ledger.verify(&client).await;
 }
 
-/// This bug is among the README's known issues. Journal 1037 says why one peer is not enough to stop them.
+/// This bug is among the known issues. Journal 1037 says why one peer is not enough to stop them.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "an old machine leads a shard")]
 async fn machines_of_a_first_growth_stop_although_they_reach_only_the_restored_node() {
@@ -819,7 +819,7 @@ async fn machines_of_a_first_growth_stop_although_they_reach_only_the_restored_n
     until("both have stopped", have_stopped).await;
 }
 
-/// This bug is among the README's known issues. Journal 908 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 908 shows that it cannot be fixed.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the restored disk has been set aside")]
 async fn machines_that_missed_the_restore_of_a_single_node_are_recognised() {
@@ -831,7 +831,7 @@ async fn machines_that_missed_the_restore_of_a_single_node_are_recognised() {
     until("one side has given way", is_decided).await;
 }
 
-/// This bug is among the README's known issues. Journal 850 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 850 shows that it cannot be fixed.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the old disk has acknowledged a send")]
 async fn a_disk_from_when_its_node_was_alone_acknowledges_nothing_while_the_others_are_away() {

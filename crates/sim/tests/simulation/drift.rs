@@ -284,14 +284,14 @@ fn a_clock_that_was_outvoted_before_a_leap_is_not_believed_once_the_third_node_i
     });
 }
 
-/// This bug is among the README's known issues. Journal 553 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 553 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "the log's time is out by")]
 fn two_clocks_that_drift_together_during_a_leap_while_the_third_node_is_down_change_nothing() {
     play_drifts_beside_one(true, drift_during_a_leap);
 }
 
-/// This bug is among the README's known issues. Journal 553 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 553 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "a suspension has a resume time that nobody asked for")]
 fn two_clocks_that_gain_together_while_the_third_node_is_down_lengthen_no_suspension() {
@@ -447,7 +447,7 @@ fn two_nodes_that_reboot_with_clocks_some_seconds_apart_serve_and_end_nothing_ea
     }
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "they wait for a third clock")]
 fn two_nodes_that_reboot_with_clocks_an_hour_apart_serve() {
@@ -511,7 +511,7 @@ fn a_clock_that_has_lost_less_than_slow_links_can_show_shortens_no_suspension() 
     }
 }
 
-/// This bug is among the README's known issues. Journal 683 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 683 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "a suspension is late by")]
 fn a_clock_that_gains_over_slow_links_lengthens_no_suspension() {
@@ -522,7 +522,7 @@ fn a_clock_that_gains_over_slow_links_lengthens_no_suspension() {
     assert!(error <= 400, "a suspension is late by {error} ms");
 }
 
-/// This bug is among the README's known issues. Journal 683 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 683 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "the message is left out")]
 fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {

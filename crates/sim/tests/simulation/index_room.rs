@@ -669,7 +669,7 @@ fn changes_of_topics_are_answered_while_more_keep_coming_than_the_shards_have_tu
     assert!(longest < seconds(3), "a change has waited for {longest:?}");
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "the deletion waits for room")]
 fn a_topic_is_deleted_although_another_program_has_left_room_for_only_a_few_copies_of_the_others() {

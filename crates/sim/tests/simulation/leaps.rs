@@ -220,7 +220,7 @@ fn right_clocks_are_believed_at_once_after_a_pause_although_monotonic_clocks_los
     });
 }
 
-/// This bug is among the README's known issues. Journal 994 shows that it cannot be fixed.
+/// This bug is among the known issues. Journal 994 shows that it cannot be fixed.
 #[test]
 #[should_panic(expected = "the log has followed the leap")]
 fn a_leap_of_a_sixth_of_a_pause_is_not_followed_although_monotonic_clocks_gain() {

@@ -275,7 +275,7 @@ fn sends_that_do_not_fit_stop_only_their_own_shard() {
     }
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "no leader answered by the deadline")]
 fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
@@ -287,7 +287,7 @@ fn deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries() 
     reclaim_the_last_committed_entries(|_| {});
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "no leader answered by the deadline")]
 fn deletes_go_on_although_the_leader_restarts_after_reclaiming_its_last_committed_entries() {
@@ -344,7 +344,7 @@ fn reclaim_the_last_committed_entries(afterwards: impl Fn(&mut World)) {
     }
 }
 
-/// This bug is open, and is among the README's known issues. C's disk has room, since it has discarded its copy.
+/// This bug is open, and is among the known issues. C's disk has room, since it has discarded its copy.
 #[test]
 #[should_panic(expected = "no commit was taken for 20 s")]
 fn commits_go_on_beyond_the_limit_of_a_log_only_replica() {
@@ -382,7 +382,7 @@ fn commits_go_on_if_the_full_node_restarts_just_as_another_fails() {
     }
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "no leader answered by the deadline")]
 fn commits_go_on_if_both_other_nodes_restart_just_as_one_fails() {

@@ -667,7 +667,7 @@ fn a_channel_that_gets_a_message_after_its_turn_stays_at_the_back_through_a_fail
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "it became lendable last")]
 fn a_channel_whose_suspension_has_ended_stays_at_the_back_through_a_failover() {
@@ -732,7 +732,7 @@ fn short_lived_workers_get_through_more_channels_than_fit_in_the_queue() {
     assert_rotation_starves_none(1, 12, 4);
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "some channels starve")]
 fn a_worker_that_goes_round_many_pools_with_overflowing_queues_starves_no_channel() {
@@ -787,7 +787,7 @@ fn loans_that_the_application_never_took_keep_their_places() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "no application has had it")]
 fn a_loan_that_a_dead_worker_never_took_keeps_its_place() {

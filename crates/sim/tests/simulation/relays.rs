@@ -132,7 +132,7 @@ fn a_client_finds_a_relay_although_most_of_a_balancer_s_nodes_are_cut_off() {
     }
 }
 
-/// This bug is open, and is among the README's known issues. Each attempt has one chance in six.
+/// This bug is open, and is among the known issues. Each attempt has one chance in six.
 #[test]
 #[should_panic(expected = "no relay was found in 10 s")]
 fn a_client_that_reaches_only_a_balancer_finds_its_one_working_node() {

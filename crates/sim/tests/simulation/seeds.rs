@@ -14,11 +14,11 @@ const ONCE_FAILED: &[u64] = &[
 ];
 
 /// This seed is expected to fail in this way, and in no other. Its round trips take 1,175 ms, so a message's time is early.
-/// That is among the README's known issues, and journal 683 shows that it cannot be fixed.
+/// That is among the known issues, and journal 683 shows that it cannot be fixed.
 const EXPECTED_FAILURE: (u64, &str) =
     (12_000_053, "a page starts after what was asked for, and does not say so");
 
-/// This bug is open, and is among the README's known issues. Journal 1201 has the stories of these seeds.
+/// This bug is open, and is among the known issues. Journal 1201 has the stories of these seeds.
 #[test]
 #[should_panic(expected = "lack witnesses")]
 fn nodes_serve_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {

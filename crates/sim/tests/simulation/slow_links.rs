@@ -340,7 +340,7 @@ fn the_metrics_count_a_shard_whose_nodes_all_hear_each_other_and_lack_witnesses(
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "has a majority, and does not serve")]
 fn a_leader_whose_links_become_very_slow_just_after_all_links_were_is_replaced_in_time() {

@@ -210,7 +210,7 @@ fn a_last_attempt_waits_until_the_latest_loan_has_had_a_second_to_kill_its_worke
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "a worker has its loans")]
 fn last_attempts_do_not_wait_for_each_other() {
@@ -223,7 +223,7 @@ fn last_attempts_do_not_wait_for_each_other() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "a bystander was parked")]
 fn a_poison_message_that_no_other_worker_takes_parks_no_bystander() {
@@ -555,7 +555,7 @@ fn a_slow_worker_s_return_ends_no_parking() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "a slow reconnect parked a channel")]
 fn a_slow_reconnect_during_a_last_attempt_parks_nothing() {
@@ -675,7 +675,7 @@ fn a_message_that_takes_machines_down_is_parked() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "a vanished worker has cost no attempt")]
 fn a_worker_that_vanishes_during_a_very_short_loan_costs_an_attempt() {
@@ -858,7 +858,7 @@ fn a_flood_of_late_extends_logs_one_acquittal() {
     });
 }
 
-/// This bug is open, and is among the README's known issues.
+/// This bug is open, and is among the known issues.
 #[test]
 #[should_panic(expected = "a bystander has shared three deaths")]
 fn a_bystander_shares_at_most_two_deaths_with_a_poison_message() {

@@ -378,7 +378,7 @@ fn a_node_that_restarts_in_quarantine_does_not_vote_with_the_time_of_the_peer_th
     assert!(node.clock.reckoning().unwrap().latest < time + 50);
 }
 
-/// This bug is among the README's known issues. Journal 683 shows that it can only be exchanged for another.
+/// This bug is among the known issues. Journal 683 shows that it can only be exchanged for another.
 #[test]
 #[should_panic(expected = "spans begin early by")]
 fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_suspension() {
