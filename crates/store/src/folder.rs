@@ -23,8 +23,8 @@ use crate::rescue::Rescue;
 use crate::reserve::{RESERVE_FILE, Reserve};
 use crate::store::{Opened, Store};
 
-/// What a blank folder gets: the oldest, so that a node can join nodes of the release before.
-const FORMAT: u32 = DISK_FORMAT.oldest;
+/// The format that this release writes. A folder of an earlier one is stamped with it when it is opened.
+const FORMAT: u32 = DISK_FORMAT.newest;
 
 const LOCK: &str = "lock";
 const IDENTITY: &str = "identity";
@@ -230,12 +230,22 @@ impl Folder {
 
     /// Recovers the store that is in the folder, or makes an empty one.
     pub fn open(&self, options: Options) -> Result<Opened, Error> {
+        self.stamp_format()?;
         for name in [LOG, INDEX] {
             create_private_directory(&self.path.join(name))?;
         }
         sync_directory(&self.path)?;
         let index = Lsm::open(&self.path.join(INDEX), options.index_cache_bytes)?;
         Store::open(Directory(self.path.join(LOG), self.reserve.clone()), index, self.secret()?, options)
+    }
+
+    /// Stamps the folder before anything is stored in it, so that an earlier release refuses it at the start, and not halfway through a log.
+    fn stamp_format(&self) -> Result<(), Error> {
+        let Some(identity) = self.read_identity()? else { return Ok(()) };
+        if fs::read(self.path.join(IDENTITY))?.get(4..8) != Some(&FORMAT.to_le_bytes()) {
+            self.save_identity(&identity)?;
+        }
+        Ok(())
     }
 
     fn secret(&self) -> Result<Secret, Error> {
@@ -461,6 +471,20 @@ mod tests {
             bytes[bit / 8] ^= 1 << (bit % 8);
             prop_assert!(matches!(Identity::from_file(&bytes), Err(Error::Damaged(_))));
         }
+    }
+
+    #[test]
+    fn opening_stamps_a_folder_of_an_earlier_format_and_no_later_save_undoes_that() {
+        let directory = tempfile::tempdir().unwrap();
+        let (file, identity) = (directory.path().join(IDENTITY), Identity { disk: 7, ..Identity::default() });
+        fs::write(&file, identity.to_file(DISK_FORMAT.oldest)).unwrap();
+
+        let folder = Folder::lock(directory.path()).unwrap();
+        assert_eq!(fs::read(&file).unwrap(), identity.to_file(DISK_FORMAT.oldest));
+        folder.open(Options::default()).unwrap();
+        assert_eq!(fs::read(&file).unwrap(), identity.to_file(DISK_FORMAT.newest));
+        folder.save_identity(&identity).unwrap();
+        assert_eq!(fs::read(&file).unwrap(), identity.to_file(DISK_FORMAT.newest));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The bytes of disk format 5. If one of these tests fails, the format has changed: see `docs/versions.md`.
+//! The bytes of disk format 6. If one of these tests fails, the format has changed: see `docs/versions.md`.
 
 use std::fs;
 
@@ -28,7 +28,7 @@ fn the_identity_file() {
     Folder::lock(directory.path()).unwrap().save_identity(&identity).unwrap();
     assert_eq!(
         hex(&fs::read(directory.path().join("identity")).unwrap()),
-        "be0b5e1f050000000907000000000000001203613a311a0b0909000000000000001001"
+        "cd32760c060000000907000000000000001203613a311a0b0909000000000000001001"
     );
 }
 
