@@ -17,8 +17,14 @@ import { model } from "./model.js";
 const streams = createResumableStreamContext({ abandonAfter: Number(process.env.ABANDON_AFTER ?? 10_000) });
 const app = new Hono();
 
+/** The example has no login, so it lets everybody in. With real users, check that the chat is the caller's. */
+async function mayUse(_request: Request, _chat: string): Promise<boolean> {
+  return true;
+}
+
 app.post("/api/chat", async (context) => {
   const { id, messages } = await context.req.json<{ id: string; messages: UIMessage[] }>();
+  if (!(await mayUse(context.req.raw, id))) return context.body(null, 403);
   const prompt = await convertToModelMessages(messages);
   // The chat's id is also the stream's, so a new question ends the answer to the one before.
   const stream = await streams.createNewResumableStream(id, (abortSignal) =>
@@ -28,6 +34,10 @@ app.post("/api/chat", async (context) => {
   );
   return respondWith(stream);
 });
+
+app.use("/api/chat/:id/:action", async (context, next) =>
+  (await mayUse(context.req.raw, context.req.param("id"))) ? next() : context.body(null, 403),
+);
 
 app.get("/api/chat/:id/stream", async (context) => {
   const stream = await streams.resumeExistingStream(context.req.param("id"));

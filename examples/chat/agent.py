@@ -23,5 +23,7 @@ async def answer(turn: Turn) -> AsyncIterator[str]:
 
 name, port = sys.argv[1], int(sys.argv[2])
 app = FastAPI()
-app.include_router(router(answer, connect=lambda: runnel.Client(name=name, timeout=60)), prefix="/chat")
+# The example has no login. With real users, `authorize` is a function that checks whose conversation it is.
+routes = router(answer, authorize="everybody", connect=lambda: runnel.Client(name=name, timeout=60))
+app.include_router(routes, prefix="/chat")
 uvicorn.run(app, port=port, timeout_graceful_shutdown=1)

@@ -8,7 +8,7 @@ const [entry, servers] = process.argv.slice(2);
 const { connect } = await import(entry);
 const { Turns, fetchHandler } = await import(new URL("turns/index.js", entry));
 const { Conversation } = await import(new URL("turns/browser.js", entry));
-const handle = fetchHandler(await Turns.open(await connect(servers)), { whenBusy: "interrupt" });
+const handle = fetchHandler(await Turns.open(await connect(servers)), { authorize: "everybody", whenBusy: "interrupt" });
 const server = createServer(async (request, response) => {
   const { method, headers } = request;
   const body = method === "POST" ? request : undefined;

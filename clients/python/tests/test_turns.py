@@ -21,7 +21,7 @@ import aiohttp
 import pytest
 import uvicorn
 from cluster import PATIENCE, PROGRAM, Cluster, until
-from fastapi import Depends, FastAPI, HTTPException, Request
+from fastapi import Depends, FastAPI, Request
 
 import runnel
 from runnel.testing import LocalCluster
@@ -523,7 +523,7 @@ async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
     cluster: Cluster, topic: str, turns: Turns
 ) -> None:
     app = FastAPI()
-    app.include_router(router(None, topic=topic, connect=cluster.client))
+    app.include_router(router(None, authorize="everybody", topic=topic, connect=cluster.client))
     async with serving(app) as http:
         for _ in range(2):
             await turns.send("c", "?")
@@ -1377,9 +1377,7 @@ async def test_an_interrupt_that_reaches_the_limit_on_unread_messages_ends_the_p
         False,
         pytest.param(
             True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=runnel.Refused, reason="see the known issues"
-            ),
+            marks=pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="see the known issues"),
         ),
     ],
 )
@@ -1491,17 +1489,16 @@ async def serving(app: FastAPI) -> AsyncIterator[aiohttp.ClientSession]:
 
 
 async def test_the_routes_for_fastapi(cluster: Cluster, topic: str) -> None:
-    def own_conversations_only(request: Request) -> None:
-        if not request.path_params.get("conversation", "ada/").startswith("ada/"):
-            raise HTTPException(403)
+    def is_owner(request: Request, conversation: str) -> bool:
+        return conversation.startswith("ada/")
 
     async def answer(turn: Turn) -> AsyncIterator[str]:
         yield json.dumps(turn.headers)
         await asyncio.Event().wait()
 
     app, device = FastAPI(), Device()
-    routes = router(answer, topic=topic, when_busy="reject", connect=cluster.client)
-    app.include_router(routes, prefix="/chat", dependencies=[Depends(own_conversations_only)])
+    routes = router(answer, authorize=is_owner, topic=topic, when_busy="reject", connect=cluster.client)
+    app.include_router(routes, prefix="/chat")
     async with serving(app) as http, background() as spawn:
 
         async def post(path: str, **options: Any) -> int:
@@ -1524,6 +1521,40 @@ async def test_the_routes_for_fastapi(cluster: Cluster, topic: str) -> None:
         await device.sees("a", status="stopped")
         async with http.get("/chat/browser.js") as response:
             assert "export class Conversation" in await response.text()
+
+
+@pytest.mark.parametrize("options", [{}, {"authorize": None}, {"authorize": True}, {"authorize": "nobody"}])
+def test_the_routes_require_a_check_or_the_choice_to_have_none(options: dict[str, Any]) -> None:
+    with pytest.raises(TypeError, match="authorize"):
+        router(None, **options)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_each_route_lets_in_only_what_its_check_answers_with_true(
+    cluster: Cluster, topic: str, turns: Turns, is_async: bool
+) -> None:
+    verdicts: dict[str, Any] = {"yes": True, "no": False, "forgotten": None, "text": "denied"}
+
+    def log_in(request: Request) -> None:
+        request.state.verdicts = verdicts
+
+    def check(request: Request, conversation: str) -> Any:
+        return request.state.verdicts[conversation]
+
+    async def check_async(request: Request, conversation: str) -> Any:
+        return check(request, conversation)
+
+    app = FastAPI()
+    routes = router(None, authorize=check_async if is_async else check, topic=topic, connect=cluster.client)
+    app.include_router(routes, dependencies=[Depends(log_in)])
+    async with serving(app) as http:
+        for name in verdicts:
+            statuses = []
+            for method, route in (("POST", "messages"), ("POST", "stop"), ("GET", "events")):
+                async with http.request(method, f"/{name}/{route}", json={"content": "?"}) as response:
+                    statuses.append(response.status)
+            assert statuses == ([202, 204, 200] if name == "yes" else [403] * 3)
+            assert len(await turns.read(name)) == (name == "yes")
 
 
 class Server:

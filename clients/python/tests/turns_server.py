@@ -38,7 +38,9 @@ async def answer(turn: Turn) -> AsyncIterator[str]:
 
 
 app = FastAPI()
-routes = router(answer, topic=topic, connect=lambda: runnel.Client(name=name, timeout=60))
+routes = router(
+    answer, authorize="everybody", topic=topic, connect=lambda: runnel.Client(name=name, timeout=60)
+)
 app.include_router(routes, prefix="/chat")
 listener = socket.create_server(("127.0.0.1", 0))
 print(listener.getsockname()[1], flush=True)

@@ -36,7 +36,7 @@ async function* answer(turn: Turn<Question>): AsyncGenerator<string> {
 }
 
 const turns = await Turns.open<Question>(await connect(undefined, { name, timeout: 60_000 }), { topic });
-const handle = fetchHandler(turns, { prefix: "/chat" });
+const handle = fetchHandler(turns, { prefix: "/chat", authorize: "everybody" });
 const server = createServer(async (incoming, outgoing) => {
   const { method, url, headers } = incoming;
   const body = method === "POST" ? incoming : null;

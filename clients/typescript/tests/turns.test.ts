@@ -1,6 +1,6 @@
 /** Turns against a real cluster, with the workers in this process. `turns-faults.test.ts` has the rest. */
 
-import { deepEqual, equal, match, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, match, ok, rejects, throws } from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -19,6 +19,7 @@ import { Worker } from "../dist/turns/worker.js";
 
 /** With this deadline no keep-alive is sent during a test, and no loan is overrun. */
 const LONG = { deadline: 10 * PATIENCE_MS };
+const OPEN = { authorize: "everybody" } as const;
 const cluster = await Cluster.start();
 const client = cluster.client();
 after(async () => {
@@ -421,6 +422,19 @@ test("the Fetch-style routes, and the browser's reader", async (t) => {
   match(await (await handle(new Request("http://app/chat/browser.js"))).text(), /export class Conversation/);
 });
 
+test("the routes require a check or the choice to have none, and only true lets a request in", async (t) => {
+  const { turns } = await setUp(t);
+  for (const options of [undefined, {}, { authorize: null }, { authorize: true }, { authorize: "nobody" }])
+    throws(() => fetchHandler(turns, options as never), /`authorize` must be/);
+  for (const verdict of [false, undefined, new Response(null, { status: 403 })]) {
+    const handle = fetchHandler(turns, { authorize: async () => verdict as never });
+    const post = { method: "POST", headers: { "Content-Type": "application/json" }, body: '{"content": 1}' };
+    for (const [route, init] of Object.entries({ messages: post, stop: post, events: {} }))
+      equal((await handle(new Request(`http://app/c/${route}`, init))).status, 403);
+  }
+  deepEqual(await turns.read("c"), []);
+});
+
 test("the Python client has the current copy of the browser's reader", () => {
   const [compiled, copy] = ["typescript/dist", "python/src/runnel"].map(
     (it) => `clients/${it}/turns/browser.js`,
@@ -513,7 +527,7 @@ test("a page is not told of a refusal while an earlier attempt may still be stor
 
 test("a page that is behind stops the oldest unfinished turn, and a late copy stops no other", async (t) => {
   const { turns } = await setUp(t);
-  const [handle, stops] = [fetchHandler(turns), [] as Request[]];
+  const [handle, stops] = [fetchHandler(turns, OPEN), [] as Request[]];
   const statuses = async () => (await turns.read("c")).map(({ status }) => status);
   function post(request: Request): Promise<Response> {
     if (request.url.endsWith("/stop")) stops.push(request.clone());
@@ -539,7 +553,7 @@ test("a page's stop passes over an interrupted turn whose server has died", asyn
   await turns.send("c", "?", { id: "c" });
   await sees("c", { status: "queued" });
   deepEqual(await turns.read("c"), device.turns);
-  const page = openPage(t, fetchHandler(turns), device.turns);
+  const page = openPage(t, fetchHandler(turns, OPEN), device.turns);
   await until(() => page.current);
   for (const _ of ["click", "click before the page has changed"]) await page.stop();
   const statuses = (await turns.read("c")).map(({ status }) => status);
@@ -558,7 +572,7 @@ for (const state of ["queued", "running"])
       await hold.next();
       while (!(await hold.fail()).parked);
     }
-    const page = openPage(t, fetchHandler(turns), await turns.read("c"));
+    const page = openPage(t, fetchHandler(turns, OPEN), await turns.read("c"));
     await until(() => page.current?.status === "parked");
     await page.stop();
     serve(echo);

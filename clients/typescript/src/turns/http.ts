@@ -17,17 +17,22 @@ export interface FetchHandlerOptions {
   /** The path that comes before a conversation's name, such as "/chat". */
   prefix?: string;
   whenBusy?: WhenBusy;
-  /** Decides whether a request may use a conversation. Without it, everybody may use all of them. */
-  authorize?: (request: Request, conversation: string) => boolean | Promise<boolean>;
+  /**
+   * Decides whether a request may use a conversation. Anything but `true` gets 403. "everybody" opens every
+   * conversation to anybody.
+   */
+  authorize: ((request: Request, conversation: string) => boolean | Promise<boolean>) | "everybody";
 }
 
 /** Routes to send, stop and watch, for any server that takes a function from `Request` to `Response`. */
 export function fetchHandler<Content>(
   turns: Turns<Content>,
-  options: FetchHandlerOptions = {},
+  options: FetchHandlerOptions,
 ): (request: Request) => Promise<Response> {
+  if (options?.authorize !== "everybody" && typeof options?.authorize !== "function")
+    throw new TypeError('`authorize` must be a function of a request and a conversation, or "everybody"');
   checkOptions(options, ["prefix", "whenBusy", "authorize"]);
-  const { prefix = "", whenBusy, authorize = () => true } = options;
+  const { prefix = "", whenBusy, authorize } = options;
 
   async function route(request: Request): Promise<Response> {
     const { pathname } = new URL(request.url);
@@ -41,7 +46,7 @@ export function fetchHandler<Content>(
     if (request.method !== (action === "events" ? "GET" : "POST"))
       throw new HttpError(405, "this route takes another method");
     const conversation = decodeName(name);
-    if (!(await authorize(request, conversation)))
+    if (authorize !== "everybody" && (await authorize(request, conversation)) !== true)
       throw new HttpError(403, "you may not use this conversation");
     if (action === "events") return eventResponse(turns, conversation);
 

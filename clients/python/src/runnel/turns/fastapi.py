@@ -4,13 +4,15 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import inspect
 import json
 import logging
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from fastapi import APIRouter, HTTPException, Request
+from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import FileResponse, StreamingResponse
 
 from .._client import Client
@@ -38,10 +40,13 @@ _PIECE_BYTES = 64 << 10
 # Any other error is a 503, after which the browser repeats the request with the same id.
 _STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 413}
 
+Authorize = Callable[[Request, str], bool | Awaitable[bool]]
+
 
 def router(
     handler: Handler | None,
     *,
+    authorize: Authorize | Literal["everybody"],
     when_busy: WhenBusy = "queue",
     topic: str = DEFAULT_TOPIC,
     connect: Callable[[], Client] = Client,
@@ -51,14 +56,25 @@ def router(
 ) -> APIRouter:
     """Routes to send, stop and watch. While the application runs, it also answers turns with the handler.
 
-    The routes let everybody in. To decide who may use a conversation, give `include_router` a dependency
-    that checks `request.path_params`. Your own routes can use `request.state.turns`.
+    Your own routes can use `request.state.turns`.
 
     Args:
         handler: See `Turns.serve`. With None, this server leaves the answering to others.
+        authorize: Is given each request and its conversation's name, after the application's dependencies
+            have run. Anything but True gets 403. "everybody" opens every conversation to anybody.
         connect: Makes the client when the application starts. The default one uses `$RUNNEL_SERVERS`.
     """
+    if authorize != "everybody" and not callable(authorize):
+        raise TypeError('`authorize` must be a function of a request and a conversation, or "everybody"')
     turns: Turns
+
+    async def check_access(request: Request, conversation: str) -> None:
+        if authorize == "everybody":
+            return
+        # A plain function may block, and a blocked event loop loses its turns.
+        verdict = await run_in_threadpool(authorize, request, conversation)
+        if (await verdict if inspect.isawaitable(verdict) else verdict) is not True:
+            raise HTTPException(403, "you may not use this conversation")
 
     async def serve(handler: Handler) -> None:
         while True:
@@ -89,11 +105,13 @@ def router(
         return FileResponse(BROWSER_JS, media_type="text/javascript")
 
     @routes.get("/{conversation:path}/events")
-    async def events(conversation: str) -> StreamingResponse:
+    async def events(conversation: str, request: Request) -> StreamingResponse:
+        await check_access(request, conversation)
         return await event_response(turns, conversation)
 
     @routes.post("/{conversation:path}/messages", status_code=202)
     async def send(conversation: str, request: Request) -> dict[str, str]:
+        await check_access(request, conversation)
         body = await _json_of(request)
         if "content" not in body:
             raise HTTPException(400, "the body must have a `content`")
@@ -106,6 +124,7 @@ def router(
 
     @routes.post("/{conversation:path}/stop", status_code=204)
     async def stop(conversation: str, request: Request) -> None:
+        await check_access(request, conversation)
         body = await _json_of(request)
         with _http_errors():
             await turns.stop(conversation, body.get("id"), key=body.get("key"))
