@@ -42,11 +42,12 @@ export function vouch(address: string, options: NodeOptions = {}): Promise<NodeS
  */
 export async function salvage(
   address: string,
-  order: Salvage,
+  order: Partial<Salvage>,
   options: NodeOptions = {},
 ): Promise<NodeStatus> {
   // An order that can't be encoded must fail here, and not when the socket is ready.
-  return ask(address, { $case: "salvage", value: Salvage.decode(Salvage.encode(order).finish()) }, options);
+  const bytes = Salvage.encode({ ...Salvage.decode(new Uint8Array()), ...order }).finish();
+  return ask(address, { $case: "salvage", value: Salvage.decode(bytes) }, options);
 }
 
 async function ask(address: string, question: RequestKind, options: NodeOptions): Promise<NodeStatus> {

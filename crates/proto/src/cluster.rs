@@ -28,6 +28,14 @@ impl Cluster {
         node.0 <= self.last_node && self.member(node).is_none()
     }
 
+    /// Notes that this cluster is restored in the place of others. Their nodes stop when they meet one of its nodes, and
+    /// their clients end.
+    pub fn replace(&mut self, ids: impl IntoIterator<Item = u64>) {
+        self.replaced_ids.extend(ids.into_iter().filter(|&id| id != self.id));
+        self.replaced_ids.sort_unstable();
+        self.replaced_ids.dedup();
+    }
+
     /// The version in which the cluster was last salvaged, or 0.
     pub fn salvaged_version(&self) -> u64 {
         self.shard(ShardId::CONTROL).map_or(0, |control| control.salvaged_version)

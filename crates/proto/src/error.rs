@@ -8,7 +8,7 @@ use crate::{Code, Error};
 impl Error {
     /// An error that says more than its code's usual words.
     pub fn new(code: Code, message: impl Into<String>) -> Error {
-        Error { code: code.into(), message: message.into() }
+        Error { code: code.into(), message: message.into(), replaced_by: None }
     }
 }
 

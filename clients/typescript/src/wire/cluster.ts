@@ -14,6 +14,10 @@ export interface Cluster {
   lastNode: number;
   healAfter: bigint;
   topicsVersion: bigint;
+  epoch: bigint;
+  replacedIds: bigint[];
+  replacedEpochs: bigint[];
+  survivingDisks: bigint[];
 }
 
 export interface Member {
@@ -97,6 +101,8 @@ export interface Salvage {
   lost: number[];
   sources: Source[];
   doubted: number[];
+  salvaged: Cluster | undefined;
+  survivingDisks: bigint[];
 }
 
 export interface Source {
@@ -116,6 +122,10 @@ function createBaseCluster(): Cluster {
     lastNode: 0,
     healAfter: 0n,
     topicsVersion: 0n,
+    epoch: 0n,
+    replacedIds: [],
+    replacedEpochs: [],
+    survivingDisks: [],
   };
 }
 
@@ -159,6 +169,42 @@ export const Cluster: MessageFns<Cluster> = {
         throw new globalThis.Error("value provided for field message.topicsVersion of type uint64 too large");
       }
       writer.uint32(72).uint64(message.topicsVersion);
+    }
+    if (message.epoch !== 0n) {
+      if (BigInt.asUintN(64, message.epoch) !== message.epoch) {
+        throw new globalThis.Error("value provided for field message.epoch of type fixed64 too large");
+      }
+      writer.uint32(81).fixed64(message.epoch);
+    }
+    if (message.replacedIds.length !== 0) {
+      writer.uint32(90).fork();
+      for (const v of message.replacedIds) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field replacedIds of type fixed64 is too large");
+        }
+        writer.fixed64(v);
+      }
+      writer.join();
+    }
+    if (message.replacedEpochs.length !== 0) {
+      writer.uint32(98).fork();
+      for (const v of message.replacedEpochs) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field replacedEpochs of type fixed64 is too large");
+        }
+        writer.fixed64(v);
+      }
+      writer.join();
+    }
+    if (message.survivingDisks.length !== 0) {
+      writer.uint32(106).fork();
+      for (const v of message.survivingDisks) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field survivingDisks of type fixed64 is too large");
+        }
+        writer.fixed64(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -247,6 +293,68 @@ export const Cluster: MessageFns<Cluster> = {
 
             message.topicsVersion = reader.uint64() as bigint;
             continue;
+          }
+          case 10: {
+            if (tag !== 81) {
+              break;
+            }
+
+            message.epoch = reader.fixed64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag === 89) {
+              message.replacedIds.push(reader.fixed64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 90) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.replacedIds.push(reader.fixed64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 12: {
+            if (tag === 97) {
+              message.replacedEpochs.push(reader.fixed64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 98) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.replacedEpochs.push(reader.fixed64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 13: {
+            if (tag === 105) {
+              message.survivingDisks.push(reader.fixed64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 106) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.survivingDisks.push(reader.fixed64() as bigint);
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -1285,7 +1393,15 @@ export const TopicChange: MessageFns<TopicChange> = {
 };
 
 function createBaseSalvage(): Salvage {
-  return { clusterId: 0n, clusterVersion: 0n, lost: [], sources: [], doubted: [] };
+  return {
+    clusterId: 0n,
+    clusterVersion: 0n,
+    lost: [],
+    sources: [],
+    doubted: [],
+    salvaged: undefined,
+    survivingDisks: [],
+  };
 }
 
 export const Salvage: MessageFns<Salvage> = {
@@ -1316,6 +1432,19 @@ export const Salvage: MessageFns<Salvage> = {
       writer.uint32(42).fork();
       for (const v of message.doubted) {
         writer.uint32(v);
+      }
+      writer.join();
+    }
+    if (message.salvaged !== undefined) {
+      Cluster.encode(message.salvaged, writer.uint32(50).fork()).join();
+    }
+    if (message.survivingDisks.length !== 0) {
+      writer.uint32(58).fork();
+      for (const v of message.survivingDisks) {
+        if (BigInt.asUintN(64, v) !== v) {
+          throw new globalThis.Error("a value provided in array field survivingDisks of type fixed64 is too large");
+        }
+        writer.fixed64(v);
       }
       writer.join();
     }
@@ -1388,6 +1517,32 @@ export const Salvage: MessageFns<Salvage> = {
               const end2 = reader.uint32() + reader.pos;
               while (reader.pos < end2) {
                 message.doubted.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 6: {
+            if (tag !== 50) {
+              break;
+            }
+
+            message.salvaged = Cluster.decode(reader, reader.uint32());
+            continue;
+          }
+          case 7: {
+            if (tag === 57) {
+              message.survivingDisks.push(reader.fixed64() as bigint);
+
+              continue;
+            }
+
+            if (tag === 58) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.survivingDisks.push(reader.fixed64() as bigint);
               }
 
               continue;

@@ -1211,6 +1211,7 @@ export function replicaStatus_RepairToNumber(object: ReplicaStatus_Repair): numb
 export interface Error {
   code: Code;
   message: string;
+  replacedBy?: bigint | undefined;
 }
 
 function createBaseClientFrame(): ClientFrame {
@@ -7137,7 +7138,7 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
 };
 
 function createBaseError(): Error {
-  return { code: Code.UNSPECIFIED, message: "" };
+  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined };
 }
 
 export const Error: MessageFns<Error> = {
@@ -7147,6 +7148,12 @@ export const Error: MessageFns<Error> = {
     }
     if (message.message !== "") {
       writer.uint32(18).string(message.message);
+    }
+    if (message.replacedBy !== undefined) {
+      if (BigInt.asUintN(64, message.replacedBy) !== message.replacedBy) {
+        throw new globalThis.Error("value provided for field message.replacedBy of type fixed64 too large");
+      }
+      writer.uint32(25).fixed64(message.replacedBy);
     }
     return writer;
   },
@@ -7178,6 +7185,14 @@ export const Error: MessageFns<Error> = {
             }
 
             message.message = reader.string();
+            continue;
+          }
+          case 3: {
+            if (tag !== 25) {
+              break;
+            }
+
+            message.replacedBy = reader.fixed64() as bigint;
             continue;
           }
         }

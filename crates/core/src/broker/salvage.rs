@@ -154,7 +154,7 @@ mod tests {
             cluster_version: cluster.version,
             lost: vec![1, 2],
             sources: (0..2).map(|shard| Source { shard, node: 3, disk: DISK }).collect(),
-            doubted: Vec::new(),
+            ..Salvage::default()
         };
         let (config, node) = (Config::default(), NodeId(3));
         let start = Start { config, cluster, node, disk: DISK, seed: 0, now: Instant::ZERO, boot: None };

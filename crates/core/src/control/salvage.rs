@@ -199,7 +199,7 @@ mod tests {
             cluster_version: before.version,
             lost: vec![1, 2],
             sources,
-            doubted: Vec::new(),
+            ..Salvage::default()
         };
         describe(before, &order, now).unwrap()
     }
@@ -295,7 +295,7 @@ mod tests {
             cluster_version: before.version,
             lost: vec![1, 2],
             sources,
-            doubted: Vec::new(),
+            ..Salvage::default()
         };
         assert_eq!(describe(&before, &order, NOW).unwrap().member(NodeId(3)).unwrap().witnesses, [4]);
     }

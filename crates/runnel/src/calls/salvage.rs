@@ -62,6 +62,7 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
         lost: lost.clone(),
         sources: sources.chain([from_nothing(0)]).collect(),
         doubted,
+        ..Salvage::default()
     };
     let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
     let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;

@@ -6,7 +6,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -16,6 +16,10 @@ class Cluster(_message.Message):
     LAST_NODE_FIELD_NUMBER: _ClassVar[int]
     HEAL_AFTER_FIELD_NUMBER: _ClassVar[int]
     TOPICS_VERSION_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    REPLACED_IDS_FIELD_NUMBER: _ClassVar[int]
+    REPLACED_EPOCHS_FIELD_NUMBER: _ClassVar[int]
+    SURVIVING_DISKS_FIELD_NUMBER: _ClassVar[int]
     id: int
     version: int
     members: _containers.RepeatedCompositeFieldContainer[Member]
@@ -25,7 +29,11 @@ class Cluster(_message.Message):
     last_node: int
     heal_after: int
     topics_version: int
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ...) -> None: ...
+    epoch: int
+    replaced_ids: _containers.RepeatedScalarFieldContainer[int]
+    replaced_epochs: _containers.RepeatedScalarFieldContainer[int]
+    surviving_disks: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version", "emptied_version")
@@ -162,18 +170,22 @@ class TopicChange(_message.Message):
     def __init__(self, name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., add_groups: _Optional[_Iterable[str]] = ..., remove_groups: _Optional[_Iterable[str]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ...) -> None: ...
 
 class Salvage(_message.Message):
-    __slots__ = ("cluster_id", "cluster_version", "lost", "sources", "doubted")
+    __slots__ = ("cluster_id", "cluster_version", "lost", "sources", "doubted", "salvaged", "surviving_disks")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
     SOURCES_FIELD_NUMBER: _ClassVar[int]
     DOUBTED_FIELD_NUMBER: _ClassVar[int]
+    SALVAGED_FIELD_NUMBER: _ClassVar[int]
+    SURVIVING_DISKS_FIELD_NUMBER: _ClassVar[int]
     cluster_id: int
     cluster_version: int
     lost: _containers.RepeatedScalarFieldContainer[int]
     sources: _containers.RepeatedCompositeFieldContainer[Source]
     doubted: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., lost: _Optional[_Iterable[int]] = ..., sources: _Optional[_Iterable[_Union[Source, _Mapping]]] = ..., doubted: _Optional[_Iterable[int]] = ...) -> None: ...
+    salvaged: Cluster
+    surviving_disks: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, cluster_id: _Optional[int] = ..., cluster_version: _Optional[int] = ..., lost: _Optional[_Iterable[int]] = ..., sources: _Optional[_Iterable[_Union[Source, _Mapping]]] = ..., doubted: _Optional[_Iterable[int]] = ..., salvaged: _Optional[_Union[Cluster, _Mapping]] = ..., surviving_disks: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Source(_message.Message):
     __slots__ = ("shard", "node", "disk")
