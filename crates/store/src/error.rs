@@ -78,7 +78,13 @@ impl Error {
 
 /// Whether a read has failed because the device could not give the bytes, or the file system found them corrupt.
 pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+    match Errno::from_io_error(error) {
+        Some(Errno::IO | Errno::BADMSG) => true,
+        // This is how ext4 and XFS report corrupt records of their own.
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN) => true,
+        _ => false,
+    }
 }
 
 /// A failure that may be confined to one space.
@@ -104,5 +110,17 @@ impl Fault {
             Fault::Space(space, why) | Fault::Checksum(space, why) => done.push(Done::Damaged(space, why)),
         }
         Ok(())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_corrupt_file_system_is_damage_and_a_lack_of_descriptors_is_not() {
+        let is_damage = |errno: Errno| matches!(Error::reading("a file", errno.into()), Error::Damaged(_));
+        assert_eq!([Errno::IO, Errno::BADMSG, Errno::UCLEAN].map(is_damage), [true; 3]);
+        assert!(!is_damage(Errno::MFILE));
     }
 }
