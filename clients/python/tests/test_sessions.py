@@ -57,6 +57,14 @@ async def test_at_its_deadline_a_call_is_unknown_only_if_it_may_have_had_an_effe
     await stage.b.settle(client)
 
 
+async def test_an_attach_or_a_lease_that_the_node_calls_unknown_is_unknown(stage: Stage) -> None:
+    client = await stage.opened()
+    attaching, leasing = client.attach("chat"), client.lease("other")
+    for kind in ("attach", "lease"):
+        stage.a.answer(await stage.a.call(kind), unknown=error(Code.HOLD_LOST))
+    assert await failure(attaching) == await failure(leasing) == (Unknown, Code.HOLD_LOST)
+
+
 async def test_a_forgotten_session_repeats_only_what_is_safe(stage: Stage) -> None:
     client, hold = await stage.holding()
     send, look = client.send("chat", "x"), client.inspect("chat")

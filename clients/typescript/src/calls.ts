@@ -15,7 +15,7 @@ import type * as wire from "./wire/runnel.js";
 /** How long to wait before repeating a call of the library's own that an overloaded node refused. */
 const OVERLOAD_PAUSE_MS = 100;
 
-export type AnswerKind = Exclude<NonNullable<wire.Answer["kind"]>, { $case: "refused" }>;
+export type AnswerKind = Exclude<NonNullable<wire.Answer["kind"]>, { $case: "refused" | "unknown" }>;
 export type Ending = AnswerKind | RunnelError;
 export type AnswerOf<K extends AnswerKind["$case"]> = Extract<AnswerKind, { $case: K }>["value"];
 
@@ -119,6 +119,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
   }
 
   handleAnswer({ kind }: wire.Answer): void {
+    if (kind?.$case === "unknown") return this.end(new Unknown(kind.value.code, kind.value.message));
     if (kind?.$case !== "refused") {
       return this.end(kind?.$case === ANSWERS[this.kind.$case] ? kind : new Unknown("BAD_FRAME"));
     }

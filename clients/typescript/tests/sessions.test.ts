@@ -47,6 +47,17 @@ test("a new leader gets the unanswered calls in order, with their old numbers an
   );
 });
 
+test("an attach or a lease that the node calls unknown is unknown", async () => {
+  using s = await stage();
+  const calls = [s.client.attach("chat"), s.client.lease("other")];
+  await s.one.open();
+  for (const { shard, number } of [await s.one.call("attach"), await s.one.call("lease")]) {
+    const kind = { $case: "unknown", value: { code: "HOLD_LOST", message: "no position" } } as const;
+    s.one.send({ $case: "answer", value: { shard, number, kind } });
+  }
+  for (const call of calls) await rejects(call, { name: "Unknown", code: "HOLD_LOST" });
+});
+
 test("idle holds wait to be invited, and calls do not wait for them", async () => {
   using s = await stage();
   await s.hold(1);

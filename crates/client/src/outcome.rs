@@ -101,6 +101,7 @@ impl Reply {
             },
             Some(answer::Kind::Cluster(cluster)) => Reply::Cluster(Arc::new(cluster)),
             Some(answer::Kind::Refused(error)) => return Err(Failure::Refused(error)),
+            Some(answer::Kind::Unknown(error)) => return Err(Failure::Unknown(error)),
             Some(answer::Kind::Appended(appended)) => Reply::Appended(appended),
             Some(answer::Kind::Followed(followed)) => Reply::Followed(followed),
             Some(answer::Kind::Held(held)) => Reply::Leased(Box::new(held)),

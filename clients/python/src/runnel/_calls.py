@@ -111,6 +111,9 @@ class Call(Generic[T]):
             self.succeed(answer)
         elif kind == "refused" and self.pipelines is not None and answer.refused.code in _REPEATABLE:
             self.pipelines.repeat_later(self, refusal(answer.refused))
+        elif kind == "unknown":
+            cause = refusal(answer.unknown)
+            self.fail(Unknown(cause.code, cause.message))
         else:
             self.fail(refusal(answer.refused) if kind == "refused" else Unknown(Code.BAD_FRAME))
 

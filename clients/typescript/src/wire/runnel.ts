@@ -517,6 +517,7 @@ export interface Answer {
     | { $case: "refused"; value: Error }
     | { $case: "appended"; value: Appended }
     | { $case: "followed"; value: Followed }
+    | { $case: "unknown"; value: Error }
     | undefined;
 }
 
@@ -2943,6 +2944,9 @@ export const Answer: MessageFns<Answer> = {
       case "followed":
         Followed.encode(message.kind.value, writer.uint32(106).fork()).join();
         break;
+      case "unknown":
+        Error.encode(message.kind.value, writer.uint32(114).fork()).join();
+        break;
     }
     return writer;
   },
@@ -3062,6 +3066,14 @@ export const Answer: MessageFns<Answer> = {
             }
 
             message.kind = { $case: "followed", value: Followed.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 14: {
+            if (tag !== 114) {
+              break;
+            }
+
+            message.kind = { $case: "unknown", value: Error.decode(reader, reader.uint32()) };
             continue;
           }
         }

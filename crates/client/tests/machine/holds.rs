@@ -12,6 +12,20 @@ use crate::stage::{DEADLINE_MS, NOTHING, SESSION, Stage, at, config, done, held,
 const SUSPEND: HoldOperation = HoldOperation::Suspend(Suspension::For(Duration::from_secs(1)));
 
 #[test]
+fn an_attach_or_a_lease_that_the_node_calls_unknown_is_unknown() {
+    let mut stage = Stage::new(config());
+    let operations =
+        [Operation::Attach("chat".into()), Operation::Lease("other".into(), Duration::from_secs(9))];
+    let calls = operations.map(|operation| stage.call(operation));
+    stage.opened(1, 1, SESSION);
+    stage.requests();
+    for (number, call) in (1..).zip(calls) {
+        stage.answer(1, number, answer::Kind::Unknown(Code::HoldLost.into()));
+        assert_eq!(stage.outcome(call), "unknown HOLD_LOST");
+    }
+}
+
+#[test]
 fn a_failover_shows_neither_a_gap_nor_a_repeat() {
     let (mut stage, hold) = Stage::holding(config());
     stage.deliver(1, 1..=3);

@@ -408,6 +408,7 @@ fn describe(request: request::Kind) -> String {
         }
         call::Kind::Detach(_) => format!("detach {} from {}", call.token, text(&call.channel)),
         call::Kind::Suspend(_) => "suspend".into(),
+        call::Kind::Lease(_) => "lease".into(),
         call::Kind::Join(_) => "join".into(),
         call::Kind::Fail(_) => "fail".into(),
         call::Kind::Inspect(_) => "inspect".into(),

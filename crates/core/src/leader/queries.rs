@@ -318,63 +318,52 @@ impl Leading<'_> {
                 return self.refuse(connection, number, Error::new(Code::Overloaded, message));
             }
         };
-        if let (Outcome::Attached(token), Some(wanted @ Wanted { is_forbidden: true, .. })) =
-            (outcome, wanted)
-        {
-            return self.tell_forbidden_hold(asker, token, wanted);
-        }
-        if let (Outcome::Attached(token), Some(Wanted { slot, group, is_lease: true, .. })) =
-            (outcome, wanted)
-        {
-            // If it is over already, its first use is told so.
-            let record = self.state.record(slot);
-            let held = record.cursor(group).map(|cursor| record.to_held(cursor)).unwrap_or_default();
-            return self.answer(connection, number, answer::Kind::Held(Held { token: token.0, ..held }));
-        }
-        let mut why_lost = Code::HoldLost;
-        if let (Outcome::Attached(token), Some(wanted)) = (outcome, wanted) {
-            let mut record = self.state.record(wanted.slot);
-            let is_lent = record.cursor(wanted.group).is_some_and(|cursor| cursor.lent_until != 0);
-            match record.held(wanted.group, token, session) {
-                Ok(_) => return self.grant(asker, wanted, &record, Position::START, 0),
-                // An operator has paused or deleted the channel, which is no failure of a loan.
-                Err(Code::HoldLost) if wanted.deadline.is_some() => why_lost = Code::LoanEnded,
-                // And it has been lent again since.
-                Err(Code::Displaced) if wanted.deadline.is_some() && is_lent => why_lost = Code::LoanEnded,
-                Err(code) => why_lost = code,
+        match outcome {
+            Outcome::Attached(token) => self.tell_hold(asker, token, wanted),
+            Outcome::Refused(Code::BadRequest) if self.leader.shard != ShardId::CONTROL => {
+                // An outcome keeps only its code, and a channel's record gives this one for nothing else.
+                let why = "a message has been skipped or deleted, so say which one failed: pass the `round` in which \
+                           you took it, or over HTTP the holder's `offset`";
+                self.refuse(connection, number, Error::new(Code::BadRequest, why));
             }
-            // The attach took effect, and has been overtaken already.
-            let committed = record
-                .cursor(wanted.group)
-                .filter(|_| record.exists())
-                .map(|cursor| record.position(cursor.committed));
-            self.answer(
-                connection,
-                number,
-                answer::Kind::Held(Held { token: token.0, committed, ..Held::default() }),
-            );
-        } else if outcome == Outcome::Refused(Code::BadRequest) && self.leader.shard != ShardId::CONTROL {
-            // An outcome keeps only its code, and a channel's record gives this one for nothing else.
-            let why = "a message has been skipped or deleted, so say which one failed: pass the `round` in which \
-                       you took it, or over HTTP the holder's `offset`";
-            self.refuse(connection, number, Error::new(Code::BadRequest, why));
-        } else {
-            self.answer(connection, number, to_answer(outcome));
-        }
-        if let Outcome::Attached(token) = outcome {
-            self.interrupt(connection, token, Some(why_lost));
+            _ => self.answer(connection, number, to_answer(outcome)),
         }
     }
 
-    /// Answers a retried attach or lease that took effect, to a client that has since lost the right to the channel.
-    fn tell_forbidden_hold(&mut self, Asker { connection, number, .. }: Asker, token: Token, wanted: Wanted) {
-        let record = self.state.record(wanted.slot);
-        // A client can forge a fingerprint, and so pass off a call to any channel as a retry. Only the fencing token
-        // proves that the first call was to this one.
-        let (held, why_lost) = match record.cursor(wanted.group).filter(|cursor| cursor.token == token) {
-            Some(cursor) => (record.to_held(cursor), Code::Forbidden),
-            None => (Held { token: token.0, ..Held::default() }, Code::HoldLost),
+    /// Answers an attach or a lease that took effect. Its outcome has only the fencing token, so the position comes from
+    /// the record. Without one that the client may see, the call ends as unknown.
+    fn tell_hold(&mut self, asker: Asker, token: Token, wanted: Option<Wanted>) {
+        let Asker { connection, session, number, .. } = asker;
+        let found = wanted.and_then(|wanted| {
+            let record = self.state.record(wanted.slot);
+            let cursor = record.cursor(wanted.group)?;
+            // A client can forge a fingerprint, and so pass off a call to any channel as a retry. Only the fencing token
+            // proves that the first call was to this one.
+            let may_see = !wanted.is_forbidden || cursor.token == token;
+            let (held, is_lent) = (Held { token: token.0, ..record.to_held(cursor) }, cursor.lent_until != 0);
+            may_see.then_some((wanted, record, held, is_lent))
+        });
+        let Some((wanted, mut record, held, is_lent)) = found else {
+            return self.answer(connection, number, to_answer(Outcome::Attached(token)));
         };
+        if wanted.is_forbidden {
+            self.answer(connection, number, answer::Kind::Held(held));
+            return self.interrupt(connection, token, Some(Code::Forbidden));
+        }
+        if wanted.is_lease {
+            // If it is over already, its first use is told so.
+            return self.answer(connection, number, answer::Kind::Held(held));
+        }
+        let why_lost = match record.held(wanted.group, token, session) {
+            Ok(_) => return self.grant(asker, wanted, &record, Position::START, 0),
+            // An operator has paused or deleted the channel, which is no failure of a loan.
+            Err(Code::HoldLost) if wanted.deadline.is_some() => Code::LoanEnded,
+            // And it has been lent again since.
+            Err(Code::Displaced) if wanted.deadline.is_some() && is_lent => Code::LoanEnded,
+            Err(code) => code,
+        };
+        // The attach took effect, and has been overtaken already.
+        let held = Held { token: token.0, committed: held.committed, ..Held::default() };
         self.answer(connection, number, answer::Kind::Held(held));
         self.interrupt(connection, token, Some(why_lost));
     }
@@ -464,7 +453,11 @@ pub(super) fn to_answer(outcome: Outcome) -> answer::Kind {
         Outcome::Done => answer::Kind::Done(Empty {}),
         Outcome::Sent(position) => answer::Kind::Sent(position),
         Outcome::Appended(receipt) => answer::Kind::Appended(receipt.into()),
-        Outcome::Attached(token) => answer::Kind::Held(Held { token: token.0, ..Held::default() }),
+        Outcome::Attached(_) => {
+            let why =
+                "the hold is over, and its group has gone or the access token no longer grants the channel";
+            answer::Kind::Unknown(Error::new(Code::HoldLost, why))
+        }
         Outcome::Paused { suspended_until, retry_at, attempts, parked } => {
             answer::Kind::Paused(Paused { suspended_until, retry_at, attempts, parked })
         }

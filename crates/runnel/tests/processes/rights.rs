@@ -390,50 +390,72 @@ async fn with_fewer_rights_deliveries_stop_and_a_retry_still_learns_its_outcome(
     assert_eq!(narrow.call("a", token, call::Kind::Detach(Empty {})), Err(Code::Forbidden));
 }
 
-/// Makes a call that holds the channel "a", and retries it under a token for another channel. If `is_displaced`,
-/// another client attaches in between. Gives the first answer, the second, and the reason why the hold has ended.
-async fn retry_with_fewer_rights(kind: call::Kind, is_displaced: bool) -> (wire::Held, wire::Held, Code) {
+/// What happens between a call that holds a channel and its retry.
+#[derive(Clone, Copy, PartialEq)]
+enum Meanwhile {
+    RightIsLost,
+    RightAndHoldAreLost,
+    GroupIsRemoved,
+}
+
+fn holding_calls() -> [call::Kind; 2] {
+    [call::Kind::Attach(Default::default()), call::Kind::Lease(60_000)]
+}
+
+/// Makes a call that holds the channel "a", and retries it. Gives both answers, and why the hold has ended if the
+/// second answer gave it.
+async fn retry(kind: call::Kind, meanwhile: Meanwhile) -> (wire::Held, answer::Kind, Option<Code>) {
     let guarded = Guarded::start(1, &[]);
     let (owner, hello) = (guarded.cluster.client().await, hello_with(&guarded.token("alice", &talk(""))));
     let position = owner.send("a", "read").await.unwrap();
     let reader = owner.attach("a").await.unwrap();
     reader.commit(position).await.unwrap();
-    let call = |session: &mut Session| match session.call("a", 0, kind.clone()) {
-        Ok(answer::Kind::Held(held)) => held,
-        other => panic!("the call was answered with {other:?}"),
-    };
-    let mut wide = guarded.session(&hello, SHARD, "");
-    let first = call(&mut wide);
+    let mut first_session = guarded.session(&hello, SHARD, "");
+    let Ok(answer::Kind::Held(first)) = first_session.call("a", 0, kind.clone()) else { panic!("no hold") };
     assert_eq!(first.committed, Some(position));
-    let _successor = if is_displaced { Some(owner.attach("a").await.unwrap()) } else { None };
 
-    let hello = Hello { access_token: guarded.token("alice", &talk("b")), ..hello };
-    let mut narrow = guarded.session(&hello, SHARD, "");
-    let second = call(&mut narrow);
+    let is_displaced = meanwhile == Meanwhile::RightAndHoldAreLost;
+    let _successor = if is_displaced { Some(owner.attach("a").await.unwrap()) } else { None };
+    let hello = if meanwhile == Meanwhile::GroupIsRemoved {
+        let (add_groups, remove_groups) = (vec!["other".into()], vec!["default".into()]);
+        let change = TopicChange { name: "default".into(), add_groups, remove_groups, ..Default::default() };
+        owner.set_topic(change).await.unwrap();
+        hello
+    } else {
+        Hello { access_token: guarded.token("alice", &talk("b")), ..hello }
+    };
+    let mut session = guarded.session(&hello, SHARD, "");
+    let second = session.call("a", 0, kind).expect("a call that took effect is not refused");
     let lost =
         |event: &event::Kind| if let event::Kind::Interrupt(it) = event { it.lost.clone() } else { None };
-    (first, second, narrow.socket.expect(lost).code())
+    let why_lost = matches!(second, answer::Kind::Held(_)).then(|| session.socket.expect(lost).code());
+    (first, second, why_lost)
+}
+
+#[track_caller]
+fn assert_unknown(answer: answer::Kind) {
+    assert!(matches!(&answer, answer::Kind::Unknown(error) if error.code() == Code::HoldLost), "{answer:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retried_attach_or_lease_with_fewer_rights_learns_its_true_position() {
-    for kind in [call::Kind::Attach(Default::default()), call::Kind::Lease(60_000)] {
-        let (first, second, why_lost) = retry_with_fewer_rights(kind, false).await;
-        assert_eq!((second, why_lost), (first, Code::Forbidden));
+    for kind in holding_calls() {
+        let (first, second, why_lost) = retry(kind, Meanwhile::RightIsLost).await;
+        assert_eq!((second, why_lost), (answer::Kind::Held(first), Some(Code::Forbidden)));
     }
 }
 
 /// The leader cannot tell such a retry from a forged one that names somebody else's channel.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retry_with_fewer_rights_learns_nothing_of_a_channel_that_it_does_not_hold() {
-    let (first, second, why_lost) =
-        retry_with_fewer_rights(call::Kind::Attach(Default::default()), true).await;
-    assert_eq!((second, why_lost), (wire::Held { token: first.token, ..Default::default() }, Code::HoldLost));
+    for kind in holding_calls() {
+        assert_unknown(retry(kind, Meanwhile::RightAndHoldAreLost).await.1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the position is missing")]
-async fn a_displaced_retry_with_fewer_rights_learns_its_position() {
-    let (first, second, _) = retry_with_fewer_rights(call::Kind::Attach(Default::default()), true).await;
-    assert_eq!(second.committed, first.committed, "the position is missing");
+async fn a_retried_attach_or_lease_whose_group_has_gone_ends_as_unknown() {
+    for kind in holding_calls() {
+        assert_unknown(retry(kind, Meanwhile::GroupIsRemoved).await.1);
+    }
 }

@@ -358,7 +358,7 @@ class Call(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., elapsed: _Optional[int] = ..., untaken: bool = ..., on_behalf_of: _Optional[bytes] = ..., lease_condition: _Optional[_Union[LeaseCondition, _Mapping]] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed")
+    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed", "unknown")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     SENT_FIELD_NUMBER: _ClassVar[int]
@@ -372,6 +372,7 @@ class Answer(_message.Message):
     REFUSED_FIELD_NUMBER: _ClassVar[int]
     APPENDED_FIELD_NUMBER: _ClassVar[int]
     FOLLOWED_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     shard: int
     number: int
     sent: Position
@@ -385,7 +386,8 @@ class Answer(_message.Message):
     refused: Error
     appended: Appended
     followed: Followed
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ..., appended: _Optional[_Union[Appended, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ...) -> None: ...
+    unknown: Error
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ..., appended: _Optional[_Union[Appended, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., unknown: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Position(_message.Message):
     __slots__ = ("life", "seq")
