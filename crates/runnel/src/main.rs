@@ -8,6 +8,7 @@ mod demo;
 mod dev;
 mod exit;
 mod log;
+mod migrate;
 mod output;
 mod serve;
 mod token;
@@ -29,6 +30,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one node
     Serve(serve::Args),
+    /// Convert a stopped node's data folder from disk format 2
+    Migrate(migrate::Args),
     /// Make and renew a cluster's TLS certificates
     Certs(certs::Args),
     /// Make access tokens, and the keys that sign them
@@ -55,6 +58,7 @@ fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Dev(args) => dev::run(args)?,
         Command::Serve(args) => serve::run(args)?,
+        Command::Migrate(args) => migrate::run(args)?,
         Command::Certs(args) => certs::run(args)?,
         Command::Token(args) => token::run(args)?,
         Command::Call(command) => calls::run(command)?,

@@ -45,8 +45,8 @@ pub enum Error {
     NewerFormat(u32),
     /// A release wrote the folder that is too long ago.
     #[error(
-        "the data folder has format {0}, and this runnel reads format {DISK_FORMAT}; nothing has been changed. \
-         Start the earlier release that wrote it, and upgrade one release at a time"
+        "the data folder has format {0}, and this runnel reads format {DISK_FORMAT}; nothing has been changed. {remedy}",
+        remedy = if *.0 == 2 { "Convert it with `runnel migrate`" } else { "Start the earlier release that wrote it" }
     )]
     OlderFormat(u32),
     /// Something has passed its checksum, so it is as it was written, and is not in the folder's format.

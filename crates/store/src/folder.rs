@@ -82,14 +82,19 @@ impl Identity {
         [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
     }
 
-    fn from_file(bytes: &[u8]) -> Result<Identity, Error> {
+    /// Checks an identity file of any format, and returns that format and the encoded identity.
+    pub(crate) fn unseal(bytes: &[u8]) -> Result<(u32, &[u8]), Error> {
         let damaged = || Error::Damaged("the identity file fails its checksum".into());
         let (checksum, body) = bytes.split_first_chunk().ok_or_else(damaged)?;
         let (format, message) = body.split_first_chunk().ok_or_else(damaged)?;
         if u32::from_le_bytes(*checksum) != crc32fast::hash(body) {
             return Err(damaged());
         }
-        let found = u32::from_le_bytes(*format);
+        Ok((u32::from_le_bytes(*format), message))
+    }
+
+    fn from_file(bytes: &[u8]) -> Result<Identity, Error> {
+        let (found, message) = Identity::unseal(bytes)?;
         match DISK_FORMAT.agree(Versions::only(found)) {
             Err(Misfit::TooNew) => Err(Error::NewerFormat(found)),
             Err(Misfit::TooOld) => Err(Error::OlderFormat(found)),

@@ -64,6 +64,8 @@ mod serve;
 mod sessions;
 mod status;
 mod stopping;
+#[cfg(target_os = "linux")]
+mod stored;
 mod stream_access;
 mod streams;
 mod tls;

@@ -9,7 +9,7 @@ mod recovery;
 mod writer;
 
 pub use buffer::{Batch, LogBuffer};
-pub use frame::{ENTRY_TRAILER_BYTES, Secret, strip_entry_trailer};
+pub use frame::{ENTRY_TRAILER_BYTES, Secret, decode_appends, strip_entry_trailer};
 pub use recovery::{check, create, find_replay_start, recover};
 pub use writer::LogWriter;
 

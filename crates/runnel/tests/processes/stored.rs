@@ -1,0 +1,197 @@
+//! Real data folders of earlier formats open whole, as they are or through `runnel migrate`.
+//!
+//! `scripts/record-folders` wrote each archive in `tests/folders`, with the answers that the build of that time gave.
+//! The folders name fixed ports, so the nodes run in a network namespace.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use runnel_bench::cluster::disk;
+use runnel_client::{Channel, Client};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::isolation::isolated;
+use crate::harness::program::{Ended, Running, run, runnel};
+use crate::harness::until;
+use crate::harness::web::{Scrape, expect};
+
+const PORTS: [u16; 3] = [7400, 7401, 7402];
+const JOIN: &str = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+
+fn unpack(name: &str) -> TempDir {
+    let root = tempfile::tempdir().unwrap();
+    let archive = format!("{}/tests/folders/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    assert!(tar.args(["--no-same-owner", "-xzf", &archive]).current_dir(&root).status().unwrap().success());
+    root
+}
+
+fn checksums(folder: &Path) -> Vec<(u32, PathBuf)> {
+    disk::files(folder).into_iter().map(|file| (crc32fast::hash(&fs::read(&file).unwrap()), file)).collect()
+}
+
+async fn migrate(root: &Path, from: &str, to: &str) -> Ended {
+    run(runnel(&format!("migrate --from {from} --to {to}")).current_dir(root)).await
+}
+
+fn serve(folders: &Path, port: u16) -> Running {
+    let addresses = format!("--listen 127.0.0.1:{port} --http 127.0.0.1:{} --join {JOIN}", port + 80);
+    Running::start(runnel(&format!("serve --data {port} {addresses}")).current_dir(folders))
+}
+
+async fn call(words: &str) -> Ended {
+    run(&mut runnel(&format!("{words} --json --deadline 50s"))).await
+}
+
+async fn until_healthy() {
+    until("the cluster is healthy", async || {
+        let status = call("cluster status").await;
+        status.status == Some(0) && status.json()["healthy"] == true
+    })
+    .await;
+}
+
+/// Later builds may say more, and any node may lead.
+#[track_caller]
+fn assert_says_the_same(today: &Value, then: &Value) {
+    match (today, then) {
+        (_, Value::Object(fields)) => fields
+            .iter()
+            .filter(|(name, _)| *name != "leader")
+            .for_each(|(name, value)| assert_says_the_same(&today[name], value)),
+        (Value::Array(today), Value::Array(then)) if today.len() == then.len() => {
+            today.iter().zip(then).for_each(|(today, then)| assert_says_the_same(today, then));
+        }
+        _ => assert_eq!(today, then),
+    }
+}
+
+async fn assert_recorded_answers(answers: &[Value]) {
+    for answer in answers {
+        let channel = format!("{} --topic {}", answer["channel"], answer["topic"]);
+        let messages = call(&format!("read {channel}")).await.json_lines();
+        assert_says_the_same(&messages.into(), &answer["messages"]);
+        assert_says_the_same(&call(&format!("channel inspect {channel}")).await.json(), &answer["inspect"]);
+    }
+}
+
+/// What the records keep besides their messages must still decide calls.
+async fn assert_calls_go_on(answers: &[Value]) {
+    let append = |status, epoch, seq| {
+        let producer = [("Producer-Id", "writer"), ("Producer-Epoch", epoch), ("Producer-Seq", seq)];
+        let headers = [&producer[..], &[("Content-Type", "application/json")]].concat();
+        expect(status, ([127, 0, 0, 1], 7480).into(), "POST /v1/stream/produced", &headers, "7");
+    };
+    append(204, "2", "2");
+    append(403, "1", "0");
+    append(409, "2", "4");
+    append(200, "2", "3");
+
+    // The channel's 21 messages take about 1 KiB.
+    call("topic set streams --max-unread-bytes 800").await.ok();
+    call("send '会話 1' more --topic streams").await.failed(3, "LIMIT_REACHED");
+    call("topic set streams --max-unread-bytes 1500").await.ok();
+    call("send '会話 1' more --topic streams").await.ok();
+
+    let client = Client::connect([JOIN.split(',').next().unwrap()]).await.unwrap();
+    let sent = client.send(Channel::new("of-9").in_topic("chat"), "tenth").await.unwrap();
+    assert_eq!(sent.seq, 10);
+    assert_eq!(call("consume of-9 --topic chat --group audit -n 1").await.json()["body"], "tenth");
+    assert_eq!(call("consume of-9 --topic chat --group agent -n 1").await.json()["body"], "of-9 says 5!!!!!");
+    assert_eq!(call("work --topic brief --group agent -n 1").await.json()["body"], "aged says 5!!!!!");
+
+    let in_chat = answers.iter().filter(|answer| answer["topic"] == "chat").count() as f64;
+    let http = PORTS.map(|port| ([127, 0, 0, 1], port + 80).into());
+    until("the channels are counted", async || {
+        let is_of_chat = |name: &str| name.starts_with("runnel_live_channels{") && name.contains("\"chat\"");
+        Scrape::of(&http).0.iter().filter(|(name, _)| is_of_chat(name)).map(|it| it.1).sum::<f64>() == in_chat
+    })
+    .await;
+}
+
+async fn assert_opens_whole(root: &Path, folders: &Path) {
+    let answers: Vec<Value> = serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
+    let mut nodes = Vec::from(PORTS.map(|port| serve(folders, port)));
+    until_healthy().await;
+    assert_recorded_answers(&answers).await;
+    assert!(PORTS.iter().all(|port| !folders.join(format!("{port}/set-aside")).exists()));
+
+    // Each of the first two copies is replaced in turn, so the data outlasts transfers and restarts in the new format.
+    for port in &PORTS[..2] {
+        drop(nodes.remove(0));
+        disk::wipe(&folders.join(port.to_string())).unwrap();
+        nodes.push(serve(folders, *port));
+        until_healthy().await;
+    }
+    nodes.clear();
+    nodes.extend(PORTS.map(|port| serve(folders, port)));
+    until_healthy().await;
+    assert_recorded_answers(&answers).await;
+    assert_calls_go_on(&answers).await;
+}
+
+async fn assert_migrates_whole(name: &str) {
+    let root = unpack(name);
+    for port in PORTS {
+        let old = root.path().join(port.to_string());
+        let before = checksums(&old);
+        serve(root.path(), port).end().await.failed(1, "runnel migrate");
+        assert!(
+            migrate(root.path(), &port.to_string(), &format!("new/{port}")).await.ok().contains("5 replicas")
+        );
+        assert!(checksums(&old) == before, "the old folder has changed");
+    }
+    assert_opens_whole(root.path(), &root.path().join("new")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killed_folders_of_format_5_open_as_they_are() {
+    isolated(async |_| {
+        let root = unpack("format-5-4c8de10f");
+        assert_opens_whole(root.path(), root.path()).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_2_are_migrated() {
+    isolated(async |_| assert_migrates_whole("format-2-b01cabf").await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_earliest_folders_of_format_2_are_migrated() {
+    isolated(async |_| assert_migrates_whole("format-2-04d0cee").await).await;
+}
+
+#[tokio::test]
+async fn calls_beyond_a_checkpoint_of_format_2_are_never_dropped() {
+    let root = unpack("format-2-b01cabf-killed");
+    migrate(root.path(), "7400", "new").await.failed(1, "calls that no checkpoint has yet");
+    assert_eq!(fs::read_dir(root.path().join("new")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_migration_refuses_what_it_cannot_convert_or_would_harm() {
+    let (root, later) = (unpack("format-2-b01cabf"), unpack("format-5-4c8de10f"));
+    let root = root.path();
+    migrate(later.path(), "7400", "new").await.failed(1, "has format 5");
+    migrate(root, "nowhere", "new").await.failed(1, "not a Runnel data folder");
+    for target in ["7401", "7400", "7400/inside/new"] {
+        migrate(root, "7400", target).await.failed(1, "must be a new or empty folder outside the old one");
+    }
+
+    let lock = fs::File::open(root.join("7400/lock")).unwrap();
+    lock.lock().unwrap();
+    migrate(root, "7400", "new").await.failed(1, "a node is running");
+
+    let kept = disk::files(&root.join("7401/log")).into_iter();
+    for file in kept.filter(|file| file.extension() == Some("kept".as_ref())) {
+        let mut bytes = fs::read(&file).unwrap();
+        memchr::memmem::find(&bytes, b"of-1200 says 700").into_iter().for_each(|at| bytes[at] ^= 1);
+        fs::write(file, bytes).unwrap();
+    }
+    migrate(root, "7401", "new").await.failed(1, "\"of-1200\" fails its checksum");
+    assert_eq!(fs::read_dir(root.join("new")).unwrap().count(), 0);
+}
