@@ -32,6 +32,7 @@ pub mod ids;
 mod leader;
 pub mod message;
 pub mod notes;
+pub mod offline;
 pub mod peer;
 pub mod placement;
 mod replica;

@@ -60,6 +60,16 @@ impl<'a> Stored<'a> {
         Stored::encode_with(out, topic, channel, time, |_| {});
     }
 
+    /// Appends a message again, from its [`Stored::content`].
+    pub fn encode_content(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime, content: &[u8]) {
+        Stored::encode_with(out, topic, channel, time, |out| out.extend_from_slice(content));
+    }
+
+    /// Its headers and body, as they are encoded. A tombstone has no content.
+    pub fn content(&self) -> &'a [u8] {
+        self.content
+    }
+
     /// Whether this stands for a message that is lost. [`Stored::to_wire`] refuses it.
     pub fn is_tombstone(&self) -> bool {
         self.content.is_empty()

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use runnel_auth::Verifier;
 use runnel_core::config::PerConnection;
 use runnel_core::control::{self, MAX_MEMBERS, MAX_SHARDS};
+use runnel_proto::wire::Member;
 use runnel_tls::Credentials;
 
 use crate::{Error, Limits};
@@ -113,6 +114,27 @@ impl Config {
         };
         Err(Error::Config(problem))
     }
+}
+
+/// Refuses the founders of a restored cluster, if nodes could not start with their addresses and zones.
+pub fn check_founders(founders: &[Member]) -> Result<(), Error> {
+    for (at, Member { address, zone, .. }) in founders.iter().enumerate() {
+        let problem = if !has_fixed_port(address) {
+            format!("{address:?} is not HOST:PORT with a fixed port")
+        } else if is_wildcard(address) && founders.len() > 1 {
+            format!("other nodes can't reach a node at {address}; give the address that it will advertise")
+        } else if founders[..at].iter().any(|earlier| earlier.address == *address) {
+            format!("{address} is named twice")
+        } else if at >= MAX_MEMBERS {
+            format!("a cluster can have {MAX_MEMBERS} nodes")
+        } else if let Err(error) = control::check_applicant(address, zone) {
+            error.message
+        } else {
+            continue;
+        };
+        return Err(Error::Config(problem));
+    }
+    Ok(())
 }
 
 fn has_fixed_port(address: &str) -> bool {

@@ -42,7 +42,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
 
-pub use config::Config;
+pub use config::{Config, check_founders};
 use founding::Aim;
 pub use init::{InitError, init};
 pub use limits::{Limits, Sockets};

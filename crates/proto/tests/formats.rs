@@ -28,7 +28,7 @@ fn formats_of(file: &str) -> &'static [&'static str] {
         &["client", "node", "disk"]
     } else if is_in(&["node/src/", "core/src/peer", "store/src/transfer/"]) {
         &["node"]
-    } else if is_in(&["store/src/", "core/src/notes"]) {
+    } else if is_in(&["archive/src/", "store/src/", "core/src/notes"]) {
         &["disk"]
     } else {
         &["node", "disk"]
@@ -81,7 +81,7 @@ fn format_items(source: &str, is_proto: bool) -> Vec<(String, String)> {
 /// For each format, a line for each name: its file, the name, and a checksum of its items.
 fn fingerprints() -> BTreeMap<&'static str, BTreeSet<String>> {
     let mut formats = BTreeMap::<_, BTreeSet<_>>::new();
-    let folders = ["proto/proto", "proto/src", "core/src", "store/src", "node/src"];
+    let folders = ["proto/proto", "proto/src", "core/src", "store/src", "node/src", "archive/src"];
     for path in folders.into_iter().flat_map(|folder| files(crates().join(folder))) {
         let file = path.strip_prefix(crates()).unwrap().to_str().unwrap();
         if !file.ends_with(".rs") && !file.ends_with(".proto") {

@@ -1,6 +1,7 @@
 //! The one binary: a node, a cluster to play with, a client for people and scripts, and the tools that
 //! measure and judge a cluster. `docs/cli.md` describes the commands.
 
+mod backup;
 mod calls;
 mod certs;
 mod check;
@@ -32,6 +33,10 @@ enum Command {
     Serve(serve::Args),
     /// Convert a stopped node's data folder from disk format 2
     Migrate(migrate::Args),
+    /// Write a portable backup from stopped nodes' folders, or from one node's snapshot
+    Backup(backup::BackupArgs),
+    /// Found a new cluster from a backup, offline
+    Restore(backup::RestoreArgs),
     /// Make and renew a cluster's TLS certificates
     Certs(certs::Args),
     /// Make access tokens, and the keys that sign them
@@ -59,6 +64,8 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dev(args) => dev::run(args)?,
         Command::Serve(args) => serve::run(args)?,
         Command::Migrate(args) => migrate::run(args)?,
+        Command::Backup(args) => return backup::back_up(args),
+        Command::Restore(args) => backup::restore(args)?,
         Command::Certs(args) => certs::run(args)?,
         Command::Token(args) => token::run(args)?,
         Command::Call(command) => calls::run(command)?,

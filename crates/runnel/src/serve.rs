@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tracing_subscriber::EnvFilter;
 
-const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
+pub const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 const DEFAULT_HTTP_CONNECTIONS: u32 = 50_000;
 /// At `info` the index's library reports every checkpoint.
 const DEFAULT_LOG: &str = "info,lsm_tree=warn";
@@ -407,7 +407,7 @@ fn log_to_stderr(format: LogFormat) -> Result<()> {
 }
 
 /// Every client keeps a connection to every node, and the usual soft limit is 1,024.
-fn raise_open_file_limit() {
+pub fn raise_open_file_limit() {
     let Rlimit { current: Some(current), maximum } = getrlimit(Resource::Nofile) else { return };
     let wanted = maximum.unwrap_or(OPEN_FILES_WITHOUT_CEILING).max(current);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum }) {

@@ -26,11 +26,11 @@ use crate::store::{Opened, Store};
 /// The format that this release writes. A folder of an earlier one is stamped with it when it is opened.
 const FORMAT: u32 = DISK_FORMAT.newest;
 
-const LOCK: &str = "lock";
-const IDENTITY: &str = "identity";
+pub(crate) const LOCK: &str = "lock";
+pub(crate) const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
-const LOG: &str = "log";
-const INDEX: &str = "index";
+pub(crate) const LOG: &str = "log";
+pub(crate) const INDEX: &str = "index";
 /// While this file exists, no node starts on the folder. It says why.
 const UNDONE: &str = "undone";
 /// An empty file, which says that another machine has answered at this node's address. It is apart from the identity,
@@ -93,7 +93,7 @@ impl Identity {
         Ok((u32::from_le_bytes(*format), message))
     }
 
-    fn from_file(bytes: &[u8]) -> Result<Identity, Error> {
+    pub(crate) fn from_file(bytes: &[u8]) -> Result<Identity, Error> {
         let (found, message) = Identity::unseal(bytes)?;
         match DISK_FORMAT.agree(Versions::only(found)) {
             Err(Misfit::TooNew) => Err(Error::NewerFormat(found)),
@@ -452,7 +452,7 @@ fn names(path: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
-fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

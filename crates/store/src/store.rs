@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use runnel_core::ids::SpaceId;
 use runnel_core::storage::{Done, Job, Missing, Recovered, Room, RoomWanted};
 
 use crate::catalog::{self, Catalog};
@@ -20,6 +21,7 @@ use crate::reclaim::{Gauge, Reclaimer, measure_room};
 use crate::scrub::{Scrubber, Survey};
 use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
+use crate::stopped::SpaceReader;
 use crate::transfer::{Exports, Imports};
 use crate::{checkpoint, read};
 
@@ -206,6 +208,16 @@ impl Store {
     pub fn scrub(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
         self.survey(false)?;
         self.scrubber.lock().step(&self.parts, done)
+    }
+
+    /// A space's last checkpoint, if it has one. Nothing may be reclaimed while it is read.
+    pub fn read_space(&self, space: SpaceId) -> Option<SpaceReader> {
+        SpaceReader::new(self.parts.clone(), space)
+    }
+
+    /// Whether less is free than a node needs in order to take sends.
+    pub(crate) fn is_short_of_room(&self) -> Result<bool, Error> {
+        Ok(self.parts.disk.free_bytes()? < self.parts.options.min_free_bytes)
     }
 
     /// How much the log has written since the start.

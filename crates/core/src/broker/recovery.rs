@@ -13,6 +13,7 @@ use crate::history::Runs;
 use crate::host::{Clock, Host};
 use crate::ids::SpaceId;
 use crate::notes::Note;
+use crate::offline::{StoppedNode, StoppedReplica};
 use crate::replica::{Replay, Replica};
 use crate::storage::{Logged, Recovered};
 use crate::witness::Witnessing;
@@ -161,5 +162,13 @@ impl Broker {
         broker.witnessing.follow(&broker.host.cluster, broker.host.node);
         broker.spread_cluster();
         Ok(broker)
+    }
+
+    /// Takes apart a broker that has only been started.
+    pub(crate) fn into_stopped(self) -> StoppedNode {
+        let replicas = self.replicas.all.into_iter().flatten();
+        let replicas =
+            replicas.map(|replica| StoppedReplica::new(replica.identity(), replica.state)).collect();
+        StoppedNode { cluster: self.host.cluster, replicas, next_space: self.host.next_space }
     }
 }

@@ -32,11 +32,11 @@ pub(crate) const GENERATION_LEAP: u64 = 100_000;
 const MAX_EXACT: u64 = 1 << 53;
 /// A salvage leaves room for so many topics and groups that the survivors have not heard of, and for at least half as
 /// many nodes.
-const IDS: u32 = 1_000;
+pub(crate) const IDS: u32 = 1_000;
 
 /// The number from which a generation that begins `now` counts. No shard gives out a million of anything in each second,
 /// so earlier generations have stayed below it. A clock that is plainly wrong is not used.
-fn first_version(before: &Cluster, now: LogTime) -> u64 {
+pub(crate) fn first_version(before: &Cluster, now: LogTime) -> u64 {
     match now.saturating_mul(1_000) {
         micros if micros > before.version.max(GENERATION) && micros < MAX_EXACT - GENERATION => {
             micros.max(before.version + 2 * GENERATION_LEAP)

@@ -144,7 +144,7 @@ impl State {
 
     /// Numbers lives, tokens and sessions from `term` on, and ends every session and lease. A client whose session went on
     /// would count on outcomes and holds that may have been lost.
-    fn begin_generation(&mut self, term: u64) {
+    pub(crate) fn begin_generation(&mut self, term: u64) {
         let summary = &mut self.summary;
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
         summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds());

@@ -5,6 +5,7 @@
 mod harness;
 
 mod appends;
+mod backups;
 mod bad_input;
 mod bounds;
 mod calls;

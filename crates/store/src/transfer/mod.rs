@@ -6,6 +6,8 @@
 pub(crate) mod chunk;
 mod export;
 mod import;
+mod load;
 
 pub use export::Exports;
 pub use import::Imports;
+pub use load::Loader;

@@ -2,6 +2,7 @@
 //!
 //! Tests run on a multi-threaded runtime, so their clients go on while the test's own thread blocks.
 
+pub mod backups;
 #[cfg(target_os = "linux")]
 pub mod balancer;
 mod cluster;

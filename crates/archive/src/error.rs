@@ -1,0 +1,59 @@
+//! Why a backup or a restore has failed.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Each says what the operator can do, where that is known.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The command can't work as it was given, and has changed nothing.
+    #[error("{0}")]
+    Refused(String),
+    /// A file of the archive is not as it was written.
+    #[error("the backup is damaged: {} {why}. Use another copy of it, or an earlier backup", path.display())]
+    Damaged {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        why: &'static str,
+    },
+    /// The system has refused to read or write.
+    #[error("{}: {cause}", path.display())]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// A data folder can't be used.
+    #[error("{}: {cause}", path.display())]
+    Folder {
+        /// The folder, as the operator named it.
+        path: PathBuf,
+        /// What its store said.
+        cause: runnel_store::Error,
+    },
+}
+
+impl Error {
+    pub(crate) fn io(path: &Path) -> impl Fn(io::Error) -> Error {
+        move |cause| Error::Io { path: path.into(), cause }
+    }
+
+    pub(crate) fn folder(path: &Path) -> impl Fn(runnel_store::Error) -> Error {
+        move |cause| Error::Folder { path: path.into(), cause }
+    }
+
+    pub(crate) fn damaged(path: &Path, why: &'static str) -> Error {
+        Error::Damaged { path: path.into(), why }
+    }
+
+    /// For a file that was written whole: it is damage if bytes are absent.
+    pub(crate) fn reading(path: &Path) -> impl Fn(io::Error) -> Error {
+        move |cause| match cause.kind() {
+            io::ErrorKind::NotFound => Error::damaged(path, "is missing"),
+            io::ErrorKind::UnexpectedEof => Error::damaged(path, "is cut short"),
+            _ => Error::io(path)(cause),
+        }
+    }
+}

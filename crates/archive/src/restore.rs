@@ -1,0 +1,174 @@
+//! Founds a new cluster from a backup, in two steps and with no node running.
+//!
+//! 1. A [`plan`] fixes the cluster's id, members and generation, and is recorded in the archive.
+//! 2. Each member [`restore`]s its shards into an empty folder. All replicas of a shard get the same state, so none
+//!    begins with one copy.
+//!
+//! A folder is built in `restoring/` and gets its identity last, so no node starts on a restore that was interrupted.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use runnel_core::offline;
+use runnel_core::storage::Mark;
+use runnel_core::summary::Summary;
+use runnel_proto::wire::{Cluster, Member};
+use runnel_proto::{NodeId, ShardId};
+use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
+
+use crate::archive::{create_folder, is_ignored, names, sync_folder};
+use crate::format::{Manifest, Plan, ShardManifest};
+use crate::{Archive, Error, Item, read_shard};
+
+const UNFINISHED: &str = "restoring";
+/// What a finished folder consists of, in the order in which it is moved into place.
+const PARTS: [&str; 3] = ["log", "index", "identity"];
+
+/// Records a plan to restore a backup on `founders`, of which it needs the addresses and zones. `now` is in milliseconds since
+/// the Unix epoch.
+///
+/// Unless it is a copy, the new cluster replaces every cluster that the archive knows of. So of two restores the later plan
+/// wins, whatever the clocks say.
+pub fn plan(
+    archive: &Archive,
+    backup: &str,
+    founders: Vec<Member>,
+    is_copy: bool,
+    now: u64,
+) -> Result<Plan, Error> {
+    let manifest = archive.manifest(backup)?;
+    let (mut replaced, mut highest) = (BTreeSet::new(), 0);
+    for known in archive.intact_manifests()? {
+        highest = known.shards.iter().map(|shard| shard.highest_number).fold(highest, u64::max);
+        highest = highest.max(known.cluster.version);
+        replaced.extend(known.cluster.replaced_ids.into_iter().chain([known.cluster.id]));
+    }
+    for earlier in archive.plans()? {
+        highest = highest.max(earlier.cluster.version);
+        replaced.extend((!earlier.is_copy).then_some(earlier.cluster.id));
+    }
+    let random_id = || rand::random::<u64>().max(1);
+    let founders = founders.into_iter().map(|founder| Member { founding_disk: random_id(), ..founder });
+    let mut cluster = offline::refound(&manifest.cluster, random_id(), founders.collect(), highest, now);
+    if !is_copy {
+        cluster.replace(replaced);
+    }
+    let plan = Plan { backup: backup.into(), cluster, is_copy };
+    archive.save_plan(&plan)?;
+    Ok(plan)
+}
+
+/// Fails unless `data` is missing, is empty, or holds only a restore that was interrupted.
+pub fn check_target(data: &Path) -> Result<(), Error> {
+    let names = names(data)?;
+    let was_interrupted = names.iter().any(|name| name == UNFINISHED);
+    let is_left_over = |name: &str| was_interrupted && (name == UNFINISHED || PARTS[..2].contains(&name));
+    match names.iter().find(|name| !is_ignored(name) && !is_left_over(name)) {
+        Some(name) => Err(Error::Refused(format!(
+            "{} holds {name:?}, and a restore needs an empty folder. Move what is in it elsewhere, or choose another",
+            data.display()
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Writes the data folder of the plan's member at `address`.
+pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Result<(), Error> {
+    let member = find_member(archive, plan, address)?;
+    let manifest = archive.manifest(&plan.backup)?;
+    check_target(data)?;
+    create_folder(data)?;
+
+    let unfinished = data.join(UNFINISHED);
+    let folder = Folder::lock(&unfinished).map_err(Error::folder(data))?;
+    remove_parts(data)?;
+    remove_parts(&unfinished)?;
+    let built = build(archive, &manifest, &plan.cluster, member, &folder, data)
+        .and_then(|()| archive.mark_restored(plan, NodeId(member.id)));
+    if built.is_ok() {
+        for part in PARTS {
+            fs::rename(unfinished.join(part), data.join(part)).map_err(Error::io(data))?;
+            sync_folder(data)?;
+        }
+    }
+    built.and(fs::remove_dir_all(&unfinished).map_err(Error::io(&unfinished)))
+}
+
+fn find_member<'a>(archive: &Archive, plan: &'a Plan, address: &str) -> Result<&'a Member, Error> {
+    let (name, members) = (plan.name(), &plan.cluster.members);
+    let Some(member) = members.iter().find(|member| member.address == address) else {
+        let addresses: Vec<&str> = members.iter().map(|member| member.address.as_str()).collect();
+        let addresses = addresses.join(", ");
+        return Err(Error::Refused(format!("plan {name} has no node at {address:?}, only at {addresses}")));
+    };
+    if let Some(later) = archive.plans()?.iter().find(|it| it.cluster.replaced_ids.contains(&plan.cluster.id))
+    {
+        return Err(Error::Refused(format!("plan {name} has been replaced by plan {}", later.name())));
+    }
+    // The same plan would give out the same positions and fencing tokens again, and nobody could tell the two apart.
+    if archive.is_restored(plan, NodeId(member.id))? {
+        return Err(Error::Refused(format!(
+            "plan {name} has restored {address} before. If the new cluster is running, start that node on an empty \
+             folder instead. To go back to the backup again, make a new plan and restore every node by it"
+        )));
+    }
+    Ok(member)
+}
+
+fn remove_parts(folder: &Path) -> Result<(), Error> {
+    for path in PARTS.iter().rev().map(|part| folder.join(part)).filter(|path| path.exists()) {
+        let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+        removed.map_err(Error::io(&path))?;
+    }
+    Ok(())
+}
+
+fn build(
+    archive: &Archive,
+    manifest: &Manifest,
+    cluster: &Cluster,
+    member: &Member,
+    folder: &Folder,
+    data: &Path,
+) -> Result<(), Error> {
+    let (failed, node) = (Error::folder(data), NodeId(member.id));
+    let identity = Identity {
+        disk: member.founding_disk,
+        secret: rand::random(),
+        address: member.address.clone(),
+        cluster: Some(cluster.clone()),
+        ..Identity::default()
+    };
+    folder.save_identity(&identity).map_err(&failed)?;
+    let Opened { store, mut buffer, mut writer, .. } = folder.open(Options::default()).map_err(&failed)?;
+    offline::note_refounded_replicas(cluster, node, &mut buffer);
+    writer.write(buffer.seal(Mark::default()).expect("it has the note")).map_err(&failed)?;
+
+    let is_here =
+        |shard: &&ShardManifest| cluster.shard(ShardId(shard.shard)).is_some_and(|it| it.is_on(node));
+    manifest.shards.iter().filter(is_here).try_for_each(|shard| load(archive, shard, cluster, &store, data))
+}
+
+fn load(
+    archive: &Archive,
+    shard: &ShardManifest,
+    cluster: &Cluster,
+    store: &Store,
+    data: &Path,
+) -> Result<(), Error> {
+    let (failed, id) = (Error::folder(data), ShardId(shard.shard));
+    let mut loader = Loader::new(store, offline::refounded_space(id));
+    if shard.blocks.is_empty() {
+        loader.summary(&offline::refounded_summary(cluster, id, Summary::default())).map_err(&failed)?;
+    }
+    read_shard(archive, shard, |item| {
+        match item {
+            Item::Summary(before) => loader.summary(&offline::refounded_summary(cluster, id, before.clone())),
+            Item::Channel(key, record) => loader.record(key, record),
+            Item::Message(seq, message) => loader.message(seq, message),
+        }
+        .map_err(&failed)
+    })?;
+    loader.finish().map_err(&failed)
+}

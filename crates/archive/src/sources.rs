@@ -1,0 +1,186 @@
+//! Brings stopped folders to the newest state that they have together, as [`runnel_core::offline`] describes.
+//!
+//! Each folder is opened twice: once to compare the logs, and once to apply them. Only one folder's log is in memory at a time.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use runnel_core::StartError;
+use runnel_core::notes::LogEnd;
+use runnel_core::offline::{LogOutline, StoppedNode};
+use runnel_core::storage::{Checkpoint, Done, Job, Mark};
+use runnel_core::summary::Summary;
+use runnel_proto::wire::Cluster;
+use runnel_proto::{NodeId, ShardId};
+use runnel_store::{Identity, Opened, Options, SpaceReader, StoppedFolder};
+use tempfile::TempDir;
+
+use crate::Error;
+
+/// The index is read in order, so a small cache is enough. There is one for each folder.
+const INDEX_CACHE_BYTES: u64 = 8 << 20;
+
+/// A folder that the operator has named.
+pub struct Source {
+    pub path: PathBuf,
+    folder: StoppedFolder,
+}
+
+impl Source {
+    pub fn lock(path: &Path) -> Result<Source, Error> {
+        let shown = path.display();
+        match StoppedFolder::lock(path) {
+            Ok(Some(folder)) => Ok(Source { path: path.into(), folder }),
+            Ok(None) => Err(Error::Refused(format!(
+                "{shown} is not a node's data folder, since it has no file named identity"
+            ))),
+            Err(runnel_store::Error::Locked { holder, .. }) => Err(Error::Refused(format!(
+                "a node is running on {shown} (process {holder}). Stop it, or back up an atomic snapshot of its volume"
+            ))),
+            Err(error) => Err(Error::folder(path)(error)),
+        }
+    }
+
+    /// The folder's store in a new scratch folder, and its replicas.
+    fn open(&self) -> Result<(Opened, StoppedNode, TempDir), Error> {
+        let failed = Error::folder(&self.path);
+        let Identity { disk, address, cluster, latest, .. } = self.folder.identity().map_err(&failed)?;
+        let member = cluster.iter().flat_map(|it| &it.members).find(|member| member.address == address);
+        let (Some(node), Some(cluster)) = (member.map(|member| NodeId(member.id)), latest.or(cluster)) else {
+            return Err(Error::Refused(format!(
+                "{} has no data, since its node has never belonged to a cluster",
+                self.path.display()
+            )));
+        };
+        let scratch = tempfile::Builder::new().prefix("runnel-backup-").tempdir();
+        let scratch = scratch.map_err(Error::io(&std::env::temp_dir()))?;
+        let options = Options { index_cache_bytes: INDEX_CACHE_BYTES, ..Options::default() };
+        let mut opened = self.folder.open(scratch.path(), options).map_err(&failed)?;
+        match StoppedNode::recover(cluster, node, disk, std::mem::take(&mut opened.recovered)) {
+            Ok(node) => Ok((opened, node, scratch)),
+            Err(StartError::Unreadable(what)) => Err(failed(runnel_store::Error::Unreadable(what))),
+            Err(StartError::Distrusted(why)) => Err(failed(runnel_store::Error::Damaged(why))),
+        }
+    }
+}
+
+/// One replica that has applied its part of the newest log.
+pub struct ShardCopy<'a> {
+    pub folder: &'a Path,
+    pub reader: SpaceReader,
+}
+
+/// What some folders have together.
+pub struct Gathered<'a> {
+    /// The newest description, with the newest topics.
+    pub cluster: Cluster,
+    logs: BTreeMap<ShardId, Vec<LogOutline>>,
+    /// Each shard's most complete copy comes first.
+    copies: BTreeMap<ShardId, Vec<ShardCopy<'a>>>,
+    scratch: Vec<TempDir>,
+}
+
+impl<'a> Gathered<'a> {
+    /// There is at least one source.
+    pub fn new(sources: &'a [Source]) -> Result<Gathered<'a>, Error> {
+        let mut gathered = Gathered::compare_logs(sources)?;
+        for source in sources {
+            gathered.apply_logs(source)?;
+        }
+        for copies in gathered.copies.values_mut() {
+            copies.sort_by_key(|copy| std::cmp::Reverse(LogEnd::of(&copy.reader.summary)));
+        }
+        gathered.update_description();
+        Ok(gathered)
+    }
+
+    fn compare_logs(sources: &[Source]) -> Result<Gathered<'a>, Error> {
+        let (mut descriptions, mut logs) = (Vec::<Cluster>::new(), BTreeMap::<_, Vec<_>>::new());
+        for source in sources {
+            let (_, StoppedNode { cluster, replicas, .. }, _) = source.open()?;
+            if let Some(first) = descriptions.first().filter(|first| first.id != cluster.id) {
+                let (one, other) = (sources[0].path.display(), source.path.display());
+                return Err(Error::Refused(format!(
+                    "{one} is of cluster {:016x}, and {other} of cluster {:016x}. A backup is of one cluster",
+                    first.id, cluster.id
+                )));
+            }
+            descriptions.push(cluster);
+            for replica in replicas {
+                logs.entry(replica.shard).or_default().push(replica.log);
+            }
+        }
+        let cluster = descriptions.into_iter().max_by_key(Cluster::recency).expect("there is a source");
+        Ok(Gathered { cluster, logs, copies: BTreeMap::new(), scratch: Vec::new() })
+    }
+
+    fn apply_logs(&mut self, source: &'a Source) -> Result<(), Error> {
+        let failed = Error::folder(&source.path);
+        let (Opened { store, mut buffer, mut writer, .. }, node, scratch) = source.open()?;
+        self.scratch.push(scratch);
+        let spaces = node.replicas.iter().map(|replica| replica.space()).collect();
+        let mut checkpoint = Checkpoint { spaces, next_space: node.next_space, ..Checkpoint::default() };
+        let mut applied = Vec::new();
+        for mut replica in node.replicas {
+            let (shard, space) = (replica.shard, replica.space());
+            let newest = LogOutline::newest_usable(&self.logs[&shard]);
+            let Some(last) = newest.and_then(|newest| replica.follow(newest, &mut buffer)) else { continue };
+            if let Some(batch) = buffer.seal(Mark::default()) {
+                writer.write(batch).map_err(&failed)?;
+            }
+            let mut done = Vec::new();
+            store.run(Job::Load(space, replica.wanted()), &mut done).map_err(&failed)?;
+            let Some(Done::Loaded(_, records)) = done.pop() else { unreachable!("a load gives records") };
+            let unreadable =
+                |_| failed(runnel_store::Error::Unreadable(format!("a record of shard {shard}")));
+            checkpoint.changes.push(replica.apply(last, &records).map_err(unreadable)?);
+            applied.push((shard, space));
+        }
+        store.run(Job::Checkpoint(checkpoint), &mut Vec::new()).map_err(&failed)?;
+        for (shard, space) in applied {
+            let reader = store.read_space(space).expect("it has just had a checkpoint");
+            self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader });
+        }
+        Ok(())
+    }
+
+    /// The control group's log may be ahead of every node's description, and a shard's topics ahead of both.
+    fn update_description(&mut self) {
+        let summaries = self.copies.values().map(|copies| &copies[0].reader.summary);
+        for newer in summaries.clone().filter_map(|summary| summary.cluster.as_ref()) {
+            if newer.recency() > self.cluster.recency() {
+                self.cluster = newer.clone();
+            }
+        }
+        if let Some(newest) = summaries.max_by_key(|summary| summary.topics_version)
+            && newest.topics_version > self.cluster.topics_version
+        {
+            self.cluster.topics = newest.topics.iter().map(|eras| eras.topic().clone()).collect();
+            self.cluster.topics_version = newest.topics_version;
+            self.cluster.version = self.cluster.version.max(newest.topics_version);
+        }
+    }
+
+    /// A shard's copies, the most complete first. A position means the same message in all of them.
+    pub fn copies(&self, shard: ShardId) -> &[ShardCopy<'a>] {
+        self.copies.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the replicas that are not among the sources may have committed more than the most complete copy has.
+    pub fn may_be_behind(&self, shard: ShardId) -> bool {
+        let (Some(copy), Some(placed)) = (self.copies(shard).first(), self.cluster.shard(shard)) else {
+            return true;
+        };
+        let (summary, logs): (&Summary, _) = (&copy.reader.summary, &self.logs[&shard]);
+        let is_given = |voter: &u64| logs.iter().any(|log| log.replica.0 == *voter);
+        // A copy from before the shard grew knows of too few voters.
+        let settled = placed.nodes.len() + placed.leaving.len() - placed.joining.len();
+        let absent_are_majority = summary.majorities().into_iter().any(|voters| {
+            let voters: Vec<u64> = voters.collect();
+            2 * voters.iter().filter(|voter| is_given(voter)).count() < voters.len().max(settled)
+        });
+        absent_are_majority
+            || summary.term < placed.salvaged_version
+            || logs.iter().any(|log| log.end() > LogEnd::of(summary))
+    }
+}

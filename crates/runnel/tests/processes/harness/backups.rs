@@ -1,0 +1,41 @@
+//! Backups and restores, by the commands that an operator uses.
+
+use std::path::{Path, PathBuf};
+
+use runnel_bench::cluster::disk;
+
+use super::Cluster;
+use super::program::{Ended, run, runnel};
+
+/// Runs `runnel backup`.
+pub async fn back_up(archive: &Path, folders: &[PathBuf]) -> Ended {
+    run(runnel("backup --to").arg(archive).args(folders)).await
+}
+
+impl Cluster {
+    /// Every node's data folder.
+    pub fn folders(&self) -> Vec<PathBuf> {
+        self.nodes().map(|node| self.folder(node)).collect()
+    }
+
+    /// Runs `runnel restore plan` for this cluster's addresses, with further `flags`.
+    pub async fn plan_restore(&self, archive: &Path, flags: &str) -> Ended {
+        run(runnel(&format!("restore plan --nodes {} {flags} --from", self.servers())).arg(archive)).await
+    }
+
+    /// Kills the nodes, and replaces their folders with a restore of the archive's newest backup. It does not start them.
+    pub async fn restore(&mut self, archive: &Path, flags: &str) {
+        self.kill_all();
+        let plan = self.plan_restore(archive, flags).await.ok();
+        for node in self.nodes() {
+            disk::wipe(&self.folder(node)).unwrap();
+            restore_node(archive, &plan, &self.address(node).to_string(), &self.folder(node)).await.ok();
+        }
+    }
+}
+
+/// Runs `runnel restore` for one node of a plan.
+pub async fn restore_node(archive: &Path, plan: &str, address: &str, data: &Path) -> Ended {
+    let mut command = runnel(&format!("restore --plan {plan} --address {address} --from"));
+    run(command.arg(archive).arg("--data").arg(data)).await
+}
