@@ -65,6 +65,7 @@ When you add an entry, add one line for it under its subject.
 - [241](241-a-restart-keeps-what-a-follower-lacks.md) While disks are short of room, a checkpoint keeps the entries that a follower lacks, so that it needs no transfer after a restart.
 - [216](216-catching-up-in-the-room-that-there-is.md) How a replica gets a new copy of a shard when its disk has no room for two.
 - [217](217-the-places-of-old-entries.md) The places of old entries are archived in the log, so that a node which was long away needs no transfer.
+- [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
 
 ## Latency and CPU
 
@@ -83,6 +84,7 @@ When you add an entry, add one line for it under its subject.
 - [140](140-waking-cores-that-the-host-has-taken.md) Why the p99 rises when the host takes cores away, and seven remedies that did not help.
 - [151](151-what-a-null-pointer-cost.md) What an unused optional field cost on the path of every send.
 - [226](226-a-crowd-that-resumes-at-once.md) Suspensions that end together resume at a pace that the cluster shares, because the consumers are the bottleneck.
+- [1391](1391-every-figure-up-to-4c8de10f.md) Every measured figure up to `4c8de10f`, with the plots.
 
 ## Memory and idle clusters
 

@@ -51,7 +51,8 @@ test("the READMEs' code compiles strictly against a packed copy, and prints what
   writeFileSync(join(project, "package.json"), '{ "type": "module" }');
   const packed = (await npm(client, "pack")).trim();
   await npm(project, "install", join(client, packed), "typescript@5", "@types/node@20");
-  for (const [index, readme] of ["README.md", `${CLIENT}/README.md`, "docs/turns.md"].entries()) {
+  const pages = ["docs/channels.md", `${CLIENT}/README.md`, "docs/turns.md"];
+  for (const [index, readme] of pages.entries()) {
     const blocks = [...readFileSync(join(ROOT, readme), "utf8").matchAll(/^```ts\n(.*?)^```/gms)];
     const code = blocks.map(([, block]) => block).join("\n");
     writeFileSync(join(project, `readme-${index}.ts`), code);
