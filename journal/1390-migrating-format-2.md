@@ -26,4 +26,6 @@ Only the third was built. The others were rejected by reading.
 `scripts/record-folders` filled a cluster of three with each of the three builds, and recorded that build's answers to `read` and `inspect`. It waits until segments have been reclaimed, so that most messages are
 found through moved entries. The tests in `stored.rs` compare every answer, rebuild two nodes from the third, and compare again. The folders of format 5 were killed with calls beyond their checkpoints.
 
+A single node of `b01cabf` with 238,000 messages of 700 B, in channels of very different lengths, took 6.3 s to migrate in a test build on a busy machine. Both builds then read the same bytes.
+
 A wrong guess: `Folder::save_identity` was meant to keep the oldest format for rolling upgrades. It would have undone a newer stamp at the next change of members. A folder is now stamped when it is opened.
