@@ -3,7 +3,7 @@ from __future__ import annotations
 import asyncio
 import gc
 import tempfile
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,22 @@ from cluster import Cluster
 from stage import Stage
 
 import runnel
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_report_to_serializable() -> Generator[None, Any, Any]:
+    """Some tests log lone surrogates, which pytest-xdist cannot send from a worker."""
+
+    def escaped(value: Any) -> Any:
+        if isinstance(value, str):
+            return value.encode(errors="backslashreplace").decode()
+        if isinstance(value, dict):
+            return {key: escaped(it) for key, it in value.items()}
+        if isinstance(value, list | tuple):
+            return type(value)(map(escaped, value))
+        return value
+
+    return escaped((yield))
 
 
 @pytest.fixture(scope="session")

@@ -1,12 +1,23 @@
 // Compiles src to dist. npm runs this when the package is installed from its folder or packed, and has
-// then not fetched the compiler.
+// then not fetched the compiler. A current dist is left untouched, since other test suites may be reading it.
 import { execFileSync, execSync } from "node:child_process";
-import { existsSync } from "node:fs";
+import { existsSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 
 const compiler = "node_modules/typescript/bin/tsc";
+const built = "node_modules/.dist-built";
 const stdio = ["ignore", 2, 2];
+const changedAt = (path) => statSync(path, { throwIfNoEntry: false })?.mtimeMs ?? 0;
+
 if (!existsSync(compiler)) {
   // The outer npm's settings may say to install somewhere else.
   execSync("npm ci --ignore-scripts --include=dev --global=false --prefix=. --no-audit --no-fund", { stdio });
 }
-execFileSync(process.execPath, [compiler], { stdio });
+// The folders are among the inputs, so that a deleted file counts as a change.
+const sources = readdirSync("src", { recursive: true }).map((path) => join("src", path));
+const inputs = ["tsconfig.json", "src", ...sources];
+if (!existsSync("dist") || inputs.some((path) => changedAt(path) >= changedAt(built))) {
+  for (const path of [built, "dist"]) rmSync(path, { recursive: true, force: true });
+  execFileSync(process.execPath, [compiler], { stdio });
+  writeFileSync(built, "");
+}

@@ -8,8 +8,8 @@ fi
 if [[ ! node_modules/.package-lock.json -nt package-lock.json ]]; then
   npm ci --ignore-scripts --include=dev --no-audit --no-fund
 fi
-rm -rf dist build
-npx tsc
+node tools/build.js
+rm -rf build
 npx tsc --project tests
 
 if [[ -z ${RUNNEL:-} ]]; then

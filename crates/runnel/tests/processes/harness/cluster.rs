@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::path::PathBuf;
 use std::sync::{Condvar, Mutex};
-use std::{fs, thread};
+use std::{env, fs, thread};
 
 use runnel_bench::cluster::probe::{Survey, probe};
 use runnel_bench::cluster::{LocalCluster, Options, disk};
@@ -25,7 +25,10 @@ pub struct Turn(());
 
 impl Turn {
     pub fn wait() -> Turn {
-        let most = (thread::available_parallelism().unwrap().get() / CORES_PER_CLUSTER).clamp(2, 6);
+        let most = match env::var("CLUSTERS_AT_ONCE") {
+            Ok(count) => count.parse().expect("CLUSTERS_AT_ONCE is a number"),
+            Err(_) => (thread::available_parallelism().unwrap().get() / CORES_PER_CLUSTER).clamp(2, 6),
+        };
         *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
         Turn(())
     }

@@ -1,0 +1,7 @@
+# Sourced by `test-adapters`: installs the frameworks that runnel.adapters serves into the virtual environment `$venv`.
+venv=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)/.venv
+if ! cmp -s "$venv/../requirements.txt" "$venv/installed"; then
+  "${PYTHON:-python3}" -m venv --clear "$venv"
+  "$venv/bin/pip" install --quiet --disable-pip-version-check --no-compile --no-deps -r "$venv/../requirements.txt"
+  cp "$venv/../requirements.txt" "$venv/installed"
+fi
