@@ -533,25 +533,39 @@ async def test_a_task_that_completes_during_a_load_does_not_pass_for_failed(
     assert (await store.get("task", CONTEXT)).task == task(COMPLETED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open bug: see journal 1179")
+@pytest.mark.parametrize("streams", [False, True])
 async def test_an_outage_at_the_start_of_a_round_does_not_fail_the_task(
-    store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+    store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch, streams: bool
 ) -> None:
-    agent, last = AskingAgent(), RecordLog.last
+    agent, last, failures = AskingAgent(), RecordLog.last, [runnel.Code.UNAVAILABLE, runnel.Code.DEADLINE]
     agent.may_complete.set()
 
-    async def fail_once_for_the_agent(log: RecordLog) -> Any:
-        if not asyncio.current_task().get_name().startswith("producer"):
-            return await last(log)
-        monkeypatch.setattr(RecordLog, "last", last)
+    async def fail_for_the_agent(log: RecordLog) -> Any:
+        if failures and asyncio.current_task().get_name().startswith("producer"):
+            raise runnel.Refused(failures.pop())
+        return await last(log)
+
+    async def fail(log: RecordLog) -> Any:
         raise runnel.Refused(runnel.Code.UNAVAILABLE)
+
+    async def send(request: SendMessageRequest) -> object:
+        if streams:
+            return [event async for event in handler.on_message_send_stream(request, ServerCallContext())]
+        return await handler.on_message_send(request, ServerCallContext())
 
     card, stream = agent_card("http://127.0.0.1/"), RunnelTaskEventStream(store)
     async with contextlib.aclosing(RunnelRequestHandler(agent, store, card, event_stream=stream)) as handler:
-        asked = await handler.on_message_send(SendMessageRequest(message=message("begin")), CONTEXT)
+        asked = await handler.on_message_send(
+            SendMessageRequest(message=message("begin")), ServerCallContext()
+        )
         follow_up = SendMessageRequest(message=message("go on"))
         follow_up.message.task_id = asked.id
-        monkeypatch.setattr(RecordLog, "last", fail_once_for_the_agent)
-        with contextlib.suppress(runnel.Refused):
-            await handler.on_message_send(follow_up, CONTEXT)
-    assert (await store.get(asked.id, CONTEXT)).task.status.state != FAILED
+        # A request that has not been accepted yet gets the error, and so does any other reader.
+        monkeypatch.setattr(RecordLog, "last", fail)
+        for call in (send(follow_up), store.get(asked.id, ServerCallContext())):
+            with pytest.raises(runnel.Refused, match="UNAVAILABLE"):
+                await asyncio.wait_for(call, 30)
+        monkeypatch.setattr(RecordLog, "last", fail_for_the_agent)
+        await send(follow_up)
+    assert not failures
+    assert (await store.get(asked.id, CONTEXT)).task.status.state == COMPLETED

@@ -35,6 +35,8 @@ from a2a.server.tasks import InMemoryTaskStore
 from a2a.types.a2a_pb2 import (
     ListTasksRequest,
     ListTasksResponse,
+    Message,
+    SendMessageRequest,
     StreamResponse,
     SubscribeToTaskRequest,
     Task,
@@ -59,7 +61,7 @@ __all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
 
 # How many running tasks a store remembers. Saving one that it has forgotten costs a snapshot.
 MAX_REMEMBERED_TASKS = 10_000
-# A save that ends with one of these is repeated, after a pause of so many seconds.
+# A round's load or save that ends with one of these is repeated, after a pause of so many seconds.
 OUTAGES = (
     Code.UNAVAILABLE,
     Code.DEADLINE,
@@ -70,6 +72,8 @@ OUTAGES = (
     Code.TOKEN_EXPIRED,
 )
 OUTAGE_PAUSE = 0.5
+# In the `state` of a call that sends a message: the `id` of the asyncio task that serves the call.
+_SERVING_TASK = "runnel.serving_task"
 # A record starts with the `seq` of the latest snapshot, or 0 if it holds one itself, and its event's size.
 # The event and the snapshot follow.
 _RECORD_HEADER = struct.Struct(">QI")
@@ -170,7 +174,19 @@ class RunnelTaskStore(VersionedTaskStore):
         return _version_of(position)
 
     async def get(self, task_id: str, context: ServerCallContext) -> StoredTask | None:
-        return await _load(self._log(task_id, context))
+        """Waits through an outage if a running round asks, since the SDK would take an error for the agent's.
+
+        A round runs in the background, with the context of the call that sent its message.
+        """
+        own_id = id(asyncio.current_task())
+        is_for_round = context.state.get(_SERVING_TASK, own_id) != own_id
+        while True:
+            try:
+                return await _load(self._log(task_id, context))
+            except (Refused, Unknown) as error:
+                if error.code not in OUTAGES or not is_for_round:
+                    raise
+            await asyncio.sleep(OUTAGE_PAUSE)
 
     async def list(self, params: ListTasksRequest, context: ServerCallContext) -> ListTasksResponse:
         """Reads all of the owner's tasks, and lets the SDK's own store filter, sort and page them."""
@@ -243,6 +259,19 @@ class RunnelRequestHandler(DefaultRequestHandler):
         super().__init__(*arguments, **options)
         # This handler is never sent a message, so it has no task in memory.
         self._subscription_handler = DefaultRequestHandler(*arguments, **options)
+
+    async def on_message_send(self, params: SendMessageRequest, context: ServerCallContext) -> Message | Task:
+        context.state[_SERVING_TASK] = id(asyncio.current_task())
+        answer: Message | Task = await super().on_message_send(params, context)
+        return answer
+
+    async def on_message_send_stream(
+        self, params: SendMessageRequest, context: ServerCallContext
+    ) -> AsyncGenerator[Event, None]:
+        context.state[_SERVING_TASK] = id(asyncio.current_task())
+        async with aclosing(super().on_message_send_stream(params, context)) as events:
+            async for event in events:
+                yield event
 
     async def on_subscribe_to_task(
         self, params: SubscribeToTaskRequest, context: ServerCallContext
