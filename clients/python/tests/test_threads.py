@@ -20,6 +20,36 @@ from runnel import blocking
 from runnel._threads import Errand
 from runnel.testing import LocalCluster
 
+GEVENT_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import gevent, runnel.blocking
+
+def talk(name):
+    with reader.attach(name) as hold:
+        for number in range(20):
+            writer.send(name, str(number))
+            hold.commit(message := next(iter(hold)))
+            assert message.text == str(number)
+
+def handle(loan):
+    assert gevent.get_hub() is hub
+    message = next(iter(loan))
+    if loan.attempt == 1:
+        raise ValueError("the first attempt fails")
+    loan.commit(message)
+    print(message.text)
+    pool.close()
+
+hub = gevent.get_hub()
+# The reader is left open, which must not keep the process alive.
+reader = runnel.blocking.Client(timeout=60)
+with runnel.blocking.Client(timeout=60) as writer:
+    gevent.joinall([gevent.spawn(talk, f"green-{number}") for number in range(50)], raise_error=True)
+    writer.send("green/job", "lent")
+    pool = reader.join(prefix="green/")
+    pool.run(handle)
+"""
+
 FORKING_SCRIPT = """
 import os, runnel, runnel.blocking
 
@@ -315,3 +345,19 @@ async def test_a_handler_that_is_cancelled_with_its_pool_counts_no_attempt(clien
     running.cancel()
     await asyncio.wait([running])
     assert (await client.inspect("cancelled-pool")).groups["default"].paused.attempts == 0
+
+
+def test_the_blocking_client_works_under_gevent(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "lent\n"), ran.stderr
+
+
+def test_a_client_whose_loop_cannot_start_raises(monkeypatch: pytest.MonkeyPatch) -> None:
+    def refuse(main: Any) -> None:
+        main.close()
+        raise OSError("too many open files")
+
+    monkeypatch.setattr(asyncio, "run", refuse)
+    with pytest.raises(OSError, match="too many open files"):
+        blocking.Client()

@@ -13,7 +13,6 @@ import contextlib
 import functools
 import inspect
 import sys
-import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast, overload
 
@@ -22,6 +21,7 @@ import runnel
 from ._engine import Engine
 from ._errors import EndOfChannel, Refused
 from ._paging import Paged
+from ._spawning import handler_threads, start_loop_thread
 from ._threads import Errand, is_on
 from .wire.codes import Code
 
@@ -32,8 +32,6 @@ T = TypeVar("T")
 Inner = TypeVar("Inner", bound="runnel.Client | runnel.Admin | runnel.Hold | runnel.Lease | runnel.Pool")
 _Self = TypeVar("_Self")
 
-# A pool's `concurrency` is what limits its handlers. The executor starts a thread only when none is idle.
-_MAX_HANDLER_THREADS = 1 << 16
 # Takes back what a call gave, or the error that it raised, when that never reached the application.
 _Undo = Callable[[Any], None]
 
@@ -311,7 +309,6 @@ class Pool(_Wrapper[runnel.Pool]):
 
         If the handler raises, that is logged and the message comes again after a back-off.
         """
-        threads = concurrent.futures.ThreadPoolExecutor(_MAX_HANDLER_THREADS, "runnel-handler")
 
         def handle(loan: Loan) -> None:
             try:
@@ -320,13 +317,8 @@ class Pool(_Wrapper[runnel.Pool]):
                 # A future cannot carry the first of these, and the others would end the client's event loop.
                 raise RuntimeError(f"the handler raised {type(error).__name__}") from error
 
-        def start(loan: runnel.Loan) -> Awaitable[object]:
-            return asyncio.get_running_loop().run_in_executor(threads, handle, Loan(loan))
-
-        try:
-            self._run(lambda: self._inner.run(start))
-        finally:
-            threads.shutdown(wait=False)
+        with handler_threads() as start:
+            self._run(lambda: self._inner.run(lambda loan: start(functools.partial(handle, Loan(loan)))))
 
     def close(self) -> None:
         """Takes no more loans. `run` returns when its handlers have."""
@@ -381,29 +373,43 @@ class Client(_Wrapper[runnel.Client]):
     it, and closes it afterwards. It does not survive a `fork`: in the child, calls raise `CLIENT_COPIED`.
     """
 
-    # The thread that runs the event loop, and the event that ends it. A wrapped client has neither.
-    _owned: tuple[threading.Thread, asyncio.Event] | None = None
+    # What joins the thread of the event loop, and the event that ends it. A wrapped client has neither.
+    _owned: tuple[Callable[[], object], asyncio.Event] | None = None
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         started: concurrent.futures.Future[tuple[runnel.Client, asyncio.Event]] = concurrent.futures.Future()
 
         async def serve() -> None:
             stop = asyncio.Event()
-            try:
-                started.set_result((runnel.Client(*args, **kwargs), stop))
-            except Exception as error:
-                started.set_exception(error)
-                return
+            started.set_result((runnel.Client(*args, **kwargs), stop))
             await stop.wait()
             # The threads that wait for messages learn here that the client has been closed.
             if waiting := asyncio.all_tasks() - {asyncio.current_task()}:
                 await asyncio.wait(waiting, timeout=1)
 
-        thread = threading.Thread(target=lambda: asyncio.run(serve()), name="runnel-client", daemon=True)
-        thread.start()
-        client, stop = started.result()
+        def run() -> None:
+            try:
+                asyncio.run(serve())
+            except BaseException as error:
+                if started.done():
+                    raise
+                started.set_exception(error)
+
+        join = start_loop_thread(run)
+        try:
+            client, stop = started.result()
+        except Exception:
+            if started.done() and started.exception():
+                join()
+            raise
+        if is_on(client._engine.loop):
+            client.abort()
+            stop.set()
+            raise RuntimeError(
+                "threads have been patched, as by eventlet; this client needs real ones, or gevent"
+            )
         super().__init__(client)
-        self._owned = (thread, stop)
+        self._owned = (join, stop)
 
     send = _waits(runnel.Client.send)
     append = _waits(runnel.Client.append)
@@ -455,10 +461,10 @@ class Client(_Wrapper[runnel.Client]):
             self._run(end)
         engine = self._inner._engine
         if self._owned is not None and not engine.is_inherited():
-            thread, stop = self._owned
+            join, stop = self._owned
             with contextlib.suppress(RuntimeError):
                 engine.loop.call_soon_threadsafe(stop.set)
-            thread.join()
+            join()
 
 
 @overload
