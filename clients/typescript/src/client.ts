@@ -1,5 +1,7 @@
 /** The client, and how one is set up. */
 
+import { hostname } from "node:os";
+
 import { Admin } from "./admin.js";
 import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
@@ -54,7 +56,7 @@ const CHANNEL_FOLLOW_OPTIONS = [...FOLLOW_OPTIONS, "topic"];
 export type Servers = string | readonly string[];
 
 export interface ClientOptions extends TlsOptions, TokenOptions {
-  /** What `inspect` shows for the channels that this client holds. */
+  /** What `inspect` shows for the channels that this client holds. The default is `PID@HOST`. */
   name?: string;
   /** How many milliseconds a call may take, unless it is given its own. Default 10,000. */
   timeout?: number;
@@ -145,7 +147,7 @@ export class Client implements AsyncDisposable {
     if (!addresses.length) throw new Refused("BAD_REQUEST", "name at least one server, as host:port");
     addresses.forEach(splitAddress);
     limits.name("a client's name", name, 0);
-    const dialer = new Dialer(name, Tls.of(options));
+    const dialer = new Dialer(name || `${process.pid}@${hostname().slice(0, 60)}`, Tls.of(options));
     this.#engine = new Engine(
       {
         servers: addresses,

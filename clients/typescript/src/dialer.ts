@@ -1,7 +1,8 @@
 /** Opens every socket of a client, and introduces the client on it. */
 
 import { createHash, randomBytes } from "node:crypto";
-import { type Socket, connect } from "node:net";
+import dns from "node:dns";
+import { type LookupFunction, type Socket, connect } from "node:net";
 import { connect as connectSecurely } from "node:tls";
 
 import { Refused } from "./errors.js";
@@ -26,6 +27,19 @@ export function newClientId(): Buffer {
   return createHash("sha256").update(randomBytes(16)).update(time).digest().subarray(0, 16);
 }
 
+/**
+ * Gives a name's addresses in random order, and Node moves on from one that is silent. A frozen node still accepts
+ * connections, so in a fixed order it could get every attempt.
+ */
+const lookup: LookupFunction = (host, options, done) =>
+  dns.lookup(host, { ...options, all: true }, (error, addresses = []) => {
+    const drawn = addresses.map((address) => ({ address, rank: Math.random() }));
+    done(
+      error,
+      drawn.sort((a, b) => a.rank - b.rank).map(({ address }) => address),
+    );
+  });
+
 export class Dialer {
   /** Shards recognise retries by this. */
   client = newClientId();
@@ -41,7 +55,12 @@ export class Dialer {
       onBytes(Buffer.from(SCRATCH.subarray(0, length)));
       return true;
     };
-    const options = { ...splitAddress(address), onread: { buffer: SCRATCH, callback } };
+    const options = {
+      ...splitAddress(address),
+      lookup,
+      autoSelectFamily: true,
+      onread: { buffer: SCRATCH, callback },
+    };
     if (!this.tls) return connect({ ...options, noDelay: true }, onReady);
     return connectSecurely({ ...options, ...this.tls.towards(options.host) }, onReady).setNoDelay();
   }

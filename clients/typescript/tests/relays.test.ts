@@ -2,9 +2,10 @@
 
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
+import dns from "node:dns";
 import { mkdtempSync, rmSync } from "node:fs";
 import { type AddressInfo, Socket, connect, createServer } from "node:net";
-import { tmpdir } from "node:os";
+import { hostname, tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 
@@ -144,4 +145,37 @@ test("they survive with TLS and tokens too", async (context) => {
   process.env.RUNNEL_TLS_CA = join(folder, "certs/ca.pem");
   process.env.RUNNEL_TOKEN = (await command("token create tester --admin --topic *")).trim();
   await surviveFaults(context);
+});
+
+test("no address of a name gets every attempt, since it may be a frozen node's", async (t) => {
+  const hosts = ["127.0.0.1", "127.0.0.2"];
+  const found = hosts.map((address) => ({ address, family: 4 }));
+  let port = 0;
+  for (const host of hosts) {
+    const server = createServer((socket) => socket.destroy()).listen(port, host);
+    t.after(() => server.close());
+    await once(server, "listening");
+    port = (server.address() as AddressInfo).port;
+  }
+  t.mock.method(dns, "lookup", (_: string, __: object, done: Function) =>
+    setImmediate(() => done(null, found)),
+  );
+  const reached = new Set<string | undefined>();
+  for (let attempt = 0; attempt < 40; attempt++) {
+    const socket = new Dialer().dial(
+      `brokers.test:${port}`,
+      () => reached.add(socket.remoteAddress),
+      () => {},
+    );
+    await once(socket, "close");
+  }
+  deepEqual([...reached].sort(), hosts);
+});
+
+test("a client without a name is shown by its process and host", async () => {
+  await using cluster = await Cluster.start();
+  await using client = new Client(cluster.servers, { timeout: PATIENCE_MS });
+  await using _ = await client.attach("unnamed");
+  const { holder } = (await client.inspect("unnamed")).groups.get("default")!;
+  equal(holder, `${process.pid}@${hostname().slice(0, 60)}`);
 });

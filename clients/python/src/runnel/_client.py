@@ -7,6 +7,7 @@ import contextlib
 import copy
 import math
 import os
+import socket
 from collections.abc import AsyncGenerator, Generator, Iterable, Mapping
 from datetime import datetime
 from typing import Any, Literal, TypeVar
@@ -60,7 +61,7 @@ class Client:
     Args:
         servers: `host:port` of one or more nodes, as a list or with commas. The client learns the rest
             from the first that answers. The default is `$RUNNEL_SERVERS`, or else 127.0.0.1:7400.
-        name: What `inspect` shows for the channels that this client holds.
+        name: What `inspect` shows for the channels that this client holds. The default is `PID@HOST`.
         tls: The file of the authorities to trust, whose changes new connections follow. `True` trusts the
             system's, and `False` connects without TLS. The default is `$RUNNEL_TLS_CA`, or else no TLS.
         tls_name: The name to expect in nodes' certificates, if not `$RUNNEL_TLS_NAME` or the dialled host.
@@ -101,7 +102,8 @@ class Client:
         limits.integer("window", window, 1, limits.MAX_WINDOW)
         limits.integer("max_queued_calls", max_queued_calls, 1)
         limits.integer("max_queued_bytes", max_queued_bytes, 1)
-        dialer, budget = Dialer(name, Tls.of(tls, tls_name)), Budget(max_queued_calls, max_queued_bytes)
+        dialer = Dialer(name or f"{os.getpid()}@{socket.gethostname()[:60]}", Tls.of(tls, tls_name))
+        budget = Budget(max_queued_calls, max_queued_bytes)
         recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
         follows = Budget(max_queued_calls, max_queued_bytes)
         settings = Settings(servers, dialer, timeout, window, budget, follows, recorder, source_of(token))

@@ -22,6 +22,7 @@ from typing import Protocol, cast
 
 from google.protobuf.message import DecodeError
 
+from ._addresses import race
 from ._errors import Refused, refusal
 from ._limits import MAX_FRAME_BYTES
 from ._tls import Tls, explain
@@ -85,19 +86,13 @@ class Dialer:
     _lookups: dict[str, concurrent.futures.Future[list[str]]] = field(default_factory=dict, init=False)
 
     async def dial(self, address: str, protocol: asyncio.BaseProtocol) -> None:
-        """Looks the name up each time, and tries its addresses in turn. asyncio sets TCP_NODELAY."""
+        """Looks the name up each time, and races its addresses. asyncio sets TCP_NODELAY."""
         host, port = split_address(address)
         context, name = (self.tls.context(), self.tls.name or host) if self.tls else (None, None)
-        loop, numbers = asyncio.get_running_loop(), await self._look_up(host)
-        for number in numbers:
-            try:
-                await loop.create_connection(
-                    lambda: protocol, number, port, ssl=context, server_hostname=name
-                )
-                return
-            except OSError as error:
-                if number == numbers[-1] or isinstance(error, ssl.SSLError):
-                    raise
+        connected = await race(await self._look_up(host), port)
+        await asyncio.get_running_loop().create_connection(
+            lambda: protocol, sock=connected, ssl=context, server_hostname=name
+        )
 
     async def _look_up(self, host: str) -> list[str]:
         """asyncio would use its default executor, all of whose threads may be waiting for this client."""

@@ -111,7 +111,7 @@ impl Builder {
         }
     }
 
-    /// The name that `inspect` shows for the channels that this client holds.
+    /// The name that `inspect` shows for the channels that this client holds. The default is `PID@HOST`.
     pub fn name(mut self, name: impl Into<String>) -> Builder {
         self.config.name = name.into();
         self
@@ -159,7 +159,12 @@ impl Builder {
     /// # Panics
     ///
     /// Outside a tokio runtime. Once it is built, the client can be used from any thread.
-    pub fn build(self) -> Result<Client, Error> {
+    pub fn build(mut self) -> Result<Client, Error> {
+        if self.config.name.is_empty() {
+            // The name must fit in 255 bytes.
+            let host: String = gethostname::gethostname().to_string_lossy().chars().take(60).collect();
+            self.config.name = format!("{}@{host}", std::process::id());
+        }
         // The thread's own generator would give the same id to every child of a process that forks.
         let mut id = [0; 16];
         SysRng.try_fill_bytes(&mut id).expect("the operating system provides random bytes");

@@ -4,12 +4,18 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use rand::seq::SliceRandom;
 use runnel_tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+
+/// How long one of a name's addresses may be silent before the next is tried beside it, as in RFC 8305.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 pub(super) fn closed_by_node() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "the node closed the connection")
@@ -26,6 +32,28 @@ async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
     found.await.map_err(io::Error::other)?
 }
 
+/// Connects to whichever address answers first. Their order is random, because a frozen node still accepts
+/// connections, and would otherwise get every attempt.
+async fn race(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    addresses.shuffle(&mut rand::rng());
+    let mut attempts = FuturesUnordered::new();
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    loop {
+        attempts.extend(addresses.pop().map(TcpStream::connect));
+        let ended = if addresses.is_empty() {
+            Ok(attempts.next().await)
+        } else {
+            tokio::time::timeout(HEAD_START, attempts.next()).await
+        };
+        match ended {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
+    }
+}
+
 pub(super) enum Stream {
     Plain(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
@@ -33,7 +61,7 @@ pub(super) enum Stream {
 
 impl Stream {
     pub async fn connect(address: &str, tls: Option<&Tls>) -> io::Result<Stream> {
-        let stream = TcpStream::connect(&look_up(address).await?[..]).await?;
+        let stream = race(look_up(address).await?).await?;
         stream.set_nodelay(true)?;
         let Some(tls) = tls else { return Ok(Stream::Plain(stream)) };
         let (config, name) = tls.towards(address)?;
@@ -74,5 +102,31 @@ impl AsyncWrite for Stream {
             Stream::Plain(stream) => Pin::new(stream).poll_shutdown(context),
             Stream::Tls(stream) => Pin::new(stream).poll_shutdown(context),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_address_of_a_name_keeps_the_client_from_the_others() {
+        // A listener with a full backlog drops packets, as a lost machine does.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let full = socket.listen(0).unwrap();
+        let silent = full.local_addr().unwrap();
+        let _queued = TcpStream::connect(silent).await.unwrap();
+        let listeners = [TcpListener::bind("127.0.0.1:0").await, TcpListener::bind("127.0.0.1:0").await];
+        let open = listeners.each_ref().map(|listener| listener.as_ref().unwrap().local_addr().unwrap());
+
+        let races = (0..40).map(|_| race(vec![silent, open[0], open[1]]));
+        let streams = futures_util::future::try_join_all(races);
+        let streams = tokio::time::timeout(Duration::from_secs(30), streams).await.unwrap().unwrap();
+        let reached: Vec<_> = streams.iter().map(|stream| stream.peer_addr().unwrap()).collect();
+        assert!(open.iter().all(|address| reached.contains(address)), "{reached:?}");
+        assert_eq!(race(Vec::new()).await.unwrap_err().kind(), io::ErrorKind::NotFound);
     }
 }

@@ -143,3 +143,13 @@ async fn thousands_of_holds_share_one_client_and_survive_a_failover() {
     cluster.kill(leader).unwrap();
     exchange().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_without_a_name_is_shown_by_its_process_and_host() {
+    let cluster = Cluster::start(1);
+    let client = cluster.builder().connect().await.unwrap();
+    let _hold = client.attach("chat").await.unwrap();
+    let holder = client.inspect("chat").await.unwrap().groups.remove(0).holder.unwrap();
+    let host = holder.strip_prefix(&format!("{}@", std::process::id()));
+    assert!(host.is_some_and(|host| !host.is_empty()), "{holder}");
+}
