@@ -103,3 +103,20 @@ async def test_a_token_to_read_watches_a_conversation_from_before_its_first_mess
                     await call
         serving.cancel()
         await asyncio.wait([serving])
+
+
+async def test_a_server_without_admin_protects_the_topics_of_an_earlier_release(
+    guarded: Cluster, clean_loop: None, caplog: pytest.LogCaptureFixture
+) -> None:
+    def connect(flags: str) -> runnel.Client:
+        token = command(f"token create {flags} --topic turns --topic turns.output")
+        return runnel.Client(guarded.servers, token=token, timeout=PATIENCE)
+
+    async with connect("ops --admin") as ops:
+        for topic in ("turns", "turns.output"):
+            await ops.admin.create_topic(topic, history=float("inf"))
+        for flags, marked in (("ada --read", 0), ("agent --send --consume", 2)):
+            async with connect(flags) as client:
+                await Turns.open(client)
+            assert sum(topic.holds_turns for topic in await ops.admin.topics()) == marked
+    assert "could not mark" not in caplog.text

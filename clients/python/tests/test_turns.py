@@ -519,6 +519,87 @@ async def test_an_output_topic_without_a_group_is_given_one(client: runnel.Clien
     assert [group.name for group in output.groups] == ["default"]
 
 
+async def test_a_topic_of_turns_refuses_a_short_history_whoever_created_it(
+    client: runnel.Client, topic: str
+) -> None:
+    await client.admin.create_topic(topic, history=float("inf"))
+    await Turns.open(client, topic)
+    for name in (topic, f"{topic}.output"):
+        with pytest.raises(runnel.Refused, match="holds turns"):
+            await client.admin.set_topic(name, history=60)
+
+
+async def outputs_in(client: runnel.Client, topic: str) -> list[str]:
+    return [each.name async for each in client.channels(topic=f"{topic}.output") if each.exists]
+
+
+@pytest.mark.parametrize("content", ["hello", "hang"], ids=["finished", "running"])
+async def test_no_answer_outlasts_its_conversation_s_channel(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device, content: str
+) -> None:
+    async def has_no_outputs() -> bool:
+        return not await outputs_in(client, topic)
+
+    spawn(turns.serve(echo))
+    status = "running" if content == "hang" else "completed"
+    await device.sees(await turns.send("c", content), text=content, status=status)
+    await client.delete("c", topic=topic, force=True)
+    await until(has_no_outputs)
+
+
+async def test_deleting_a_conversation_takes_the_outputs_of_dead_servers_and_no_other_s(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.send("c", "?")
+    for output in ("c/7", "c/12", "c/7/9", "cd/7"):
+        await client.send(output, '{"text": "secret"}', topic=f"{topic}.output")
+    for _ in ("once", "again"):
+        await turns.delete("c")
+    assert await turns.read("c") == []
+    assert sorted(await outputs_in(client, topic)) == ["c/7/9", "cd/7"]
+
+
+async def test_a_reader_that_finds_an_output_expired_reads_on(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await turns.send("c", "?", id="a")
+    await client.send("c", '{"type": "start", "id": "a", "epoch": 7, "text": ""}', topic=topic)
+    slow = Transcript(client, topic, "c")
+    await slow.catch_up()
+    await client.send("c", '{"type": "end", "id": "a", "status": "completed", "text": "all"}', topic=topic)
+    assert [turn["text"] for turn in await slow.snapshot()] == ["all"]
+
+
+@pytest.mark.parametrize("count", [1, 2])
+async def test_no_request_gets_another_router_s_turns(
+    cluster: Cluster, client: runnel.Client, topic: str, count: int
+) -> None:
+    async def greet(request: Request) -> None:
+        await request.state.turns.send("c", "greeting")
+
+    app, topics = FastAPI(), [f"{topic}-{number}" for number in range(count)]
+    routers = [router(None, authorize="everybody", topic=name, connect=cluster.client) for name in topics]
+    for name, routes in zip(topics, routers, strict=True):
+        app.include_router(routes, prefix=f"/{name}", dependencies=[Depends(greet)])
+
+    @app.get("/own")
+    async def own(request: Request) -> str:
+        try:
+            return str(len(await request.state.turns.read("c")))
+        except RuntimeError as error:
+            return str(error)
+
+    async with serving(app) as http:
+        for name, routes in zip(topics, routers, strict=True):
+            await http.post(f"/{name}/c/messages", json={"content": name}, raise_for_status=True)
+            stored = await (await Turns.open(client, name)).read("c")
+            assert [turn["content"] for turn in stored] == ["greeting", name]
+            assert await routes.turns.read("c") == stored
+        async with http.get("/own") as response:
+            answer = await response.json()
+        assert answer == "2" if count == 1 else "ambiguous" in answer
+
+
 async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
     cluster: Cluster, topic: str, turns: Turns
 ) -> None:
@@ -1401,7 +1482,7 @@ async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
 
     spawn(turns.serve(echo))
     await turns.send("c", "hello", id="first")
-    await client.admin.set_topic(topic, history=0.2, backoff=0.01)
+    await client.admin.set_topic(topic, history=0.2, backoff=0.01, holds_turns=False)
     await until(is_trimmed)
     await client.admin.set_topic(topic, history=float("inf"))
     for call in (turns.read("c"), anext(turns.watch("c")), turns.send("c", "hello", id="first")):

@@ -11,6 +11,7 @@ import {
   NO_SUBJECT,
   attemptWith,
   checkOptions,
+  flag,
   integer,
   label,
   millisOrNever,
@@ -29,6 +30,7 @@ const SETTINGS: readonly (keyof TopicSettings)[] = [
   "maxUnreadBytes",
   "maxChannels",
   "maxTopicUnreadBytes",
+  "holdsTurns",
 ];
 
 export interface NewTopic extends Partial<TopicSettings> {
@@ -132,7 +134,10 @@ function groupNames(groups: readonly string[] = []): string[] {
 }
 
 function changeTo(name: string, change: TopicChange): wire.TopicChange {
-  const setting = <T>(key: keyof TopicSettings, convert: (what: string, value: number) => T) => {
+  const setting = <T>(
+    key: Exclude<keyof TopicSettings, "holdsTurns">,
+    convert: (what: string, value: number) => T,
+  ) => {
     const value = change[key];
     return value === undefined ? undefined : convert(key, value);
   };
@@ -150,6 +155,7 @@ function changeTo(name: string, change: TopicChange): wire.TopicChange {
     maxUnreadBytes: setting("maxUnreadBytes", (what, value) => BigInt(integer(what, value))),
     maxChannels: setting("maxChannels", (what, value) => BigInt(integer(what, value))),
     maxTopicUnreadBytes: setting("maxTopicUnreadBytes", (what, value) => BigInt(integer(what, value))),
+    holdsTurns: change.holdsTurns === undefined ? undefined : flag("holdsTurns", change.holdsTurns),
   };
 }
 
@@ -167,5 +173,6 @@ function topicFrom(topic: wire.Topic): Topic {
     maxUnreadBytes: Number(topic.maxUnreadBytes),
     maxChannels: Number(topic.maxChannels),
     maxTopicUnreadBytes: Number(topic.maxTopicUnreadBytes),
+    holdsTurns: topic.holdsTurns,
   };
 }

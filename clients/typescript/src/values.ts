@@ -189,6 +189,8 @@ export interface TopicSettings {
   /** These two are for the whole topic, and may be passed by what is sent in about two seconds. 0 means no limit. */
   maxChannels: number;
   maxTopicUnreadBytes: number;
+  /** The changes that would destroy conversations are refused. `Turns.open` turns this on. */
+  holdsTurns: boolean;
 }
 
 export interface Topic extends TopicSettings {

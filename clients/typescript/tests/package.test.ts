@@ -5,6 +5,8 @@ import { cpSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { after, test } from "node:test";
 
+import { build } from "esbuild";
+
 import { Cluster, ROOT, run } from "./cluster.js";
 
 const [CLIENT, EXAMPLE] = ["clients/typescript", "examples/pool-typescript"];
@@ -76,4 +78,18 @@ test("the READMEs' code compiles strictly against a packed copy, and prints what
     ok(promised.length);
     equal(stdout, promised.join(""));
   }
+});
+
+test("a server that is bundled into one file still serves the browser's module", async () => {
+  const source = `
+    import { fetchHandler } from "./dist/turns/index.js";
+    const response = await fetchHandler(null, { authorize: "everybody" })(new Request("http://app/browser.js"));
+    process.stdout.write(await response.text());`;
+  const [stdin, outfile] = [
+    { contents: source, resolveDir: join(ROOT, CLIENT) },
+    join(cluster.folder, "bundle.mjs"),
+  ];
+  await build({ stdin, outfile, bundle: true, minify: true, platform: "node", format: "esm" });
+  const { stdout } = await run(process.execPath, [outfile]);
+  equal(stdout, readFileSync(join(ROOT, CLIENT, "dist/turns/browser.js"), "utf8"));
 });

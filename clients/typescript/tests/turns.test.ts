@@ -495,6 +495,78 @@ test("an output topic without a group is given one", async () => {
   );
 });
 
+test("a topic of turns refuses a short history, whoever created it", async () => {
+  const topic = `turns-${randomUUID()}`;
+  await client.admin.createTopic(topic, { history: Infinity });
+  await Turns.open(client, { topic });
+  for (const name of [topic, `${topic}.output`])
+    await rejects(client.admin.setTopic(name, { history: 60_000 }), /holds turns/);
+});
+
+async function outputsIn(topic: string): Promise<string[]> {
+  const names = [];
+  for await (const { name, exists } of client.channels("", { topic: `${topic}.output` }))
+    if (exists) names.push(name);
+  return names.sort();
+}
+
+for (const [status, text] of [
+  ["completed", "hello"],
+  ["running", "hang"],
+] as const)
+  test(`the answer of a ${status} turn does not outlast its conversation's channel`, async (t) => {
+    const { topic, turns, serve, sees } = await setUp(t);
+    serve(echo);
+    await sees(await turns.send("c", text), { status, text });
+    await client.delete("c", { topic, force: true });
+    await until(async () => !(await outputsIn(topic)).length);
+  });
+
+test("deleting a conversation takes the outputs of dead servers, and no other's", async (t) => {
+  const { topic, turns } = await setUp(t);
+  await turns.send("c", "?");
+  for (const output of ["c/7", "c/12", "c/7/9", "cd/7"])
+    await client.send(output, '{"text": "secret"}', { topic: `${topic}.output` });
+  for (const _ of ["once", "again"]) await turns.delete("c");
+  deepEqual([await turns.read("c"), await outputsIn(topic)], [[], ["c/7/9", "cd/7"]]);
+});
+
+test("a reader that finds an output expired reads on", async (t) => {
+  const { topic, turns } = await setUp(t);
+  await turns.send("slow", "?", { id: "a" });
+  await client.send("slow", '{"type": "start", "id": "a", "epoch": 7, "text": ""}', { topic });
+  const slow = new Transcript(client, topic, "slow");
+  await slow.catchUp();
+  await client.send("slow", '{"type": "end", "id": "a", "status": "completed", "text": "all"}', { topic });
+  equal((await slow.snapshot())[0]?.text, "all");
+});
+
+test("the routes store content as it was sent, or refuse it", async (t) => {
+  const { turns } = await setUp(t);
+  const handle = fetchHandler(turns, OPEN);
+  async function post(content: string | Buffer, start = ""): Promise<number> {
+    const body = Buffer.concat([`${start}{"content": `, content, "}"].map((part) => Buffer.from(part)));
+    const init = { method: "POST", headers: { "Content-Type": "application/json" }, body };
+    return (await handle(new Request("http://app/kept/messages", init))).status;
+  }
+  const latin1 = Buffer.from('"café"', "latin1");
+  for (const changed of [
+    "7340032991827364513",
+    '["\\\\", -9007199254740993]',
+    "1".repeat(400),
+    "1e999",
+    latin1,
+  ])
+    equal(await post(changed), 400, String(changed));
+  const kept = [2 ** 53, 2 ** 60, 0.1 + 0.2, 1e-7, 1e300, '\\" 7340032991827364513', '"'.repeat(400_000)];
+  equal(await post(JSON.stringify(kept), "\ufeff"), 202);
+  await rejects(turns.send("kept", [NaN] as never), { code: "BAD_REQUEST" });
+  deepEqual(
+    (await turns.read("kept")).map(({ content }) => content),
+    [kept],
+  );
+});
+
 /** A page whose POSTs go to `post`. Its events stop coming after a snapshot of `seen`, as a frozen server's do. */
 function openPage(
   t: TestContext,
@@ -517,6 +589,36 @@ function openPage(
   t.after(() => page.close());
   return page;
 }
+
+for (const status of [429, 503])
+  test(`a page's stop overtakes a message that keeps getting ${status}, and ends the turn that it sees`, async (t) => {
+    const { turns } = await setUp(t);
+    const handle = fetchHandler(turns, OPEN);
+    let isLimited = true;
+    const post = async (request: Request) =>
+      isLimited && request.url.endsWith("/messages") ? new Response("", { status }) : handle(request);
+    await turns.send("c", "first");
+    const page = openPage(t, post, await turns.read("c"));
+    await until(() => page.current);
+    const sent = [page.send("second")];
+    await page.stop();
+    isLimited = false;
+    await Promise.all([...sent, page.send("third")]);
+    const stored = (await turns.read("c")).map(({ content, status }) => `${content} ${status}`);
+    deepEqual(stored, ["first stopped", "second queued", "third queued"]);
+  });
+
+test("a page waits for as long as Retry-After says, or gives up at once if that is too long", async (t) => {
+  const [waits, times] = [["1", "60", new Date(Date.now() + 3_600_000).toUTCString()], [] as number[]];
+  const page = openPage(t, async () => {
+    times.push(performance.now());
+    return new Response("", { status: 429, headers: { "Retry-After": waits.shift()! } });
+  });
+  await rejects(page.send("?"), { status: 429, retryAfterMs: 60_000 });
+  ok(times[1]! - times[0]! >= 1_000);
+  await rejects(page.send("?"), ({ retryAfterMs }) => retryAfterMs > 3_000_000);
+  equal(times.length, 3);
+});
 
 test("a page is not told of a refusal while an earlier attempt may still be stored", async (t) => {
   const statuses = [409, 503, 409, 409];
@@ -1153,7 +1255,7 @@ test("a conversation that has lost its start does not pass for whole", async (t)
   const { topic, turns, serve } = await setUp(t);
   serve(echo, { onError: () => {} });
   await turns.send("old", "hello", { id: "first" });
-  await client.admin.setTopic(topic, { history: 200, backoff: 10 });
+  await client.admin.setTopic(topic, { history: 200, backoff: 10, holdsTurns: false });
   await until(async () => !(await client.read("old", { topic })).messages.length);
   await client.admin.setTopic(topic, { history: Infinity });
   await rejects(turns.read("old"), /has lost its start/);

@@ -1,7 +1,7 @@
 // Compiles src to dist. npm runs this when the package is installed from its folder or packed, and has
 // then not fetched the compiler. A current dist is left untouched, since other test suites may be reading it.
 import { execFileSync, execSync } from "node:child_process";
-import { existsSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 
 const compiler = "node_modules/typescript/bin/tsc";
@@ -19,5 +19,7 @@ const inputs = ["tsconfig.json", "src", ...sources];
 if (!existsSync("dist") || inputs.some((path) => changedAt(path) >= changedAt(built))) {
   for (const path of [built, "dist"]) rmSync(path, { recursive: true, force: true });
   execFileSync(process.execPath, [compiler], { stdio });
+  const text = JSON.stringify(readFileSync("dist/turns/browser.js", "utf8"));
+  writeFileSync("dist/turns/browser-text.js", `export const BROWSER_JS = ${text};\n`);
   writeFileSync(built, "");
 }

@@ -9,7 +9,17 @@ from collections.abc import Mapping, Sequence
 from ._calls import DONE, Call, Reply
 from ._engine import Engine
 from ._errors import Refused
-from ._limits import DEFAULT, MAX_MESSAGE_BYTES, MAX_UINT32, NUMBER_LIMIT, Duration, integer, label, millis
+from ._limits import (
+    DEFAULT,
+    MAX_MESSAGE_BYTES,
+    MAX_UINT32,
+    NUMBER_LIMIT,
+    Duration,
+    flag,
+    integer,
+    label,
+    millis,
+)
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
 from .wire import cluster_pb2
@@ -41,6 +51,7 @@ class Admin:
         max_unread_bytes: int | None = None,
         max_channels: int | None = None,
         max_topic_unread_bytes: int | None = None,
+        holds_turns: bool | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[None]:
         """The settings that are absent take their defaults. With `groups=[]` the topic has no groups."""
@@ -58,6 +69,8 @@ class Admin:
             max_channels=_count("max_channels", max_channels),
             max_topic_unread_bytes=_count("max_topic_unread_bytes", max_topic_unread_bytes),
         )
+        if holds_turns is not None:
+            change.holds_turns = flag("holds_turns", holds_turns)
         if not change.add_groups:
             # The broker adds `default` when no group is named, and then applies the removals.
             change.remove_groups.append(DEFAULT)
@@ -80,6 +93,7 @@ class Admin:
         max_unread_bytes: int | None = None,
         max_channels: int | None = None,
         max_topic_unread_bytes: int | None = None,
+        holds_turns: bool | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[None]:
         """The settings that are absent stay as they are."""
@@ -98,6 +112,8 @@ class Admin:
             max_channels=_count("max_channels", max_channels),
             max_topic_unread_bytes=_count("max_topic_unread_bytes", max_topic_unread_bytes),
         )
+        if holds_turns is not None:
+            change.holds_turns = flag("holds_turns", holds_turns)
         return self._ask(cluster_pb2.Admin(set_topic=change), timeout)
 
     @refuses_through_future

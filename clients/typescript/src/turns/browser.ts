@@ -1,5 +1,5 @@
 /**
- * Reads and writes one conversation from a browser, through the HTTP routes that docs/turns.md describes.
+ * Reads and writes one conversation from a browser, through the HTTP routes that docs/turns-reference.md describes.
  *
  * This module imports nothing, so a page can load it as it is. Its source is the TypeScript client's
  * `src/turns/browser.ts`, and the Python client ships a compiled copy.
@@ -46,6 +46,8 @@ const LONGEST_PAUSE_MS = 2_000;
 const REPEAT_FOR_MS = 30_000;
 /** A page cannot see an upload's progress, so each attempt has time for its body at this speed, 128 kbit/s. */
 const SLOWEST_BYTES_PER_MS = 16;
+/** A stop waits this long for a message that is on its way, since it may be meant for that message's turn. */
+const STOP_WAIT_MS = 1_000;
 const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "parked"];
 
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
@@ -55,6 +57,8 @@ export class HttpError extends Error {
   constructor(
     readonly status: number,
     message: string,
+    /** How long the server has asked its callers to wait, in `Retry-After`. */
+    readonly retryAfterMs = 0,
   ) {
     super(message);
   }
@@ -140,7 +144,10 @@ export class Conversation<Content = unknown> {
     const before = this.#lastSent;
     this.#lastSent = id;
     try {
-      await this.#post("messages", id, { id, content }, (_, body) => idIn(body) === id);
+      const body = JSON.stringify({ id, content });
+      await this.#inOrder(Infinity, () =>
+        this.#post("messages", id, body, (_, answer) => idIn(answer) === id),
+      );
     } catch (error) {
       if (!(error instanceof UnknownOutcome) && this.#lastSent === id) this.#lastSent = before;
       throw error;
@@ -151,14 +158,22 @@ export class Conversation<Content = unknown> {
   /**
    * Stops a turn, by default the oldest unfinished one that is not stopping already. If this reader sees no
    * unfinished turn, or has not seen its own last message yet, it may be behind, so the server chooses. A copy that
-   * arrives late stops no other.
+   * arrives late stops no other. A message that is held up, as by a rate limit, does not hold up the stop of a turn
+   * that this reader sees.
    */
   async stop(id?: string): Promise<void> {
     const isBehind = this.#lastSent !== undefined && !this.turns.some((turn) => turn.id === this.#lastSent);
     const unstopped = this.turns.find(({ status, stopping }) => UNFINISHED.includes(status) && !stopping);
+    const seen = (id === undefined ? unstopped : this.turns.find((turn) => turn.id === id))?.id;
     id ??= isBehind ? undefined : (unstopped ?? this.current)?.id;
-    const key = id ?? randomId();
-    await this.#post("stop", key, id === undefined ? { key } : { id }, (status) => status === 204);
+    const patienceMs = seen === undefined ? Infinity : seen === id ? 0 : STOP_WAIT_MS;
+    await this.#inOrder(patienceMs, (isOvertaking) => {
+      // A stop that overtakes a message must name its turn, or it might end that message's instead.
+      const named = isOvertaking ? seen : id;
+      const key = named ?? randomId();
+      const body = JSON.stringify(named === undefined ? { key } : { id: named });
+      return this.#post("stop", key, body, (status) => status === 204);
+    });
   }
 
   /** Stops watching. The answers go on without this reader. */
@@ -180,6 +195,7 @@ export class Conversation<Content = unknown> {
         if (this.#isClosed) return;
         onError(error);
         if (error instanceof HttpError && error.isFinal) return;
+        await sleep(Math.min(retryAfterOf(error), REPEAT_FOR_MS));
       }
     }
   }
@@ -210,57 +226,70 @@ export class Conversation<Content = unknown> {
     }
   }
 
+  /** Makes a request once all earlier ones have ended, or overtakes them after `patienceMs`. */
+  #inOrder(patienceMs: number, request: (isOvertaking: boolean) => Promise<void>): Promise<void> {
+    const earlier = this.#lastRequest;
+    const waits = [earlier.then(() => false)];
+    if (patienceMs < Infinity) waits.push(sleep(patienceMs).then(() => true));
+    const made = Promise.race(waits).then(request);
+    this.#lastRequest = made.catch(() => {}).then(() => earlier);
+    return made;
+  }
+
   /** `isReceipt` tells the route's own answer from another success, such as a login page after a redirect. */
-  #post(
+  async #post(
     route: string,
     id: string,
-    value: object,
+    body: string,
     isReceipt: (status: number, body: string) => boolean,
   ): Promise<void> {
     const request = `${route} ${id}`;
-    const init = {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify(value),
-    };
-    const uploadMs = Math.floor(new TextEncoder().encode(init.body).length / SLOWEST_BYTES_PER_MS);
-    const posted = this.#lastRequest.then(async () => {
-      const deadline = performance.now() + REPEAT_FOR_MS + uploadMs;
-      for (let failures = 0; ; await pause(failures++)) {
-        try {
-          const signal = AbortSignal.timeout(SILENCE_MS + uploadMs);
-          const response = await this.#request(route, { ...init, signal });
-          if (!isReceipt(response.status, await response.text())) {
-            // A 202 is the route's own, so its body was cut short or changed on the way.
-            if (response.status === 202) throw new Error("the server's receipt could not be read");
-            throw new HttpError(response.status, notFromRoutes(response));
-          }
-          this.#inDoubt.delete(request);
-          return;
-        } catch (error) {
-          const isRefusal = error instanceof HttpError && error.status < 500;
-          if (!isRefusal) this.#inDoubt.add(request);
-          // A refusal speaks only for its own attempt. An earlier one may still be waiting in a frozen server.
-          if ((isRefusal && error.isFinal) || performance.now() > deadline)
-            throw this.#inDoubt.has(request) ? new UnknownOutcome(id, error) : error;
+    const init = { method: "POST", headers: { "Content-Type": "application/json" }, body };
+    const uploadMs = Math.floor(new TextEncoder().encode(body).length / SLOWEST_BYTES_PER_MS);
+    const deadline = performance.now() + REPEAT_FOR_MS + uploadMs;
+    for (let failures = 0; ; await pause(failures++)) {
+      try {
+        const signal = AbortSignal.timeout(SILENCE_MS + uploadMs);
+        const response = await this.#request(route, { ...init, signal });
+        if (!isReceipt(response.status, await response.text())) {
+          // A 202 is the route's own, so its body was cut short or changed on the way.
+          if (response.status === 202) throw new Error("the server's receipt could not be read");
+          throw new HttpError(response.status, notFromRoutes(response));
         }
+        this.#inDoubt.delete(request);
+        return;
+      } catch (error) {
+        const isRefusal = error instanceof HttpError && error.status < 500;
+        if (!isRefusal) this.#inDoubt.add(request);
+        // A refusal speaks only for its own attempt. An earlier one may still be waiting in a frozen server.
+        if ((isRefusal && error.isFinal) || performance.now() + retryAfterOf(error) > deadline)
+          throw this.#inDoubt.has(request) ? new UnknownOutcome(id, error) : error;
+        await sleep(retryAfterOf(error));
       }
-    });
-    this.#lastRequest = posted.catch(() => {});
-    return posted;
+    }
   }
 
   async #request(route: string, init: RequestInit): Promise<Response> {
     // A browser's `fetch` throws if it is called as a method of another object.
     const request = this.#fetch;
     const response = await request(`${this.#url}/${route}`, init);
-    if (!response.ok) throw new HttpError(response.status, await response.text());
+    if (!response.ok) throw new HttpError(response.status, await response.text(), retryAfterIn(response));
     return response;
   }
 }
 
 function notFromRoutes({ url }: Response): string {
   return `the answer from ${url || "the server"} is not the conversation's, and may be a login page`;
+}
+
+/** The header has either seconds or a date. */
+function retryAfterIn({ headers }: Response): number {
+  const value = headers.get("Retry-After") ?? "";
+  return Math.max(/^\d+$/.test(value) ? Number(value) * 1000 : Date.parse(value) - Date.now(), 0) || 0;
+}
+
+function retryAfterOf(error: unknown): number {
+  return error instanceof HttpError ? error.retryAfterMs : 0;
 }
 
 function idIn(body: string): unknown {
@@ -274,7 +303,11 @@ function idIn(body: string): unknown {
 /** Backs off exponentially, with jitter, so that a failed server's readers do not all return together. */
 function pause(failures: number): Promise<void> {
   const longest = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS);
-  return new Promise((resolve) => setTimeout(resolve, longest * (0.5 + Math.random() / 2)));
+  return sleep(longest * (0.5 + Math.random() / 2));
+}
+
+function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
 /** `crypto.randomUUID` is missing from pages that are served without TLS. */

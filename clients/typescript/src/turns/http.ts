@@ -1,10 +1,9 @@
-/** The HTTP routes of turns, as a Fetch-style handler. docs/turns.md describes them, and `browser.ts` calls them. */
-
-import { readFile } from "node:fs/promises";
+/** The HTTP routes of turns, as a Fetch-style handler. docs/turns-reference.md describes them. */
 
 import { RunnelError } from "../errors.js";
 import { MAX_MESSAGE_BYTES, checkOptions } from "../limits.js";
 import type { Code } from "../wire/runnel.js";
+import { BROWSER_JS } from "./browser-text.js";
 import { HttpError } from "./browser.js";
 import { Busy, type Turns, type WhenBusy } from "./turns.js";
 
@@ -37,10 +36,8 @@ export function fetchHandler<Content>(
   async function route(request: Request): Promise<Response> {
     const { pathname } = new URL(request.url);
     const path = pathname.startsWith(prefix) ? pathname.slice(prefix.length) : "";
-    if (path === "/browser.js") {
-      const module = await readFile(new URL("browser.js", import.meta.url));
-      return new Response(module, { headers: { "Content-Type": "text/javascript" } });
-    }
+    if (path === "/browser.js")
+      return new Response(BROWSER_JS, { headers: { "Content-Type": "text/javascript" } });
     const [, name, action] = /^\/(.+)\/(events|messages|stop)$/.exec(path) ?? [];
     if (name === undefined) throw new HttpError(404, "there is no such route");
     if (request.method !== (action === "events" ? "GET" : "POST"))
@@ -136,15 +133,28 @@ async function jsonOf(request: Request): Promise<Record<string, unknown>> {
       throw new HttpError(413, `the body may have ${MAX_MESSAGE_BYTES} bytes at most`);
     chunks.push(chunk);
   }
-  let value;
+  let text, value;
   try {
-    value = JSON.parse(Buffer.concat(chunks).toString());
+    text = new TextDecoder("utf-8", { fatal: true }).decode(Buffer.concat(chunks));
+    value = JSON.parse(text);
   } catch {
-    throw new HttpError(400, "the body is not JSON");
+    throw new HttpError(400, "the body is not JSON in UTF-8");
   }
+  checkIntegers(text);
   if (typeof value !== "object" || !value || Array.isArray(value))
     throw new HttpError(400, "the body must be a JSON object");
   return value;
+}
+
+/** Refuses valid JSON with an integer that would be stored with other digits, such as most 64-bit ids. */
+function checkIntegers(json: string): void {
+  for (const [token] of json.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|\d[\d.eE+-]*/g)) {
+    if (/^\d+$/.test(token) && String(Number(token)) !== token)
+      throw new HttpError(
+        400,
+        `JavaScript would round the integer ${token.slice(0, 40)}; send it as a string`,
+      );
+  }
 }
 
 function errorResponse(error: unknown): Response {

@@ -3,6 +3,7 @@
  *
  * Until an attempt's `end` or the next `start` is recorded, its output is the only copy of its text. The broker
  * never reclaims what is unread, so nobody commits an output before then, however long its turn stays open.
+ * Afterwards it expires within seconds, so that deleting the conversation leaves no copy of the answer.
  */
 
 import type { Client } from "../client.js";
@@ -10,12 +11,29 @@ import { ignore } from "../errors.js";
 import type { Position } from "../values.js";
 import { Transcript, outputTopic } from "./transcript.js";
 
+/** A committed output stays for this long, so that a watcher which is a little behind still gets its last words. */
+const TTL_MS = 5_000;
 /** The lease with which an output is committed lapses after this long. */
 const LEASE_MS = 10_000;
 /** Each server sweeps this often on average. */
 const SWEEP_MS = 3_600_000;
 /** A sweep passes over outputs that were written to more recently than this, since they have a worker. */
 const QUIET_MS = 1_200_000;
+
+/** The first record is unread, so the output cannot expire while the handler is silent. */
+export async function create(
+  client: Client,
+  topic: string,
+  output: string,
+  first: string,
+  signal: AbortSignal,
+): Promise<Position> {
+  topic = outputTopic(topic);
+  // The broker refuses a `ttl` above the topic's `idle`.
+  const idle = (await client.ready()).topics.find(({ name }) => name === topic)?.idle;
+  const expires = Math.min(TTL_MS, Number(idle ?? TTL_MS));
+  return (await client.append(output, first, { expires, topic, signal })).end;
+}
 
 /** Commits an output whose text is no longer needed. If that fails, a sweep will do it. */
 export function release(
@@ -29,6 +47,22 @@ export function release(
     .lease(output, { span: LEASE_MS, topic: outputTopic(topic), signal })
     .then((lease) => lease.commit(last, { signal }))
     .catch(ignore);
+}
+
+/** For a worker that has lost its loan. No other worker will come for a deleted conversation's outputs. */
+export async function releaseIfDeleted(
+  transcript: Transcript<unknown>,
+  outputs: Iterable<string>,
+): Promise<void> {
+  const { client, topic } = transcript;
+  const info = await client.inspect(transcript.conversation, { topic }).catch(ignore);
+  if (!info || info.last?.life === transcript.position.life) return;
+  for (const output of outputs) {
+    // A close finds the end of an output whose last append may still be on its way.
+    await client
+      .append(output, [], { mode: "existing", close: true, topic: outputTopic(topic) })
+      .then(({ end }) => release(client, topic, output, end), ignore);
+  }
 }
 
 /**

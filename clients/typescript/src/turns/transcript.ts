@@ -308,7 +308,9 @@ export class Transcript<Content> {
     await this.catchUpOutput();
     if (this.#mayBeParked()) {
       const info = await this.inspectAndWake();
-      if (!this.#skippedIn(info)) {
+      // If the running turn's output has expired meanwhile, only a later record has its text.
+      const hasEnded = this.output === undefined && this.current?.state.status === "running";
+      if (hasEnded || !this.#skippedIn(info)) {
         await this.catchUp();
         await this.catchUpOutput();
       }

@@ -102,7 +102,7 @@ export class Turns<Content = unknown> {
     let { topics } = await client.ready();
     const missing = [...wanted].filter(([name]) => !topics.some((each) => each.name === name));
     for (const [name, settings] of missing) {
-      await client.admin.createTopic(name, settings).catch((error) => {
+      await client.admin.createTopic(name, { ...settings, holdsTurns: true }).catch((error) => {
         if (!hasCode(error, "TOPIC_EXISTS")) throw error;
       });
     }
@@ -127,6 +127,8 @@ export class Turns<Content = unknown> {
         throw new Refused(error.code, why);
       });
     }
+    const unmarked = topics.filter(({ name, holdsTurns }) => wanted.has(name) && !holdsTurns);
+    await Promise.all(unmarked.map(({ name }) => mark(client, name)));
     return new Turns(client, topic, maxBytes);
   }
 
@@ -293,6 +295,21 @@ export class Turns<Content = unknown> {
     }
   }
 
+  /** Deletes a conversation, if it exists, with all its answers. It needs `admin` on both topics. */
+  async delete(conversation: string): Promise<void> {
+    checkName(conversation);
+    // The outputs are listed first, so that those of a new conversation with this name are spared.
+    const [topic, prefix] = [outputTopic(this.#topic), `${conversation}/`];
+    const channels = [{ topic: this.#topic, name: conversation }];
+    for await (const { name } of this.#client.channels(prefix, { topic }))
+      if (/^\d+$/.test(name.slice(prefix.length))) channels.push({ topic, name });
+    for (const { topic, name } of channels) {
+      await this.#client.delete(name, { topic, force: true }).catch((error) => {
+        if (!hasCode(error, "NO_SUCH_CHANNEL")) throw error;
+      });
+    }
+  }
+
   /**
    * Answers turns until the signal is aborted. The handler is an async generator that yields the text of one
    * answer. If it throws anything but `Postpone`, the turn ends as failed.
@@ -333,10 +350,22 @@ export class Turns<Content = unknown> {
   }
 
   #transcript(conversation: string, signal?: AbortSignal, shared?: Shared<Content>): Transcript<Content> {
-    if (limits.name("a conversation's name", conversation, 1).length > MAX_NAME_BYTES)
-      throw new Refused("BAD_NAME", `a conversation's name may have ${MAX_NAME_BYTES} bytes at most`);
+    checkName(conversation);
     return new Transcript(this.#client, this.#topic, conversation, signal, shared);
   }
+}
+
+/** Has the broker refuse the changes that would destroy conversations. A server works without that. */
+async function mark(client: Client, topic: string): Promise<void> {
+  await client.admin.setTopic(topic, { holdsTurns: true }).catch((error) => {
+    // A token that cannot answer turns leaves this to the servers that do.
+    if (hasCode(error, "FORBIDDEN")) return;
+    console.warn(
+      "runnel: could not mark the topic %j as one of turns; the next start will: %s",
+      topic,
+      error.message,
+    );
+  });
 }
 
 /** Adds those that are true to an encoded record, whose content the caller may have changed since. */
@@ -362,6 +391,11 @@ async function addMakingRoom<T>(transcript: Transcript<unknown>, add: () => Prom
   return await add();
 }
 
+function checkName(conversation: string): void {
+  if (limits.name("a conversation's name", conversation, 1).length > MAX_NAME_BYTES)
+    throw new Refused("BAD_NAME", `a conversation's name may have ${MAX_NAME_BYTES} bytes at most`);
+}
+
 function ignoreRunnelError(error: unknown): void {
   if (!(error instanceof RunnelError)) throw error;
 }
@@ -379,7 +413,11 @@ async function followUpStop(transcript: Transcript<unknown>): Promise<void> {
 
 function encode(record: ConversationRecord): string {
   try {
-    return JSON.stringify(record);
+    return JSON.stringify(record, (_, value) => {
+      // JSON would have null in its place.
+      if (typeof value === "number" && !Number.isFinite(value)) throw new RangeError(`${value} is not JSON`);
+      return value;
+    });
   } catch (cause) {
     throw new Refused("BAD_REQUEST", "a message's content must be a JSON value", { cause });
   }

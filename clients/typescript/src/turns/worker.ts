@@ -15,7 +15,7 @@ import type { Loan } from "../pool.js";
 import type { AppendOptions } from "../streams.js";
 import { Position } from "../values.js";
 import type { Status, TurnState } from "./browser.js";
-import { release } from "./outputs.js";
+import { create, release, releaseIfDeleted } from "./outputs.js";
 import type { ConversationRecord, Ending, OutputRecord, Resumed, Unfinished } from "./transcript.js";
 import { MAX_RACES, type Transcript, hasCode, outputTopic } from "./transcript.js";
 
@@ -148,6 +148,9 @@ export class Worker<Content> {
       const delay = delayOf(transcript.current);
       if (delay) await loan.suspend(delay);
     } catch (error) {
+      // A server that shuts down does not wait for this.
+      if (this.#outputs.size && (loan.lost || hasCode(error, "NO_SUCH_CHANNEL")))
+        void releaseIfDeleted(transcript, this.#outputs.keys());
       if (loan.lost || hasCode(error, ...HANDOVERS)) return;
       if (!hasCode(error, ...SETBACKS)) throw error;
       this.settings.onError(error, loan.channel);
@@ -182,9 +185,11 @@ export class Worker<Content> {
       const isSkipped = current.message.position.compare(loan.committed) <= 0;
       const status = current.stopStatus ?? (isSkipped ? "failed" : undefined);
       if (!status) {
-        // The empty record is unread, so the output cannot expire while the handler is silent.
-        const { end } = await transcript.client.append(this.#output, JSON.stringify(this.#unsent), options);
-        this.#outputs.set(this.#output, end);
+        const first = JSON.stringify(this.#unsent);
+        this.#outputs.set(
+          this.#output,
+          await create(transcript.client, transcript.topic, this.#output, first, loan.signal),
+        );
       }
       // The earlier worker may have started or ended the turn meanwhile, unless it has been fenced.
       const isFenced = races >= MAX_RACES;

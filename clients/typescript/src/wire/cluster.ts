@@ -60,6 +60,7 @@ export interface Topic {
   maxUnreadBytes: bigint;
   maxChannels: bigint;
   maxTopicUnreadBytes: bigint;
+  holdsTurns: boolean;
 }
 
 export interface Group {
@@ -93,6 +94,7 @@ export interface TopicChange {
   maxUnreadBytes?: bigint | undefined;
   maxChannels?: bigint | undefined;
   maxTopicUnreadBytes?: bigint | undefined;
+  holdsTurns?: boolean | undefined;
 }
 
 export interface Salvage {
@@ -801,6 +803,7 @@ function createBaseTopic(): Topic {
     maxUnreadBytes: 0n,
     maxChannels: 0n,
     maxTopicUnreadBytes: 0n,
+    holdsTurns: false,
   };
 }
 
@@ -868,6 +871,9 @@ export const Topic: MessageFns<Topic> = {
         throw new globalThis.Error("value provided for field message.maxTopicUnreadBytes of type uint64 too large");
       }
       writer.uint32(104).uint64(message.maxTopicUnreadBytes);
+    }
+    if (message.holdsTurns !== false) {
+      writer.uint32(112).bool(message.holdsTurns);
     }
     return writer;
   },
@@ -987,6 +993,14 @@ export const Topic: MessageFns<Topic> = {
             }
 
             message.maxTopicUnreadBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.holdsTurns = reader.bool();
             continue;
           }
         }
@@ -1191,6 +1205,7 @@ function createBaseTopicChange(): TopicChange {
     maxUnreadBytes: undefined,
     maxChannels: undefined,
     maxTopicUnreadBytes: undefined,
+    holdsTurns: undefined,
   };
 }
 
@@ -1258,6 +1273,9 @@ export const TopicChange: MessageFns<TopicChange> = {
         throw new globalThis.Error("value provided for field message.maxTopicUnreadBytes of type uint64 too large");
       }
       writer.uint32(104).uint64(message.maxTopicUnreadBytes);
+    }
+    if (message.holdsTurns !== undefined) {
+      writer.uint32(112).bool(message.holdsTurns);
     }
     return writer;
   },
@@ -1377,6 +1395,14 @@ export const TopicChange: MessageFns<TopicChange> = {
             }
 
             message.maxTopicUnreadBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.holdsTurns = reader.bool();
             continue;
           }
         }

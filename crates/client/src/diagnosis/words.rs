@@ -118,7 +118,8 @@ fn remedies(cause: Cause, ids: &BTreeSet<u32>, nodes: &Nodes) -> Vec<String> {
         }
         Cause::DiskFull => format!(
             "Grow the disk of {those}, add nodes with `runnel serve --join {}`, or free room with \
-             `runnel topic set TOPIC --history 1m` or `runnel channel delete`.",
+             `runnel channel delete` or `runnel topic set TOPIC --idle 1d`. A topic whose old messages nobody \
+             replays can also have a shorter `--history`.",
             nodes.address(first)
         ),
         Cause::SlowDisk => {

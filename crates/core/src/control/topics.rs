@@ -120,6 +120,7 @@ fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(),
     topic.max_unread_bytes = change.max_unread_bytes.unwrap_or(topic.max_unread_bytes);
     topic.max_channels = change.max_channels.unwrap_or(topic.max_channels);
     topic.max_topic_unread_bytes = change.max_topic_unread_bytes.unwrap_or(topic.max_topic_unread_bytes);
+    topic.holds_turns = change.holds_turns.unwrap_or(topic.holds_turns);
     for name in &change.remove_groups {
         let at = topic.groups.iter().position(|group| group.name == *name).ok_or(Code::UnknownGroup)?;
         topic.groups.remove(at);
@@ -128,7 +129,24 @@ fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(),
     if topic.groups.len() > MAX_GROUPS {
         return Err(Code::LimitReached.into());
     }
+    check_turns(topic)?;
     check_unread_limits(topic)
+}
+
+/// Refuses the settings that would destroy conversations. One that has lost its first records can't be read at all,
+/// and only the group `default` keeps a waiting message or a running answer from expiring.
+fn check_turns(topic: &Topic) -> Result<(), Error> {
+    let why = if !topic.holds_turns {
+        return Ok(());
+    } else if topic.history != NEVER {
+        "a `history` other than forever would destroy older conversations; to free room, shorten `idle` or delete \
+         conversations"
+    } else if topic.group(DEFAULT.as_bytes()).is_none() {
+        "unanswered messages would be lost without the group `default`"
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(Code::BadRequest, format!("the topic `{}` holds turns, and {why}", topic.name)))
 }
 
 /// Refuses a limit on unread messages in a topic without groups, where it would limit nothing. There

@@ -4,7 +4,8 @@
 //! It learns its own outcome, whatever its token has become since, and nothing more.
 
 use runnel_proto::grants::{Action, Grants, Scope};
-use runnel_proto::wire::{Call, admin, call};
+use runnel_proto::name::DEFAULT;
+use runnel_proto::wire::{Call, Cluster, TopicChange, admin, call};
 use runnel_proto::{Code, Error};
 
 use super::Leading;
@@ -15,7 +16,7 @@ use crate::ids::ConnectionId;
 /// When nodes fail, one may lead all of a client's shards. It takes over this many times a connection's holds.
 const FAILOVER_SLACK: usize = 4;
 
-fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+fn check(grants: &Grants, cluster: &Cluster, call: &Call, kind: &call::Kind) -> Result<(), Error> {
     use call::Kind::*;
     let channel = Scope::Channel(&call.topic, &call.channel);
     let (action, scope) = match kind {
@@ -29,6 +30,7 @@ fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         | Follow(_) | Lease(_) => return grants.check_consume(&call.group, channel),
         List(list) => (Action::Read, Scope::Prefix(&call.topic, &list.prefix)),
         Join(join) => return grants.check_consume(&call.group, Scope::Prefix(&call.topic, &join.prefix)),
+        Admin(admin) if is_worker_marking_turns(grants, cluster, admin.kind.as_ref()) => return Ok(()),
         Admin(admin) => (Action::Admin, scope_of(admin.kind.as_ref())),
         // Every client has been given the description.
         Describe(_) => return Ok(()),
@@ -36,6 +38,16 @@ fn check(grants: &Grants, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         Release(_) => return Ok(()),
     };
     grants.check(action, scope)
+}
+
+/// A server of turns seldom has `admin`, but must be able to protect its topic. It may do that only once, because
+/// every node hears of every change.
+fn is_worker_marking_turns(grants: &Grants, cluster: &Cluster, change: Option<&admin::Kind>) -> bool {
+    let Some(admin::Kind::SetTopic(change)) = change else { return false };
+    let (name, topic) = (change.name.clone(), change.name.as_bytes());
+    *change == TopicChange { name, holds_turns: Some(true), ..TopicChange::default() }
+        && cluster.topic(topic).is_some_and(|topic| !topic.holds_turns)
+        && grants.check_consume(DEFAULT.as_bytes(), Scope::Prefix(topic, b"")).is_ok()
 }
 
 fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
@@ -59,7 +71,7 @@ impl Leading<'_> {
             return Ok(());
         }
         let connection = self.host.clients.all.get(&from).ok_or(Code::Unauthenticated)?;
-        connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, call, kind))
+        connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, &self.host.cluster, call, kind))
     }
 
     /// Whether a connection may consume a channel for a group, and so see the reasons of that group's failures.

@@ -12,7 +12,7 @@ use runnel_proto::wire::LeaseCondition;
 use serde_json::json;
 
 use super::connection::{Connection, Named};
-use super::json;
+use super::{json, turns};
 use crate::output::{self, note, printable, say};
 use crate::units;
 
@@ -45,7 +45,7 @@ pub enum Command {
     },
     /// Refuse further sends. Readers end after the last message
     Close(Named),
-    /// Remove a channel with whatever it holds
+    /// Remove a channel with whatever it holds. A conversation of turns goes with its answers
     Delete {
         #[command(flatten)]
         named: Named,
@@ -111,7 +111,8 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
         }
         Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force, end_leases } => {
-            delete(client, &named, force, end_leases, connection).await?;
+            let deletion = delete(client, &named, force, end_leases, connection);
+            turns::delete_with_outputs(client, &named, connection, deletion).await?;
             connection.answer(format!("{} is deleted.", named.channel), json::done())
         }
     };

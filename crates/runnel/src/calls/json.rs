@@ -88,6 +88,7 @@ pub fn topic(topic: &Topic) -> Value {
         "max_unread_bytes": unless_zero(topic.max_unread_bytes),
         "max_channels": unless_zero(topic.max_channels),
         "max_topic_unread_bytes": unless_zero(topic.max_topic_unread_bytes),
+        "holds_turns": topic.holds_turns,
     })
 }
 

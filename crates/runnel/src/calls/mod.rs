@@ -11,6 +11,7 @@ mod salvage;
 mod status;
 mod tail;
 mod topic;
+mod turns;
 mod wait;
 mod work;
 

@@ -89,6 +89,9 @@ pub struct Settings {
     /// Sends are refused while the whole topic has about this much unread. 0 means no limit
     #[arg(long, value_name = "SIZE")]
     max_topic_unread_bytes: Option<ByteSize>,
+    /// Refuse the changes that would destroy conversations. The libraries turn this on for their topics of turns
+    #[arg(long, value_name = "BOOL")]
+    holds_turns: Option<bool>,
 }
 
 impl Settings {
@@ -107,6 +110,7 @@ impl Settings {
             max_unread_bytes: self.max_unread_bytes.map(|size| size.as_u64()),
             max_channels: self.max_channels,
             max_topic_unread_bytes: self.max_topic_unread_bytes.map(|size| size.as_u64()),
+            holds_turns: self.holds_turns,
         }
     }
 }
@@ -156,7 +160,8 @@ fn list(topics: &[Topic], connection: &Connection) -> Result<()> {
         [
             topic.name.clone(),
             units::duration(topic.idle),
-            units::duration(topic.history).replace("never", "forever"),
+            units::duration(topic.history).replace("never", "forever")
+                + if topic.holds_turns { " (turns)" } else { "" },
             format!("{} to {}", units::duration(topic.backoff), units::duration(topic.max_backoff)),
             limit(topic.max_attempts.into()),
             ByteSize(topic.max_message_bytes.into()).to_string(),

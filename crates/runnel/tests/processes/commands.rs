@@ -353,6 +353,45 @@ async fn closing_a_channel_ends_its_consumer_and_shows_in_inspect() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_topic_of_turns_refuses_what_would_destroy_conversations() {
+    let shell = Shell::start();
+    shell.run("topic create chat --history forever").await.ok();
+    shell.run("topic set chat --holds-turns true").await.ok();
+    shell.run("topic set chat --history 1m").await.failed(REFUSED, "would destroy older conversations");
+    shell.run("topic set chat --remove-group default").await.failed(REFUSED, "holds turns");
+    shell.run("topic set chat --idle 7d --history forever --add-group audit").await.ok();
+    assert_says(&shell.run("topic list").await.ok(), &["forever (turns)"]);
+    shell.run("topic set chat --holds-turns false --history 1m").await.ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_a_conversation_deletes_its_outputs_and_no_other_s() {
+    let shell = Shell::start();
+    for topic in ["chat", "chat.output"] {
+        shell.run(&format!("topic create {topic} --history forever --holds-turns true")).await.ok();
+    }
+    shell.run("send ada question --topic chat").await.ok();
+    for output in ["ada/7", "ada/12", "ada/7/9", "adam/7"] {
+        shell.run(&format!("send {output} answer --topic chat.output")).await.ok();
+    }
+    let outputs = async || {
+        let lines = shell.run("channel list --topic chat.output --json").await.json_lines();
+        let mut names: Vec<_> = lines.iter().map(|it| it["name"].as_str().unwrap().to_owned()).collect();
+        names.sort();
+        names
+    };
+    shell.run("channel delete ada --topic chat").await.failed(REFUSED, "UNREAD");
+    assert_eq!(outputs().await.len(), 4);
+    shell.run("channel delete ada --topic chat --force").await.ok();
+    assert_eq!(outputs().await, ["ada/7/9", "adam/7"]);
+
+    // The conversation has been deleted in another way, or an earlier command was cut short.
+    shell.run("channel delete adam --topic chat").await.ok();
+    assert_eq!(outputs().await, ["ada/7/9"]);
+    shell.run("channel delete adam --topic chat").await.failed(REFUSED, "NO_SUCH_CHANNEL");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_operator_creates_lists_changes_and_deletes_topics() {
     let shell = Shell::start();
     shell.run("topic create jobs --idle never --history 10m --group agent,audit --max-attempts 5").await.ok();
@@ -363,7 +402,7 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
         "name": "jobs", "idle": "never", "history": 600_000, "groups": ["agent", "billing"],
         "max_attempts": 5, "backoff": 2_000, "max_backoff": 60_000,
         "max_message_bytes": 65_536, "max_unread_messages": 100,
-        "max_unread_bytes": 1_048_576, "max_channels": 7, "max_topic_unread_bytes": null,
+        "max_unread_bytes": 1_048_576, "max_channels": 7, "max_topic_unread_bytes": null, "holds_turns": false,
     });
     assert!(shell.run("topic list --json").await.json_lines().contains(&jobs));
     assert_says(&shell.run("topic list").await.ok(), &["default", "jobs", "never", "10m", "agent,billing"]);

@@ -366,6 +366,23 @@ async fn another_subject_gains_nothing_by_a_clients_id() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_worker_may_mark_its_topic_as_one_of_turns_once_and_change_nothing_else() {
+    let guarded = Guarded::start(1, &[]);
+    let forever = TopicChange { history: Some(runnel_client::NEVER), ..topic("default") };
+    guarded.cluster.client().await.set_topic(forever).await.unwrap();
+    let mark = TopicChange { holds_turns: Some(true), ..topic("default") };
+    let user = guarded.client(&guarded.token("alice", &talk("alice/"))).await;
+    assert_refused(user.set_topic(mark.clone()).await, Code::Forbidden);
+
+    let worker = guarded.client(&guarded.token("agent", &talk(""))).await;
+    assert_refused(worker.set_topic(TopicChange { idle: Some(1), ..mark.clone() }).await, Code::Forbidden);
+    worker.set_topic(mark.clone()).await.unwrap();
+    for change in [mark.clone(), TopicChange { holds_turns: Some(false), ..mark }] {
+        assert_refused(worker.set_topic(change).await, Code::Forbidden);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_fewer_rights_deliveries_stop_and_a_retry_still_learns_its_outcome() {
     let guarded = Guarded::start(1, &[]);
     let (owner, hello) = (guarded.cluster.client().await, hello_with(&guarded.token("alice", &talk(""))));

@@ -69,10 +69,12 @@ prop_compose! {
         [idle, history, backoff, max_backoff, max_unread_messages] in [(); 5].map(|()| option::of(number())),
         [max_unread_bytes, max_channels, max_topic_unread_bytes] in [(); 3].map(|()| option::of(number())),
         [max_attempts, max_message_bytes] in [0.5, 0.1].map(|chance| option::weighted(chance, small_number())),
+        holds_turns in option::weighted(0.1, any::<bool>()),
     ) -> wire::TopicChange {
         wire::TopicChange {
             name, idle, history, add_groups, remove_groups, max_attempts, backoff, max_backoff,
             max_message_bytes, max_unread_messages, max_unread_bytes, max_channels, max_topic_unread_bytes,
+            holds_turns,
         }
     }
 }

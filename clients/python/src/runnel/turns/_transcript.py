@@ -320,7 +320,9 @@ class Transcript:
         await self.catch_up_output()
         if inspection := self._inspect():
             info = await inspection
-            if self._skipped_in(info) is None:
+            # If the running turn's output has expired meanwhile, only a later record has its text.
+            has_ended = self.output is None and self.current and self.current.state["status"] == "running"
+            if has_ended or self._skipped_in(info) is None:
                 await self.catch_up()
                 await self.catch_up_output()
             self._apply_parking(info)

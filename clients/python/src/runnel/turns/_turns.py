@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
+import logging
 import math
+import re
 import time
 import uuid
 import weakref
@@ -35,6 +37,8 @@ from ._transcript import (
     size_of_turn,
 )
 from ._worker import Handler, Worker
+
+log = logging.getLogger("runnel")
 
 T = TypeVar("T")
 WhenBusy = Literal["queue", "interrupt", "reject"]
@@ -89,7 +93,9 @@ class Turns:
             for name in missing:
                 span, attempts = wanted[name]
                 try:
-                    await client.admin.create_topic(name, idle=span, history=math.inf, max_attempts=attempts)
+                    await client.admin.create_topic(
+                        name, idle=span, history=math.inf, max_attempts=attempts, holds_turns=True
+                    )
                 except Refused as error:
                     if error.code != Code.TOPIC_EXISTS:
                         raise
@@ -110,6 +116,8 @@ class Turns:
                 except Refused as error:
                     why = f"the topic {each.name} needs the group `default`, which was refused: {error}"
                     raise Refused(error.code, why) from None
+        unmarked = [each.name for each in topics if each.name in wanted and not each.holds_turns]
+        await asyncio.gather(*(_mark(client, name) for name in unmarked))
         return cls(client, topic, max_bytes)
 
     async def send(
@@ -282,6 +290,20 @@ class Turns:
                 if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
                     raise
 
+    async def delete(self, conversation: str) -> None:
+        """Deletes a conversation, if it exists, with all its answers. It needs `admin` on both topics."""
+        _check_name(conversation)
+        # The outputs are listed first, so that those of a new conversation with this name are spared.
+        topic, prefix = output_topic(self._topic), f"{conversation}/"
+        names = [each.name async for each in self._client.channels(prefix, topic=topic)]
+        outputs = [(topic, name) for name in names if re.fullmatch("[0-9]+", name.removeprefix(prefix))]
+        for topic, name in [(self._topic, conversation), *outputs]:
+            try:
+                await self._client.delete(name, topic=topic, force=True)
+            except Refused as error:
+                if error.code != Code.NO_SUCH_CHANNEL:
+                    raise
+
     async def serve(
         self,
         handler: Handler,
@@ -314,6 +336,16 @@ class Turns:
     def _transcript(self, conversation: str) -> Transcript:
         _check_name(conversation)
         return Transcript(self._client, self._topic, conversation)
+
+
+async def _mark(client: Client, topic: str) -> None:
+    """Has the broker refuse the changes that would destroy conversations. A server works without that."""
+    try:
+        await client.admin.set_topic(topic, holds_turns=True)
+    except Error as error:
+        # A token that cannot answer turns leaves this to the servers that do.
+        if error.code != Code.FORBIDDEN:
+            log.warning("could not mark the topic %r as one of turns; the next start will: %s", topic, error)
 
 
 def _with_flags(body: bytes, **flags: bool) -> bytes:

@@ -24,7 +24,7 @@ from .._pool import Loan
 from .._streams import Producer
 from .._values import Position
 from ..wire.codes import Code
-from ._outputs import release
+from ._outputs import create, release, release_if_deleted
 from ._transcript import (
     MAX_RACES,
     Record,
@@ -135,6 +135,8 @@ class Worker:
         try:
             await _race(self._work(), self._keep_alive())
         except Error as error:
+            if self._outputs and (self._loan.lost or error.code == Code.NO_SUCH_CHANNEL):
+                await release_if_deleted(self._transcript, self._outputs)
             if self._loan.lost is None and error.code in _SETBACKS:
                 log.warning("putting off the conversation %r: %s", self._loan.channel, error)
                 with contextlib.suppress(Error):
@@ -202,11 +204,9 @@ class Worker:
                 record |= {"type": "end", "status": status, "resumed": state["resumed"]}
             else:
                 record |= {"type": "start", "epoch": self._loan.token}
-                # The empty record is unread, so the output cannot expire while the handler is silent.
-                created = await self._client.append(
-                    self._output, encode(self._unsent), topic=self._output_topic
+                self._outputs[self._output] = await create(
+                    self._client, transcript.topic, self._output, encode(self._unsent)
                 )
-                self._outputs[self._output] = created.end
             conditions = {} if status else transcript.unless_skipped()
             # The earlier worker may have started or ended the turn meanwhile, unless it has been fenced.
             is_fenced = races >= MAX_RACES

@@ -1,4 +1,4 @@
-"""The HTTP routes of turns, for FastAPI. docs/turns.md describes them, and `browser.js` calls them."""
+"""The HTTP routes of turns, for FastAPI. docs/turns-reference.md describes them."""
 
 from __future__ import annotations
 
@@ -7,13 +7,14 @@ import contextlib
 import inspect
 import json
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Literal
 
-from fastapi import APIRouter, HTTPException, Request
+from fastapi import APIRouter, FastAPI, HTTPException, Request, Response
 from fastapi.concurrency import run_in_threadpool
 from fastapi.responses import FileResponse, StreamingResponse
+from fastapi.routing import APIRoute
 
 from .._client import Client
 from .._errors import Error
@@ -43,6 +44,31 @@ _STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 
 Authorize = Callable[[Request, str], bool | Awaitable[bool]]
 
 
+class TurnsRouter(APIRouter):
+    """What `router` returns."""
+
+    # This router's conversations, once the application has started.
+    turns: Turns
+
+
+class _ApplicationTurns:
+    """What `request.state.turns` is in an application's own routes, which belong to no router of turns.
+
+    The first router to start must provide it, before it can know whether a second one follows.
+    """
+
+    def __init__(self) -> None:
+        # Each router's `Turns`, with the topic and the `connect` that say where its conversations are.
+        self.running: list[tuple[Turns, tuple[str, object]]] = []
+
+    def __getattr__(self, name: str) -> Any:
+        turns, source = self.running[0]
+        if any(other != source for _, other in self.running):
+            why = "the application has several routers of turns, so use the `turns` of the one that you mean"
+            raise RuntimeError(f"request.state.turns is ambiguous: {why}")
+        return getattr(turns, name)
+
+
 def router(
     handler: Handler | None,
     *,
@@ -53,10 +79,11 @@ def router(
     concurrency: int = DEFAULT_CONCURRENCY,
     deadline: Duration = DEFAULT_DEADLINE,
     max_bytes: int = DEFAULT_MAX_BYTES,
-) -> APIRouter:
+) -> TurnsRouter:
     """Routes to send, stop and watch. While the application runs, it also answers turns with the handler.
 
-    Your own routes can use `request.state.turns`.
+    Your own routes can use the router's `turns`. It is also `request.state.turns` in this router's requests,
+    and in all others unless the application has another router of turns.
 
     Args:
         handler: See `Turns.serve`. With None, this server leaves the answering to others.
@@ -66,7 +93,6 @@ def router(
     """
     if authorize != "everybody" and not callable(authorize):
         raise TypeError('`authorize` must be a function of a request and a conversation, or "everybody"')
-    turns: Turns
 
     async def check_access(request: Request, conversation: str) -> None:
         if authorize == "everybody":
@@ -79,26 +105,40 @@ def router(
     async def serve(handler: Handler) -> None:
         while True:
             try:
-                await turns.serve(handler, concurrency=concurrency, deadline=deadline)
+                await routes.turns.serve(handler, concurrency=concurrency, deadline=deadline)
             except Error as error:
                 # Nobody awaits this task, so giving up would leave a server that looks well and does nothing.
                 log.error("this server cannot answer turns, and will try again: %s", error)
             await asyncio.sleep(1)
 
     @contextlib.asynccontextmanager
-    async def lifespan(_: object) -> AsyncIterator[dict[str, Turns]]:
-        nonlocal turns
+    async def lifespan(app: FastAPI) -> AsyncIterator[dict[str, object]]:
+        shared = app.state.runnel_turns = getattr(app.state, "runnel_turns", None) or _ApplicationTurns()
         async with connect() as client:
-            turns = await Turns.open(client, topic, max_bytes=max_bytes)
+            routes.turns = await Turns.open(client, topic, max_bytes=max_bytes)
+            shared.running.append(entry := (routes.turns, (topic, connect)))
             serving = asyncio.create_task(serve(handler)) if handler else None
             try:
-                yield {"turns": turns}
+                yield {"turns": shared}
             finally:
+                shared.running.remove(entry)
                 if serving:
                     serving.cancel()
                     await asyncio.wait([serving])
 
-    routes = APIRouter(lifespan=lifespan)
+    class Route(APIRoute):
+        """Sets `request.state.turns` before any of the application's dependencies run."""
+
+        def get_route_handler(self) -> Callable[[Request], Coroutine[Any, Any, Response]]:
+            handle = super().get_route_handler()
+
+            async def handle_with_turns(request: Request) -> Response:
+                request.state.turns = routes.turns
+                return await handle(request)
+
+            return handle_with_turns
+
+    routes = TurnsRouter(lifespan=lifespan, route_class=Route)
 
     @routes.get("/browser.js", include_in_schema=False)
     async def browser_js() -> FileResponse:
@@ -107,7 +147,7 @@ def router(
     @routes.get("/{conversation:path}/events")
     async def events(conversation: str, request: Request) -> StreamingResponse:
         await check_access(request, conversation)
-        return await event_response(turns, conversation)
+        return await event_response(routes.turns, conversation)
 
     @routes.post("/{conversation:path}/messages", status_code=202)
     async def send(conversation: str, request: Request) -> dict[str, str]:
@@ -119,7 +159,9 @@ def router(
         with _http_errors():
             content, id = body["content"], body.get("id")
             return {
-                "id": await turns.send(conversation, content, id=id, when_busy=when_busy, headers=headers)
+                "id": await routes.turns.send(
+                    conversation, content, id=id, when_busy=when_busy, headers=headers
+                )
             }
 
     @routes.post("/{conversation:path}/stop", status_code=204)
@@ -127,7 +169,7 @@ def router(
         await check_access(request, conversation)
         body = await _json_of(request)
         with _http_errors():
-            await turns.stop(conversation, body.get("id"), key=body.get("key"))
+            await routes.turns.stop(conversation, body.get("id"), key=body.get("key"))
 
     return routes
 

@@ -84,7 +84,7 @@ class Shard(_message.Message):
     def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ..., doubted_version: _Optional[int] = ...) -> None: ...
 
 class Topic(_message.Message):
-    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes")
+    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     IDLE_FIELD_NUMBER: _ClassVar[int]
@@ -98,6 +98,7 @@ class Topic(_message.Message):
     MAX_UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
     MAX_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     MAX_TOPIC_UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
+    HOLDS_TURNS_FIELD_NUMBER: _ClassVar[int]
     id: int
     name: str
     idle: int
@@ -111,7 +112,8 @@ class Topic(_message.Message):
     max_unread_bytes: int
     max_channels: int
     max_topic_unread_bytes: int
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ...) -> None: ...
+    holds_turns: bool
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ...) -> None: ...
 
 class Group(_message.Message):
     __slots__ = ("id", "name")
@@ -140,7 +142,7 @@ class Admin(_message.Message):
     def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ...) -> None: ...
 
 class TopicChange(_message.Message):
-    __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes")
+    __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns")
     NAME_FIELD_NUMBER: _ClassVar[int]
     IDLE_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
@@ -154,6 +156,7 @@ class TopicChange(_message.Message):
     MAX_UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
     MAX_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     MAX_TOPIC_UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
+    HOLDS_TURNS_FIELD_NUMBER: _ClassVar[int]
     name: str
     idle: int
     history: int
@@ -167,7 +170,8 @@ class TopicChange(_message.Message):
     max_unread_bytes: int
     max_channels: int
     max_topic_unread_bytes: int
-    def __init__(self, name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., add_groups: _Optional[_Iterable[str]] = ..., remove_groups: _Optional[_Iterable[str]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ...) -> None: ...
+    holds_turns: bool
+    def __init__(self, name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., add_groups: _Optional[_Iterable[str]] = ..., remove_groups: _Optional[_Iterable[str]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ...) -> None: ...
 
 class Salvage(_message.Message):
     __slots__ = ("cluster_id", "cluster_version", "lost", "sources", "doubted", "salvaged", "surviving_disks")

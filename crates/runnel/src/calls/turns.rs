@@ -1,0 +1,61 @@
+//! What the command line knows of turns: a conversation's answers are also in channels of another topic.
+
+use anyhow::{Result, anyhow};
+use runnel_client::{Channel, Client, Code, Failure};
+use runnel_proto::limits::MAX_NAME_BYTES;
+
+use super::connection::{Connection, Named};
+use crate::output::note;
+
+/// Runs a channel's deletion, and then deletes its outputs if it is a conversation.
+///
+/// The outputs are listed first, so that those of a new conversation with the same name are spared.
+pub async fn delete_with_outputs(
+    client: &Client,
+    named: &Named,
+    connection: &Connection,
+    deletion: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let outputs = match list_outputs(client, named).await {
+        Err(failure) if failure.code() == Code::Forbidden => {
+            note!("Unfinished answers stay in {}.output for a while: {failure}", named.topic);
+            Vec::new()
+        }
+        outputs => outputs?,
+    };
+    let is_absent = |failure: &Failure| failure.code() == Code::NoSuchChannel;
+    match deletion.await {
+        Err(error) if outputs.is_empty() || !error.downcast_ref().is_some_and(is_absent) => {
+            return Err(error);
+        }
+        _ => {}
+    }
+    for output in outputs {
+        match connection.patiently(async || client.delete(&output, true).await).await {
+            // Neither the exit status nor the JSON may call the command refused once it has had an effect.
+            Err(failure) if !is_absent(&failure) => {
+                return Err(anyhow!("{} is deleted, but not all its answers: {failure}", named.channel));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// An output's name is its conversation's, a slash and a fencing token.
+async fn list_outputs(client: &Client, named: &Named) -> Result<Vec<Channel>, Failure> {
+    let (topic, prefix) = (format!("{}.output", named.topic), format!("{}/", named.channel));
+    let cluster = client.ready().await?;
+    let holds_turns = |name: &str| cluster.topic(name.as_bytes()).is_some_and(|topic| topic.holds_turns);
+    let mut outputs = Vec::new();
+    if !holds_turns(&named.topic) || !holds_turns(&topic) || prefix.len() >= MAX_NAME_BYTES {
+        return Ok(outputs);
+    }
+    let mut listing = client.list(&topic, &prefix);
+    while let Some(page) = listing.next_page().await? {
+        let names = page.iter().filter_map(|channel| str::from_utf8(&channel.name).ok());
+        let own = names.filter(|name| name[prefix.len()..].bytes().all(|byte| byte.is_ascii_digit()));
+        outputs.extend(own.map(|name| Channel::new(name.to_owned()).in_topic(topic.clone())));
+    }
+    Ok(outputs)
+}
