@@ -451,3 +451,37 @@ async fn readers_and_a_holder_are_told_that_a_stream_was_abandoned_although_its_
         [Some("true"), Some("3")]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_that_is_cut_inside_characters_and_line_ends_reads_whole_from_every_offset() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    let pieces: [&[u8]; 9] =
+        [b"a\xe6", b"\x98\x8e\xf0", b"\x9f", b"", b"\x99", b"\x82\r", b"\nb\r", b"c", b"\n"];
+    let shown = ["a", "明", "", "", "", "🙂\n", "b\n", "c", "\n"];
+    request(http[0], "PUT /v1/stream/text", &[("content-type", "text/plain")], "").unwrap();
+    // The text of one step, and the offset after it.
+    let step = async |events: &mut Events| {
+        let mut text = String::new();
+        loop {
+            match in_time("an event", events.next()).await.unwrap().unwrap() {
+                Event { kind, data, .. } if kind == "data" => text += &data,
+                control => return (text, control.id),
+            }
+        }
+    };
+    let mut constant = open(http[0], "text", &[]).await;
+    let mut offsets = vec![step(&mut constant).await.1];
+    for (piece, shown) in pieces.into_iter().zip(shown) {
+        let mut returned = open(http[0], "text", &[("last-event-id", offsets.last().unwrap())]).await;
+        step(&mut returned).await;
+        client.send(("streams", "text"), piece).await.unwrap();
+        let (text, offset) = step(&mut constant).await;
+        assert_eq!((text.as_str(), step(&mut returned).await.0.as_str()), (shown, shown));
+        offsets.push(offset);
+    }
+    for (at, offset) in offsets.iter().enumerate() {
+        let mut late = open(http[0], "text", &[("last-event-id", offset)]).await;
+        assert_eq!(step(&mut late).await.0, shown[at..].concat());
+    }
+}

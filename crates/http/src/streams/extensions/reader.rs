@@ -152,6 +152,10 @@ impl Reader {
 }
 
 impl Source for Reader {
+    fn origin(&self) -> (&Client, &Channel) {
+        (&self.client, &self.channel)
+    }
+
     async fn next(&mut self) -> Result<Arc<Step>, Problem> {
         let follow = Follow { wait: WAIT, max_bytes: STEP_BYTES, goes_on: true, ..Follow::default() };
         self.follow(follow).await.map(Arc::new)
@@ -184,6 +188,10 @@ impl Listing {
 }
 
 impl Source for Listing {
+    fn origin(&self) -> (&Client, &Channel) {
+        self.0.origin()
+    }
+
     async fn next(&mut self) -> Result<Arc<Step>, Problem> {
         self.0.next().await.map(Listing::of)
     }

@@ -1,4 +1,4 @@
-//! Server-sent events. A step is a `data` event if it has messages, and then a `control` event.
+//! Server-sent events. A step is a `data` event if it has something to show, and then a `control` event.
 //!
 //! Both have the offset as their id, so an `EventSource` that is cut anywhere comes back for exactly what
 //! it lacks. The stream ends of itself only between steps.
@@ -18,11 +18,12 @@ use axum::http::{HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
-use runnel_client::{Bytes, Form};
+use runnel_client::{Bytes, Form, Position};
 use serde_json::{Value, json};
 use tokio::time::{Instant, Sleep};
 
 use super::cursor::Cursor;
+use super::seam::{Seam, has_seams};
 use super::step::{Source, Step};
 use crate::Problem;
 use crate::listener::Exchange;
@@ -40,14 +41,16 @@ const HEADERS: [(&str, &str); 3] = [
     ("x-accel-buffering", "no"),
 ];
 
-pub fn respond(
+pub async fn respond(
     exchange: Arc<Exchange>,
     cursor: Cursor,
     is_text: bool,
     first: Step,
     source: impl Source,
-) -> Response {
-    let writer = Writer { source, cursor, is_text, next: Some(Arc::new(first)), is_done: false };
+) -> Result<Response, Problem> {
+    let mut writer =
+        Writer { source, cursor, is_text, next: Some(Arc::new(first)), seam: None, is_done: false };
+    writer.find_seam().await?;
     let writes = stream::unfold(writer, async |mut writer| Some((writer.next().await?, writer)));
     let heartbeat = Box::pin(tokio::time::sleep(HEARTBEAT));
     let events = Events {
@@ -62,7 +65,7 @@ pub fn respond(
     if !is_text {
         response.headers_mut().insert(headers::SSE_ENCODING, HeaderValue::from_static("base64"));
     }
-    response
+    Ok(response)
 }
 
 /// A stream that ends at once, with its connection, so that the next try may reach another node.
@@ -132,21 +135,46 @@ struct Writer<S> {
     is_text: bool,
     /// Taken from the source and not yet written.
     next: Option<Arc<Step>>,
+    /// The seam of a text stream, and the position at which it lies.
+    seam: Option<(Position, Seam)>,
     is_done: bool,
 }
 
 impl<S: Source> Writer<S> {
     async fn next(&mut self) -> Option<Writing> {
-        while self.next.is_none() && !self.is_done {
-            match self.source.next().await {
-                Ok(step) => self.next = step.is_news.then_some(step),
-                Err(problem) => {
-                    self.is_done = true;
-                    return Some((ended(&problem), None));
-                }
+        match self.take_step().await {
+            Ok(()) => self.next.is_some().then(|| self.gather()),
+            Err(problem) => {
+                (self.next, self.is_done) = (None, true);
+                Some((ended(&problem), None))
             }
         }
-        self.next.is_some().then(|| self.gather())
+    }
+
+    /// Waits until `next` can be written, or nothing more will come.
+    async fn take_step(&mut self) -> Result<(), Problem> {
+        while self.next.is_none() && !self.is_done {
+            self.next = Some(self.source.next().await?).filter(|step| step.is_news);
+        }
+        self.find_seam().await
+    }
+
+    /// The seam is unknown at the start of a response, and when a holder is given messages again.
+    async fn find_seam(&mut self) -> Result<(), Problem> {
+        if let Some(step) = self.next.as_ref().filter(|step| self.seam_before(step).is_none()) {
+            let (client, channel) = self.source.origin();
+            // Boxed, or every idle reader would have room for it.
+            self.seam = Some((step.chunk.after, Box::pin(Seam::before(&step.chunk, client, channel)).await?));
+        }
+        Ok(())
+    }
+
+    fn seam_before(&self, step: &Step) -> Option<Seam> {
+        match &self.seam {
+            _ if !has_seams(&step.chunk) => Some(Seam::default()),
+            Some((at, seam)) if *at == step.chunk.after => Some(seam.clone()),
+            _ => None,
+        }
     }
 
     fn gather(&mut self) -> Writing {
@@ -159,12 +187,23 @@ impl<S: Source> Writer<S> {
                 text.extend(ended(&Problem::unavailable("the content type has changed; go on from here")));
                 break;
             }
-            let data = step.event.get_or_init(|| data(&step)).clone();
+            let Some(seam) = self.seam_before(&step) else {
+                self.next = Some(step);
+                break;
+            };
+            let data = match seam.is_empty() {
+                true => step.event.get_or_init(|| data(&step, &seam)).clone(),
+                false => data(&step, &seam),
+            };
             if !text.is_empty() && text.len() + data.len() > WRITE_BYTES {
                 self.next = Some(step);
                 break;
             }
             self.is_done = step.chunk.is_last();
+            // Until some text has been written, the seam at the reader's offset has not been looked up.
+            let has_text = !seam.is_empty() || step.chunk.messages.iter().any(|it| !it.body.is_empty());
+            self.seam =
+                (has_seams(&step.chunk) && has_text).then(|| (step.chunk.next(), seam.after(&step.chunk)));
             if data.len() > WRITE_BYTES {
                 control(&step, self.cursor, &mut text);
                 return (data, Some(text.into()));
@@ -180,15 +219,19 @@ impl<S: Source> Writer<S> {
     }
 }
 
-fn data(step: &Step) -> Bytes {
-    if step.chunk.messages.is_empty() {
+fn data(step: &Step, seam: &Seam) -> Bytes {
+    let chunk = &step.chunk;
+    let body = match is_text(&chunk.form) {
+        true if has_seams(chunk) => seam.join(&chunk.body(), chunk.is_last()).into(),
+        _ if chunk.messages.is_empty() => return Bytes::new(),
+        true => chunk.body(),
+        false => BASE64_STANDARD.encode(chunk.body()).into(),
+    };
+    if body.is_empty() && has_seams(chunk) {
         return Bytes::new();
     }
-    let (body, mut text) = (step.chunk.body(), format!("id:{}\nevent: data\n", step.offset).into_bytes());
-    match is_text(&step.chunk.form) {
-        true => put_lines(&body, &mut text),
-        false => put_lines(BASE64_STANDARD.encode(&body).as_bytes(), &mut text),
-    }
+    let mut text = format!("id:{}\nevent: data\n", step.offset).into_bytes();
+    put_lines(&body, &mut text);
     text.push(b'\n');
     text.shrink_to_fit();
     text.into()

@@ -5,6 +5,7 @@ mod events;
 mod feed;
 mod poll;
 mod reader;
+mod seam;
 mod step;
 
 use std::sync::Arc;
@@ -56,7 +57,7 @@ impl Live {
                 // The head must go out before the channel has a content type, and most streams are text.
                 let is_text =
                     self.awaits_creation && !first.chunk.exists() || events::is_text(&first.chunk.form);
-                Ok(events::respond(asked.exchange.clone(), self.cursor, is_text, first, source))
+                events::respond(asked.exchange.clone(), self.cursor, is_text, first, source).await
             }
             false => poll::respond(asked, self.cursor, first, source).await,
         }

@@ -39,6 +39,10 @@ impl Reader {
 }
 
 impl Source for Reader {
+    fn origin(&self) -> (&Client, &Channel) {
+        (&self.client, &self.channel)
+    }
+
     async fn next(&mut self) -> Result<Arc<Step>, Problem> {
         if !self.is_behind {
             let subscription = match &mut self.subscription {

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use runnel_client::Bytes;
+use runnel_client::{Bytes, Channel, Client};
 use serde_json::{Map, Value};
 
 use crate::Problem;
@@ -45,6 +45,9 @@ impl Step {
 pub trait Source: Send + 'static {
     /// Waits for the next step. The future is dropped unfinished only when the read ends.
     fn next(&mut self) -> impl Future<Output = Result<Arc<Step>, Problem>> + Send;
+
+    /// Where it reads.
+    fn origin(&self) -> (&Client, &Channel);
 
     /// The next step if it is at hand, so that one write can carry several.
     fn at_hand(&mut self) -> Option<Arc<Step>> {
