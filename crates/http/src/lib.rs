@@ -26,13 +26,15 @@ use runnel_node::Vitals;
 use rustix::event::{PollFd, PollFlags};
 use tokio_rustls::rustls::ServerConfig;
 
-use listener::Roster;
+use listener::{Phase, Roster};
 use problem::Problem;
 pub use streams::Origins;
 
 /// Or half of the cores. The broker has the others.
 const MAX_THREADS: usize = 8;
 const BACKLOG: i32 = 4_096;
+/// How long a server that is stopping takes requests, and how long after that it waits for their answers.
+const LAST_REQUESTS: Duration = Duration::from_secs(6);
 const LAST_WORDS: Duration = Duration::from_secs(3);
 /// A request is over just before its answer is written to the socket.
 const LAST_WRITE: Duration = Duration::from_millis(20);
@@ -75,6 +77,7 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
         // The other threads are started only for a caller.
         let mut door = [PollFd::new(&listener, PollFlags::IN)];
         while rustix::event::poll(&mut door, None) == Err(rustix::io::Errno::INTR) {}
+        roster.enter(Phase::Accepting);
         let threads =
             std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -97,7 +100,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// After [`Config::stop`]: takes no more requests, and lets those under way be answered before the process ends.
+    /// After [`Config::stop`]: closes the port, and answers the last requests before the process ends.
     /// They go through the other nodes, so this one may have stopped.
     pub fn finish(self) {
         while !self.drain() {
@@ -106,13 +109,16 @@ impl Server {
         std::thread::sleep(LAST_WRITE);
     }
 
-    /// Takes no more requests, and says whether those under way have ended or have had their time.
+    /// Takes the next step of a stop, and says whether the last requests have ended or have had their time.
     fn drain(&self) -> bool {
-        let closed_at = self.closed_at.get_or_init(|| {
-            self.roster.close();
-            Instant::now()
-        });
-        self.roster.requests() == 0 || closed_at.elapsed() >= LAST_WORDS
+        let (roster, elapsed) = (&self.roster, self.closed_at.get_or_init(Instant::now).elapsed());
+        let is_over = match roster.phase() {
+            Phase::Unused => true,
+            Phase::Closed => !roster.expects_requests(),
+            _ => false,
+        };
+        roster.enter(if is_over || elapsed >= LAST_REQUESTS { Phase::Ended } else { Phase::Closing });
+        roster.phase() == Phase::Ended && roster.requests() == 0 || elapsed >= LAST_REQUESTS + LAST_WORDS
     }
 }
 

@@ -18,7 +18,7 @@ use crate::replica::Replica;
 
 /// It gives up when it has been rid of no shard for this long,
 const PATIENCE: Duration = Duration::from_secs(1);
-/// and in any case after this long. With the 3 s for the last HTTP requests, that stays within the documented 20 s.
+/// and in any case after this long. With the 9 s for the last HTTP requests, that stays within the documented 26 s.
 const LONGEST: Duration = Duration::from_secs(16);
 /// How long it stays after it has handed over its last shard.
 const LINGER: Duration = Duration::from_millis(330);

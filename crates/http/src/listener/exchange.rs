@@ -10,7 +10,7 @@ use runnel_client::{Code, Error};
 use runnel_node::SubjectId;
 use tokio::time::Instant;
 
-use super::roster::Seat;
+use super::roster::{Phase, Seat};
 use super::tasks;
 
 type Condition = Box<dyn Fn() -> Result<(), Error> + Send + Sync>;
@@ -49,7 +49,7 @@ impl Exchange {
 
     /// Whether the process is about to end. If not, it will wait for this request's answer, since that has been counted.
     pub fn is_too_late(&self) -> bool {
-        self.seat.roster.is_closed()
+        self.seat.roster.phase() == Phase::Ended
     }
 
     /// Makes it a live read, which no other caller displaces, and which is over once the condition fails or the node

@@ -34,7 +34,7 @@ use tokio_rustls::rustls::ServerConfig;
 pub use exchange::Exchange;
 use outflow::{Heir, Paced};
 use roster::Seat;
-pub use roster::{Figures, Roster};
+pub use roster::{Figures, Phase, Roster};
 
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Under way on one HTTP/2 connection.
@@ -43,9 +43,11 @@ const MAX_REQUESTS: u32 = 256;
 const MAX_UNSENT_BYTES: usize = 16 << 10;
 /// After the system has had no socket to give.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// How long the port stays open for the handshakes that were under way when the server began to close it.
+const LAST_HANDSHAKES: Duration = Duration::from_millis(200);
 const HTTP2: &[u8] = b"h2";
 
-/// Accepts connections until the roster is closed. Their tasks go on after that.
+/// Accepts connections until the roster is closing. Their tasks go on after that.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
@@ -69,10 +71,43 @@ pub async fn serve(
             cuttable.spawn(attend(stream, from.ip(), tls.clone(), routes.clone(), seat));
         }
     };
+    let close = async {
+        roster.until(Phase::Closing).await;
+        ignore_new_callers(&listener);
+        tokio::time::sleep(LAST_HANDSHAKES).await;
+    };
     tokio::select! {
         () = accept => {}
-        () = roster.until_closed() => {}
+        () = close => {}
     }
+    drop(listener);
+    roster.enter(Phase::Closed);
+}
+
+/// Closing a port resets the connections that have been begun and not yet accepted, whose callers cannot tell that
+/// nothing was done. So new handshakes are first dropped. When one is tried again, it is plainly refused.
+fn ignore_new_callers(listener: &TcpListener) {
+    #[cfg(target_os = "linux")]
+    {
+        use socket2::SockFilter;
+        // Classic BPF, which sees the TCP header.
+        const LOAD_BYTE: u16 = 0x30;
+        const JUMP_IF_SET: u16 = 0x45;
+        const KEEP_BYTES: u16 = 0x06;
+        const FLAGS_AT: u32 = 13;
+        const SYN: u32 = 0x02;
+        let drop_syn = [
+            SockFilter::new(LOAD_BYTE, 0, 0, FLAGS_AT),
+            SockFilter::new(JUMP_IF_SET, 0, 1, SYN),
+            SockFilter::new(KEEP_BYTES, 0, 0, 0),
+            SockFilter::new(KEEP_BYTES, 0, 0, u32::MAX),
+        ];
+        if let Err(error) = socket2::SockRef::from(listener).attach_filter(&drop_syn) {
+            tracing::debug!(%error, "a connection that is made just as the HTTP port closes may be reset");
+        }
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = listener;
 }
 
 async fn attend(stream: TcpStream, from: IpAddr, tls: Option<TlsAcceptor>, routes: Router, seat: Arc<Seat>) {
@@ -116,7 +151,7 @@ async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: 
     tokio::select! {
         _ = &mut connection => return,
         // A GOAWAY tells the caller which requests will be answered, and that it may repeat the others elsewhere.
-        () = roster.until_closed() => connection.as_mut().graceful_shutdown(),
+        () = roster.until(Phase::Closing) => connection.as_mut().graceful_shutdown(),
     }
     let _ = connection.await;
 }

@@ -47,12 +47,32 @@ const MANY_REQUESTS: u32 = 8;
 const MAX_LEAVING: usize = 32;
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 
+/// How long a caller may still use an idle connection once the node is stopping. Node.js and httpx drop theirs after 4
+/// or 5 s. A request that crosses the closing of its connection fails, and the stock producer does not repeat it.
+const REUSE: Duration = Duration::from_millis(5_500);
+/// Instead, for a connection on which no request for a stream has been let in.
+const FIRST_REQUEST: Duration = Duration::from_millis(500);
+
+/// The steps by which the server stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    /// No caller has ever come.
+    #[default]
+    Unused,
+    Accepting,
+    /// It is accepting the connections that callers have already begun.
+    Closing,
+    /// The port is closed. Connections that are open get one more answer each.
+    Closed,
+    /// The process is about to end, so requests for streams are refused.
+    Ended,
+}
+
 pub struct Roster {
     limit: usize,
     sockets: Arc<Sockets>,
     stop: Arc<AtomicBool>,
-    /// Set when the process is about to end. No connection, and no request for a stream, is taken after that.
-    closed: watch::Sender<bool>,
+    phase: watch::Sender<Phase>,
     pub(super) unwritten: Mutex<Unwritten>,
     state: Mutex<State>,
 }
@@ -111,7 +131,7 @@ impl Roster {
             limit,
             sockets,
             stop,
-            closed: watch::Sender::default(),
+            phase: watch::Sender::default(),
             unwritten: Mutex::default(),
             state: Mutex::default(),
         }
@@ -121,16 +141,25 @@ impl Roster {
         self.stop.load(Ordering::Relaxed)
     }
 
-    pub fn close(&self) {
-        self.closed.send_replace(true);
+    pub fn phase(&self) -> Phase {
+        *self.phase.borrow()
     }
 
-    pub(super) fn is_closed(&self) -> bool {
-        *self.closed.borrow()
+    /// Goes on to a phase, unless it is further already.
+    pub fn enter(&self, phase: Phase) {
+        self.phase.send_if_modified(|present| std::mem::replace(present, phase.max(*present)) < phase);
     }
 
-    pub(super) async fn until_closed(&self) {
-        let _ = self.closed.subscribe().wait_for(|is_closed| *is_closed).await;
+    pub(super) async fn until(&self, phase: Phase) {
+        let _ = self.phase.subscribe().wait_for(|present| *present >= phase).await;
+    }
+
+    /// Whether a request is under way, or is likely to come on a connection that is open.
+    pub fn expects_requests(&self) -> bool {
+        let state = self.state.lock();
+        let idle = state.idle.values().rev().map(|&key| &state.connections[key]);
+        let mut recent = idle.take_while(|connection| connection.since.elapsed() < REUSE);
+        !state.exchanges.is_empty() || recent.any(|it| it.is_trusted || it.since.elapsed() < FIRST_REQUEST)
     }
 
     /// How many requests are under way, live reads included.

@@ -65,7 +65,7 @@ async fn a_server_that_closes_tells_its_callers_to_go_away_and_keeps_the_answers
     let (roster, held) = (Arc::new(Roster::new(8, Arc::default(), Arc::default())), Arc::new(()));
     let mut sender = connect_to(&roster, &held).await;
     let _answer = ask(&mut sender).await.unwrap();
-    roster.close();
+    roster.enter(Phase::Closing);
     tokio::time::sleep(Duration::from_millis(100)).await;
     assert!(ask(&mut sender).await.is_none(), "the caller has had no GOAWAY");
     assert_eq!(Arc::strong_count(&held), 2);

@@ -58,7 +58,7 @@ async fn a_node_that_shards_cannot_do_without_warns_and_stops_and_nothing_is_los
 }
 
 #[test]
-fn a_node_that_stops_answers_the_http_request_under_way_and_refuses_later_ones() {
+fn a_node_that_stops_answers_the_http_request_under_way_and_one_more_on_each_connection() {
     stop_beside_http_requests(3);
 }
 
@@ -126,7 +126,7 @@ fn stop_beside_http_requests(nodes: usize) {
             std::thread::sleep(Duration::from_millis(10));
         }
         std::thread::sleep(Duration::from_millis(200));
-        assert!(status(&late, &format!("{head}ef")).contains("503"));
+        assert!(status(&late, &format!("{head}ef")).contains("204"));
         // An `EventSource` that has come back gives up for good at any other status.
         let resume = "GET /v1/stream/answer?offset=-1&live=sse HTTP/1.1\r\nHost: localhost\r\nLast-Event-ID: -1\r\n\r\n";
         (&reader).write_all(resume.as_bytes()).unwrap();
@@ -143,7 +143,34 @@ fn stop_beside_http_requests(nodes: usize) {
             std::thread::sleep(Duration::from_millis(10));
         }
     }
-    assert_eq!(web::expect(200, http[1 % nodes], "GET /v1/stream/answer", &[], "").body, "abcd");
+    assert_eq!(web::expect(200, http[1 % nodes], "GET /v1/stream/answer", &[], "").body, "abefcd");
+}
+
+#[test]
+fn no_append_fails_on_a_connection_that_a_stopping_node_has_let_in() {
+    let (mut cluster, http) = web::watched_cluster(3);
+    let (post, text) = ("POST /v1/stream/answer", [("Content-Type", "text/plain")]);
+    web::expect(201, http[0], "PUT /v1/stream/answer", &text, "");
+    let request = format!(
+        "{post} HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/plain\r\nContent-Length: 1\r\n\r\nx"
+    );
+    let idle = TcpStream::connect(http[0]).unwrap();
+    assert!(status(&idle, &request).contains("204"));
+    let append_until_refused = || {
+        let connections = std::iter::from_fn(|| match TcpStream::connect(http[0]) {
+            Err(error) if error.kind() == std::io::ErrorKind::ConnectionRefused => None,
+            connection => Some(connection.unwrap()),
+        });
+        connections.take(20_000).inspect(|caller| assert!(status(caller, &request).contains("204"))).count()
+    };
+    let appended: usize = std::thread::scope(|scope| {
+        let writers = [(); 8].map(|()| scope.spawn(append_until_refused));
+        scope.spawn(|| assert!(cluster.stop(NodeId(1), PATIENCE).unwrap().success()));
+        let appended = writers.into_iter().map(|writer| writer.join().unwrap()).sum();
+        assert!(status(&idle, &request).contains("204"));
+        appended
+    });
+    assert_eq!(web::expect(200, http[1], "GET /v1/stream/answer", &[], "").body.len(), appended + 2);
 }
 
 #[test]
