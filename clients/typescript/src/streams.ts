@@ -155,6 +155,8 @@ export function append(
   const value = {
     mode: MODES[mode],
     messages: sends,
+    part: 0,
+    hasMoreParts: false,
     form: formOf(options),
     order: short("an order", order, 0),
     expectedLast: expectedLastOf(options),

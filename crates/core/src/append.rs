@@ -1,7 +1,7 @@
 //! An append as it lies in the log, and its outcome as a session keeps it.
 //!
 //! ```text
-//! append  topic | channel | mode | form | order | flags | [id (16) | epoch | seq] | [life | seq] | [group | life | seq]
+//! append  topic | channel | mode | form | order | flags | [id (16) | epoch | place] | [life | seq] | [group | life | seq]
 //!         | count | (length | message)*
 //! ```
 //!
@@ -46,7 +46,9 @@ impl<'a> Append<'a> {
         let expected_last_flag = if append.expected_last.is_some() { HAS_EXPECTED_LAST } else { 0 };
         let expected_unread_flag = if append.expected_unread.is_some() { HAS_EXPECTED_UNREAD } else { 0 };
         out.push(producer_flag | expected_last_flag | expected_unread_flag);
-        append.producer.iter().for_each(|producer| Producer::from(producer).encode(out));
+        if let Some(producer) = Producer::of(append) {
+            producer.encode(out);
+        }
         if let Some(Position { life, seq }) = append.expected_last {
             out.number(life);
             out.number(seq);
@@ -173,7 +175,8 @@ mod tests {
         #[test]
         fn an_append_round_trips_and_no_part_of_one_passes(
             mode in 0..3, bodies: Vec<Vec<u8>>, content_type: String, closed: bool, order: Vec<u8>,
-            expiry: Option<(bool, u64)>, producer: Option<(Vec<u8>, u64, u64)>, cut: prop::sample::Index,
+            expiry: Option<(bool, u64)>, cut: prop::sample::Index,
+            producer in prop::option::of((any::<Vec<u8>>(), any::<u64>(), 0..1_u64 << 53)), part in 0..1_024_u32, has_more_parts: bool,
             expected_last: Option<(u64, u64)>, abandon_after: Option<u64>, unread: Option<(u64, u64)>,
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
@@ -183,6 +186,8 @@ mod tests {
                 expected_last,
                 expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
+                part,
+                has_more_parts,
                 messages: bodies.iter().map(|body| wire::Send { body: body.clone().into(), headers: vec![] }).collect(),
                 form: Some(form.clone()),
                 order: order.clone().into(),
@@ -195,7 +200,7 @@ mod tests {
 
             let owner = bytes::Bytes::from(bytes);
             let append = Append::decode(&owner).unwrap();
-            let (producer, count) = (call.producer.as_ref().map(Producer::from), bodies.len() as u64);
+            let (producer, count) = (Producer::of(&call), bodies.len() as u64);
             let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
             let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_unread, count };
             prop_assert_eq!(&append.terms, &terms);

@@ -14,8 +14,8 @@ use rustix::process::{Resource, getrlimit};
 const RESERVED_FILES: u64 = 1_024;
 /// A connection's key has this many bits.
 pub(crate) const KEY_BITS: u32 = 24;
-/// Clients fill frames to a size of their own, and may then add a whole message.
-const LEAST_FRAME_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
+/// Clients fill frames to a size of their own, and may then add a whole append.
+const LEAST_FRAME_BYTES: usize = 3 * MAX_MESSAGE_BYTES;
 const LEAST_HELLO_BYTES: usize = 1 << 10;
 
 /// See the module.
@@ -56,7 +56,7 @@ impl Limits {
         if self.connections == 0 || self.unauthenticated == 0 || self.handshake_time.is_zero() {
             Some("--max-connections, --max-unauthenticated and --handshake-time can't be 0")
         } else if !(LEAST_FRAME_BYTES..=MAX_FRAME_BYTES).contains(&self.frame_bytes) {
-            Some("--max-frame-bytes must be 2MiB to 4MiB")
+            Some("--max-frame-bytes must be 3MiB to 4MiB")
         } else if !(LEAST_HELLO_BYTES..=self.frame_bytes).contains(&self.hello_bytes) {
             Some("--max-hello-bytes must be at least 1KiB, and at most --max-frame-bytes")
         } else if self.half_sent_bytes < 2 * self.frame_bytes {

@@ -27,6 +27,12 @@ pub const MAX_PAGE_ITEMS: u32 = 1_000;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// The most messages in one append.
 pub const MAX_APPENDED: usize = 10_000;
+/// The most bytes in one append, as [`append_bytes`] counts them, unless its topic has lowered the limit on a message.
+pub const MAX_APPEND_BYTES: usize = 2 * MAX_MESSAGE_BYTES + APPEND_OVERHEAD;
+/// What each message of an append after the first counts beside its own bytes.
+pub const APPEND_OVERHEAD: usize = 16;
+/// The most appends over which a producer may spread one seq.
+pub const MAX_PARTS: u32 = 1 << 10;
 /// The most producers that one life of a channel remembers.
 pub const MAX_PRODUCERS: usize = 1_024;
 /// A producer is remembered for at least so many milliseconds after its last append.
@@ -51,20 +57,28 @@ pub fn kept_reason(reason: &str) -> &str {
     &reason[..reason.floor_char_boundary(MAX_REASON_BYTES)]
 }
 
-/// The size of an append's messages, which has the same limit as that of one.
+/// The size of an append's messages, as limits count it.
 pub fn append_bytes(messages: &[Send]) -> usize {
     let bytes: usize = messages.iter().map(|send| message_bytes(&send.body, &send.headers)).sum();
-    bytes + 16 * messages.len().saturating_sub(1)
+    bytes + APPEND_OVERHEAD * messages.len().saturating_sub(1)
 }
 
-/// Whether an append is within the limits, where a message may have `max_bytes`.
-pub fn check_append(append: &Append, max_bytes: usize) -> Result<(), Error> {
+/// Whether an append is within the limits, where a message may have `max_message_bytes`.
+pub fn check_append(append: &Append, max_message_bytes: usize) -> Result<(), Error> {
+    let max_bytes = if max_message_bytes < MAX_MESSAGE_BYTES { max_message_bytes } else { MAX_APPEND_BYTES };
     let (bytes, count) = (append_bytes(&append.messages), append.messages.len());
     if bytes > max_bytes || count > MAX_APPENDED {
         let message = format!(
             "an append may have {max_bytes} bytes in {MAX_APPENDED} messages, and this one has {bytes} in {count}"
         );
         return Err(Error::new(Code::MessageTooLarge, message));
+    }
+    if append.messages.iter().any(|send| message_bytes(&send.body, &send.headers) > max_message_bytes) {
+        let message = format!("a message may have {max_message_bytes} bytes with its headers");
+        return Err(Error::new(Code::MessageTooLarge, message));
+    }
+    if append.part >= MAX_PARTS {
+        return Err(Error::new(Code::BadRequest, format!("a producer's seq may have {MAX_PARTS} parts")));
     }
     let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
     let producer = append.producer.as_ref().map_or(1, |producer| producer.id.len());

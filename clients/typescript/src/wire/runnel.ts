@@ -643,6 +643,8 @@ export interface Append {
   producer: Producer | undefined;
   expectedLast: Position | undefined;
   expectedUnread: Position | undefined;
+  part: number;
+  hasMoreParts: boolean;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -4485,6 +4487,8 @@ function createBaseAppend(): Append {
     producer: undefined,
     expectedLast: undefined,
     expectedUnread: undefined,
+    part: 0,
+    hasMoreParts: false,
   };
 }
 
@@ -4510,6 +4514,12 @@ export const Append: MessageFns<Append> = {
     }
     if (message.expectedUnread !== undefined) {
       Position.encode(message.expectedUnread, writer.uint32(6082).fork()).join();
+    }
+    if (message.part !== 0) {
+      writer.uint32(48).uint32(message.part);
+    }
+    if (message.hasMoreParts !== false) {
+      writer.uint32(56).bool(message.hasMoreParts);
     }
     return writer;
   },
@@ -4581,6 +4591,22 @@ export const Append: MessageFns<Append> = {
             }
 
             message.expectedUnread = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.part = reader.uint32();
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.hasMoreParts = reader.bool();
             continue;
           }
         }

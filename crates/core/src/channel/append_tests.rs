@@ -95,7 +95,35 @@ fn expiring(expiry: Expiry, terms: Terms<'static>) -> Terms<'static> {
 }
 
 fn by(id: usize, epoch: u64, seq: u64) -> Terms<'static> {
-    Terms { producer: Some(Producer { id: (id as u128).to_le_bytes(), epoch, seq }), ..some(1) }
+    Terms {
+        producer: Some(Producer { id: (id as u128).to_le_bytes(), epoch, seq, ..Producer::default() }),
+        ..some(1)
+    }
+}
+
+#[test]
+fn the_parts_of_a_seq_are_taken_once_and_in_order_and_before_the_next_seq() {
+    let part = |epoch, seq, part, has_more_parts| {
+        let producer = by(1, epoch, seq).producer.map(|it| Producer { part, has_more_parts, ..it });
+        Terms { producer, ..some(1) }
+    };
+    let mut channel = Channel::of(streams());
+    assert_eq!(channel.verdict(part(0, 0, 1, true)), Gap);
+    assert_eq!(channel.verdict(part(0, 0, 0, true)), Created);
+    let early = channel.append(by(1, 0, 1)).unwrap();
+    assert_eq!((early.verdict(), early.producer), (Gap, 0));
+    assert_eq!(channel.verdict(part(0, 0, 2, false)), Gap);
+    assert_eq!(channel.verdict(part(0, 0, 0, true)), Repeated);
+    assert_eq!(channel.verdict(part(0, 0, 1, true)), Added);
+    assert_eq!(channel.verdict(part(0, 0, 2, false)), Added);
+    assert_eq!(channel.verdict(part(0, 0, 2, false)), Repeated);
+    assert_eq!(channel.verdict(part(0, 1, 0, true)), Added);
+
+    // A new epoch fences out the rest of an unfinished seq.
+    assert_eq!(channel.verdict(part(1, 0, 1, false)), EpochBegunLate);
+    assert_eq!(channel.verdict(by(1, 1, 0)), Added);
+    assert_eq!(channel.verdict(part(0, 1, 1, false)), StaleEpoch);
+    assert_eq!(channel.record.last, 5);
 }
 
 #[test]

@@ -90,13 +90,14 @@ impl Record {
 
     /// Nothing if the append is its producer's next, or has no producer.
     fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
-        let Producer { epoch, seq, .. } = terms.producer?;
+        let Producer { epoch, seq, part, .. } = terms.producer?;
+        let place = (seq, part);
         match self.last_of_producer(terms) {
-            None => (seq != 0).then_some(Verdict::Gap),
+            None => (place != (0, 0)).then_some(Verdict::Gap),
             Some(last) if epoch < last.epoch => Some(Verdict::StaleEpoch),
-            Some(last) if epoch > last.epoch => (seq != 0).then_some(Verdict::EpochBegunLate),
-            Some(last) if seq <= last.seq => Some(Verdict::Repeated),
-            Some(last) => (seq - 1 != last.seq).then_some(Verdict::Gap),
+            Some(last) if epoch > last.epoch => (place != (0, 0)).then_some(Verdict::EpochBegunLate),
+            Some(last) if place < last.next() => Some(Verdict::Repeated),
+            Some(last) => (place != last.next()).then_some(Verdict::Gap),
         }
     }
 
@@ -136,7 +137,7 @@ impl Record {
     pub fn appended(&self, terms: &Terms, verdict: Verdict) -> Appended {
         let producer = self.last_of_producer(terms).map_or(0, |last| match verdict {
             Verdict::StaleEpoch => last.epoch,
-            Verdict::Gap => last.seq + 1,
+            Verdict::Gap => last.next().0,
             _ => last.seq,
         });
         let end = self.exists().then(|| self.position(self.last));

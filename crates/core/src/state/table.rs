@@ -475,7 +475,7 @@ mod tests {
         let id = table.pin(key);
         table.loaded(key, &[]).unwrap();
         for number in 0..1_000u128 {
-            let producer = Some(Producer { id: number.to_le_bytes(), epoch: 0, seq: 0 });
+            let producer = Some(Producer { id: number.to_le_bytes(), ..Producer::default() });
             record
                 .accept(&Terms { producer, ..Terms::default() }, &Default::default(), (1, 1), &mut 0)
                 .unwrap();

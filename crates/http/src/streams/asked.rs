@@ -80,6 +80,10 @@ impl Asked {
         })
     }
 
+    pub fn topic(&self) -> &[u8] {
+        &self.topic
+    }
+
     /// A parameter of the query, which may be given once.
     pub fn parameter(&self, name: &str) -> Result<Option<&str>, Problem> {
         only(&self.parameters, name)

@@ -13,6 +13,8 @@ use tokio::time::timeout;
 
 use crate::Problem;
 
+/// The most of a body that is one append. The stock producer ends a batch with the message that takes it past 1 MiB.
+pub const WHOLE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// The beginnings of bodies have a room of their own, so that callers who fill the other don't stop small appends.
 const BEGINNING_BYTES: usize = 8 << 10;
 /// Of each of the two.
@@ -33,6 +35,8 @@ pub struct Received<'b> {
     subject: SubjectId,
     /// Of each room.
     taken: [usize; 2],
+    /// How much of that is for `bytes` alone.
+    own_bytes: usize,
 }
 
 impl Drop for Received<'_> {
@@ -52,6 +56,16 @@ impl Received<'_> {
     pub fn make_room_for_bytes(&mut self, bytes: usize) -> Result<(), Error> {
         let taken: usize = self.taken.iter().sum();
         self.grow_to(taken + bytes)
+    }
+
+    /// Gives back all room that has been made since the body was received.
+    pub fn release_extra_room(&mut self) {
+        let beginning = self.own_bytes.min(BEGINNING_BYTES);
+        let (mut rooms, kept) = (self.bodies.0.lock(), [beginning, self.own_bytes - beginning]);
+        for (at, room) in rooms.iter_mut().enumerate() {
+            room.count(self.subject, kept[at] as isize - self.taken[at] as isize);
+        }
+        self.taken = kept;
     }
 
     fn grow_to(&mut self, bytes: usize) -> Result<(), Error> {
@@ -77,11 +91,12 @@ impl Bodies {
         subject: SubjectId,
         headers: &HeaderMap,
         body: Body,
+        max_bytes: usize,
     ) -> Result<Received<'_>, Problem> {
         let length =
             headers.get(header::CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
-        if length > Some(MAX_MESSAGE_BYTES) {
-            return Err(too_large());
+        if length > Some(max_bytes) {
+            return Err(too_large(max_bytes));
         }
         if headers.get_all(header::CONTENT_ENCODING).iter().any(|encoding| encoding != "identity") {
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed"));
@@ -90,21 +105,31 @@ impl Bodies {
             let why = "Transfer-Encoding can only be chunked; send the body uncompressed";
             return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, why));
         }
-        timeout(PATIENCE, self.gather(subject, body.into_data_stream())).await.map_err(|_| late())?
+        timeout(PATIENCE, self.gather(subject, body.into_data_stream(), max_bytes))
+            .await
+            .map_err(|_| late())?
     }
 
     /// Room is taken for what has come, and not for what is announced, which costs the caller nothing.
-    async fn gather(&self, subject: SubjectId, mut pieces: BodyDataStream) -> Result<Received<'_>, Problem> {
-        let (mut bytes, mut received) =
-            (Vec::new(), Received { bytes: Bytes::new(), bodies: self, subject, taken: [0; 2] });
+    async fn gather(
+        &self,
+        subject: SubjectId,
+        mut pieces: BodyDataStream,
+        max_bytes: usize,
+    ) -> Result<Received<'_>, Problem> {
+        let (mut bytes, mut received) = (
+            Vec::new(),
+            Received { bytes: Bytes::new(), bodies: self, subject, taken: [0; 2], own_bytes: 0 },
+        );
         while let Some(piece) = pieces.next().await {
             let piece = piece.map_err(|_| Problem::bad_request("the body broke off"))?;
-            if bytes.len() + piece.len() > MAX_MESSAGE_BYTES {
-                return Err(too_large());
+            if bytes.len() + piece.len() > max_bytes {
+                return Err(too_large(max_bytes));
             }
             bytes.extend_from_slice(&piece);
             received.grow_to(bytes.capacity())?;
         }
+        received.own_bytes = bytes.capacity();
         received.bytes = bytes.into();
         Ok(received)
     }
@@ -126,8 +151,8 @@ fn late() -> Problem {
     Problem::new(StatusCode::REQUEST_TIMEOUT, format!("a body must arrive in {PATIENCE:?}"))
 }
 
-fn too_large() -> Problem {
-    Error::new(Code::MessageTooLarge, format!("a body may have {MAX_MESSAGE_BYTES} bytes; split it")).into()
+fn too_large(max_bytes: usize) -> Problem {
+    Error::new(Code::MessageTooLarge, format!("this body may have {max_bytes} bytes; split it")).into()
 }
 
 #[cfg(test)]
@@ -144,7 +169,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_subjects_stalled_bodies_leave_room_for_anothers() {
         let (bodies, none) = (Bodies::default(), HeaderMap::new());
-        let is_taken = async |subject, body| bodies.receive(SubjectId(subject), &none, body).await.is_ok();
+        let is_taken =
+            async |subject, body| bodies.receive(SubjectId(subject), &none, body, WHOLE_BYTES).await.is_ok();
         let sizes = [MAX_MESSAGE_BYTES; 70].into_iter().chain([BEGINNING_BYTES; 9_000]);
         let mut hogs: Vec<_> = sizes.map(|bytes| Box::pin(is_taken(1, stalled(bytes)))).collect();
         hogs.retain_mut(|hog| hog.now_or_never().is_none());
@@ -159,7 +185,7 @@ mod tests {
         let (bodies, none) = (Bodies::default(), HeaderMap::new());
         let status = async |body| {
             bodies
-                .receive(SubjectId::NO_TOKEN, &none, body)
+                .receive(SubjectId::NO_TOKEN, &none, body, WHOLE_BYTES)
                 .await
                 .err()
                 .map(|problem| problem.status.as_u16())
@@ -170,12 +196,13 @@ mod tests {
 
         assert_eq!(status(vec![0; BEGINNING_BYTES + 1].into()).await, Some(503));
         assert_eq!(status(vec![0; BEGINNING_BYTES].into()).await, None);
-        let mut array = bodies.receive(SubjectId::NO_TOKEN, &none, "[1,2,3]".into()).await.unwrap();
+        let mut array =
+            bodies.receive(SubjectId::NO_TOKEN, &none, "[1,2,3]".into(), WHOLE_BYTES).await.unwrap();
         assert!(array.make_room_for(3).is_ok() && array.make_room_for(4_000).is_err());
         for hog in hogs {
             assert_eq!(hog.await, Some(408));
         }
         assert_eq!(status(vec![0; MAX_MESSAGE_BYTES].into()).await, None);
-        assert_eq!(status(stalled(MAX_MESSAGE_BYTES + 1)).await, Some(413));
+        assert_eq!(status(stalled(WHOLE_BYTES + 1)).await, Some(413));
     }
 }

@@ -72,12 +72,16 @@ impl Chunk {
 
     /// A 200 that no cache keeps.
     pub fn response(&self) -> Response {
+        self.response_with(self.body())
+    }
+
+    fn response_with(&self, body: Bytes) -> Response {
         let content_type = [(header::CONTENT_TYPE, headers::content_type(&self.form))];
-        (self.progress(), content_type, Body::from(self.body())).into_response()
+        (self.progress(), content_type, Body::from(body)).into_response()
     }
 
     /// A 200 with an ETag, or a 304 if the request names that.
-    pub fn tagged_response(&self, request: &HeaderMap) -> Response {
+    pub fn tagged_response(&self, request: &HeaderMap, body: Bytes) -> Response {
         // A cache keeps the headers that a 304 leaves out, so the tag covers those that can come and go.
         let state = u8::from(self.is_up_to_date()) + u8::from(self.is_last());
         let tag = format!("\"{}:{}:{state}\"", self.after, self.next());
@@ -85,7 +89,7 @@ impl Chunk {
         let mut known = lists.flat_map(|list| list.split(',')).map(|tag| tag.trim().trim_start_matches("W/"));
         let response = match known.any(|known| known == tag || known == "*") {
             true => (StatusCode::NOT_MODIFIED, self.progress()).into_response(),
-            false => self.response(),
+            false => self.response_with(body),
         };
         ([(header::ETAG, headers::value(tag)), (header::CACHE_CONTROL, ASK_AGAIN)], response).into_response()
     }

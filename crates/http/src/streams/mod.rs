@@ -15,6 +15,7 @@ mod live;
 mod offset;
 mod openapi;
 mod origins;
+mod parts;
 mod preconditions;
 mod queues;
 mod read;

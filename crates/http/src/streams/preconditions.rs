@@ -90,7 +90,10 @@ pub fn failed(why: &str) -> Problem {
 }
 
 /// Reads a position, with or without quotes, or a read's ETag. The middle part of an ETag is where that read ended.
+///
+/// A proxy that compresses a read marks its ETag as weak. That is about the bytes, and the position still holds.
 fn position_in(tag: &str) -> Option<Position> {
+    let tag = tag.strip_prefix("W/").unwrap_or(tag);
     let text = tag.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(tag);
     match text.split(':').collect::<Vec<_>>()[..] {
         [position] => position.parse().ok(),

@@ -4,7 +4,7 @@
 //! fail: a context that is malformed, or that does not fit within the size limits, is left out.
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
-use runnel_client::limits::{MAX_MESSAGE_BYTES, append_bytes, message_bytes};
+use runnel_client::limits::{MAX_APPEND_BYTES, append_bytes, message_bytes};
 use runnel_client::{Append, Bytes, Code, Header, Outcome};
 
 use super::body::Received;
@@ -20,17 +20,19 @@ const MAX_GROWTH: usize = 4;
 const HEADER_COST: usize = 3 * (size_of::<Header>() + 16);
 
 /// Makes an append whose messages carry the request's trace context, or the plain one if that is too large.
+/// `uploaded_bytes` is how much of the body the append is made of.
 pub async fn append<T, F: Future<Output = Outcome<T>>>(
     request: &HeaderMap,
     body: &mut Received<'_>,
+    uploaded_bytes: usize,
     plain: Append,
     make: impl Fn(Append) -> F,
 ) -> Outcome<T> {
     let (context, count) = (context(request), plain.messages.len());
     let bytes = count * message_bytes(&[], &context);
     if bytes != 0
-        && bytes <= FREE_BYTES + MAX_GROWTH * body.bytes.len()
-        && append_bytes(&plain.messages) + bytes <= MAX_MESSAGE_BYTES
+        && bytes <= FREE_BYTES + MAX_GROWTH * uploaded_bytes
+        && append_bytes(&plain.messages) + bytes <= MAX_APPEND_BYTES
         && body.make_room_for_bytes(bytes + count * context.len() * HEADER_COST).is_ok()
     {
         let mut traced = plain.clone();
@@ -41,7 +43,7 @@ pub async fn append<T, F: Future<Output = Outcome<T>>>(
             }
         }
         match make(traced).await {
-            // The topic has a lower limit, or a message has too many headers. A refusal has had no effect.
+            // The topic has a lower limit, or a message is too large or has too many headers. A refusal has had no effect.
             Err(failure) if failure.code() == Code::MessageTooLarge => {}
             outcome => return outcome,
         }

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use runnel_client::{Append, Appended, Channel, Client, Failure, Follow, FollowStart, Position, Verdict};
+use runnel_client::{
+    Append, Appended, Channel, Client, Code, Failure, Follow, FollowStart, Position, Verdict,
+};
 use tokio::time::Instant;
 
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -13,13 +15,35 @@ const MAX_OVERTAKEN: u64 = 64;
 const MAX_TRIES: usize = 16;
 /// Where there is nothing to follow, as before the channel's birth.
 const PAUSE: Duration = Duration::from_millis(30);
+/// A try of more messages costs the log so much that it is repeated only once.
+const MANY_MESSAGES: usize = 1_000;
+/// How long an append waits for its subject's pace, and how often it asks.
+const PACE_PATIENCE: Duration = Duration::from_secs(10);
+const PACE_PAUSE: Duration = Duration::from_millis(100);
+
+/// As [`append`], but waits while its token's subject is ahead of the pace for arrays. The stock producer would not
+/// repeat a request that got 429, and all of its later ones would then be gaps.
+pub async fn append_at_pace(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
+    let deadline = Instant::now() + PACE_PATIENCE;
+    loop {
+        match self::append(client, channel.clone(), append.clone()).await {
+            Err(Failure::Refused(error))
+                if error.code() == Code::LimitReached && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(PACE_PAUSE).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
 
 pub async fn append(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
     let Some(seq) = append.producer.as_ref().map(|producer| producer.seq) else {
         return client.try_append(channel, append).await;
     };
     let deadline = Instant::now() + PATIENCE;
-    for _ in 1..MAX_TRIES {
+    let tries = if append.messages.len() > MANY_MESSAGES { 2 } else { MAX_TRIES };
+    for _ in 1..tries {
         let appended = client.try_append(&channel, append.clone()).await?;
         let overtaken = match appended.verdict() {
             Verdict::Gap => seq.saturating_sub(appended.producer),

@@ -1,23 +1,26 @@
-//! PUT, POST and DELETE. The first two are one `append` each, whose conditions the channel's shard decides.
+//! PUT, POST and DELETE. The first two are usually one `append` each, whose conditions the channel's shard decides.
 
 use axum::body::Body;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
+use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{
-    Append, AppendMode, Appended, Bytes, Code, Error, Expiry, Form, Producer, Verdict, wire,
+    Append, AppendMode, Appended, Bytes, Channel, Code, Error, Expiry, Form, Producer, Verdict, wire,
 };
 
 use super::asked::{Asked, Family};
+use super::body::{self, Received};
 use super::preconditions::{self, Required};
-use super::{Streams, extensions, headers, json, trace, turns};
+use super::{Streams, extensions, headers, json, parts, trace, turns};
 use crate::Problem;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
     preconditions::allow_only(&asked.headers, &[header::IF_NONE_MATCH])?;
     let expected_last = Required::of(asked)?.last();
-    let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body).await?;
+    let mut body =
+        streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body, body::WHOLE_BYTES).await?;
     if extensions::lists_messages(asked)? && !body.bytes.is_empty() {
         return Err(Problem::bad_request("a PUT can't take a body with format=messages; POST the messages"));
     }
@@ -35,7 +38,8 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     asked.caller.confirm()?;
     let client = streams.client()?;
     let make = |append| client.try_append(&channel, append);
-    let appended = trace::append(&asked.headers, &mut body, append, make).await?;
+    let uploaded_bytes = body.bytes.len();
+    let appended = trace::append(&asked.headers, &mut body, uploaded_bytes, append, make).await?;
     let end = end(&appended);
     match appended.verdict() {
         Verdict::Created => {
@@ -57,7 +61,10 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let channel = asked.channel(Action::Send)?;
     preconditions::allow_only(&asked.headers, &preconditions::OF_APPEND)?;
     let required = Required::of(asked)?;
-    let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body).await?;
+    let is_json = content_type(asked).is_ok_and(|it| it.is_some_and(json::is_json));
+    let may_have_parts = is_json && !extensions::lists_messages(asked)?;
+    let max_bytes = if may_have_parts { parts::BODY_BYTES } else { body::WHOLE_BYTES };
+    let mut body = streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body, max_bytes).await?;
     let is_list = extensions::lists_messages(asked)? && !body.bytes.is_empty();
     let form = match content_type(asked) {
         _ if is_list => form(asked, "")?,
@@ -68,11 +75,6 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         _ if body.bytes.is_empty() => form(asked, "")?,
         content_type => form(asked, content_type?.unwrap_or_default())?,
     };
-    let messages = if is_list { extensions::sends(&body.bytes)? } else { messages(&form, &body.bytes)? };
-    body.make_room_for(messages.len())?;
-    if messages.is_empty() && !(form.closed && body.bytes.is_empty()) {
-        return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
-    }
     let must_exist = asked.family == Family::Stream || required == Required::Existence;
     let mode = if must_exist { AppendMode::Existing } else { AppendMode::Any };
     let order = match asked.header(&headers::SEQ)? {
@@ -81,26 +83,61 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         order => Bytes::copy_from_slice(order.unwrap_or("").as_bytes()),
     };
     let producer = producer(asked)?;
-    let append = Append {
+    let terms = Append {
         mode: mode.into(),
-        messages,
         form: Some(form),
         order,
         producer: producer.clone(),
         expected_last: required.last(),
-        expected_unread: None,
+        ..Append::default()
     };
     asked.caller.confirm()?;
-    let client = streams.client()?;
-    let make = |append| turns::append(client, channel.clone(), append);
-    match trace::append(&asked.headers, &mut body, append, make).await {
+    let mut appended = append_whole(streams, asked, &channel, &mut body, terms.clone()).await;
+    if appended.as_ref().is_err_and(|problem| problem.status == StatusCode::PAYLOAD_TOO_LARGE)
+        && parts::are_allowed(&terms, asked.family)
+        && !parts::has_lower_limit(streams.client()?, asked.topic()).await?
+    {
+        appended = parts::append(streams.client()?, &channel, &asked.headers, &mut body, terms).await;
+    }
+    match appended {
         Ok(appended) => Ok(report(&appended, producer, !body.bytes.is_empty())),
         // Under `/v1/topics/`, only `If-Match: *` keeps a POST from creating the channel.
-        Err(failure) if failure.code() == Code::NoSuchChannel && asked.family == Family::Topics => {
+        Err(problem)
+            if problem.status == StatusCode::NOT_FOUND
+                && problem.code == Code::NoSuchChannel.as_str_name()
+                && asked.family == Family::Topics =>
+        {
             Err(preconditions::failed("the channel does not exist"))
         }
-        Err(failure) => Err(failure.into()),
+        Err(problem) => Err(problem),
     }
+}
+
+/// Makes one append of the body, on `terms`.
+async fn append_whole(
+    streams: &Streams,
+    asked: &Asked,
+    channel: &Channel,
+    body: &mut Received<'_>,
+    terms: Append,
+) -> Result<Appended, Problem> {
+    let (form, uploaded_bytes) = (terms.form.clone().unwrap_or_default(), body.bytes.len());
+    let is_list = extensions::lists_messages(asked)? && uploaded_bytes != 0;
+    let messages = if is_list { extensions::sends(&body.bytes)? } else { messages(&form, &body.bytes)? };
+    body.make_room_for(messages.len())?;
+    if messages.is_empty() && !(form.closed && uploaded_bytes == 0) {
+        return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
+    }
+    // Only a token's subject has a pace, and a single message is never held to it.
+    let waits_for_pace = terms.producer.is_some() && asked.caller.writer().is_some() && messages.len() > 1;
+    let client = streams.client()?;
+    let make = |append| async move {
+        match waits_for_pace {
+            true => turns::append_at_pace(client, channel.clone(), append).await,
+            false => turns::append(client, channel.clone(), append).await,
+        }
+    };
+    Ok(trace::append(&asked.headers, body, uploaded_bytes, Append { messages, ..terms }, make).await?)
 }
 
 pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
@@ -211,7 +248,8 @@ fn messages(form: &Form, body: &Bytes) -> Result<Vec<wire::Send>, Error> {
     let bodies = match body.is_empty() {
         true => Vec::new(),
         false if json::is_json(&form.content_type) => json::split(body)?,
-        false => vec![body.clone()],
+        false if body.len() <= MAX_MESSAGE_BYTES => vec![body.clone()],
+        false => vec![body.slice(..MAX_MESSAGE_BYTES), body.slice(MAX_MESSAGE_BYTES..)],
     };
     Ok(bodies.into_iter().map(|body| wire::Send { body, headers: Vec::new() }).collect())
 }

@@ -67,13 +67,13 @@ async fn one_client_too_many_is_refused_until_another_leaves() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frame_is_small_before_the_welcome_and_limited_after() {
     for tls in [false, true] {
-        let cluster = start(1, tls, "--max-frame-bytes 2MiB");
+        let cluster = start(1, tls, "--max-frame-bytes 3MiB");
         let mut stranger = Socket::connect(cluster.address(NODE));
         stranger.write(&[&Caller::Client.preamble()[..], &((16u32 << 10) + 1).to_be_bytes()].concat());
         assert!(stranger.expect_fatal(Code::BadFrame).message.contains("--max-hello-bytes"));
         let mut client = welcomed(cluster.address(NODE));
-        client.write(&((2u32 << 20) + 1).to_be_bytes());
-        assert!(client.expect_fatal(Code::BadFrame).message.contains("2097152"));
+        client.write(&((3u32 << 20) + 1).to_be_bytes());
+        assert!(client.expect_fatal(Code::BadFrame).message.contains("3145728"));
         cluster.client().await.send("chat", random_body(MAX_MESSAGE_BYTES)).await.unwrap();
     }
 }

@@ -8,6 +8,7 @@ mod appends;
 mod backups;
 mod bad_input;
 mod bounds;
+mod bursts;
 mod calls;
 mod census;
 #[cfg(target_os = "linux")]

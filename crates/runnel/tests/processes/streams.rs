@@ -65,7 +65,7 @@ fn if_match_requires_the_last_position() {
     post(204, 2, &first, "b");
 
     let etag = expect(200, http[0], "GET /v1/stream/doc", &[], "").header("etag").unwrap().to_owned();
-    for wrong in ["\"wrong\"", "", &format!("W/{etag}")] {
+    for wrong in ["\"wrong\"", "", "W/\"wrong\""] {
         post(412, 0, wrong, "x");
     }
     post(400, 0, &format!("{etag}, {etag}"), "x");
@@ -263,7 +263,11 @@ async fn bad_requests_are_refused_with_a_code_and_change_nothing() {
     refused(400, "BAD_REQUEST", post, &[JSON], "[2, 3");
     refused(400, "BAD_REQUEST", post, &[JSON, ("Stream-Closed", "true")], "[]");
     refused(405, "BAD_REQUEST", "PATCH /v1/stream/s", &[JSON], "2");
-    refused(413, "MESSAGE_TOO_LARGE", post, &[JSON], &many);
+    refused(413, "MESSAGE_TOO_LARGE", post, &[JSON, ("Stream-Seq", "a")], &many);
+    refused(413, "MESSAGE_TOO_LARGE", post, &[JSON, ("If-Match", made.header(NEXT).unwrap())], &many);
+    refused(413, "MESSAGE_TOO_LARGE", "POST /v1/topics/streams/s", &[JSON], &many);
+    refused(413, "MESSAGE_TOO_LARGE", post, &[JSON], &many.replace(']', &format!(",{}]", &huge[..=1 << 20])));
+    refused(400, "BAD_REQUEST", post, &[JSON], &many.replace(']', ",]"));
     refused(415, "BAD_REQUEST", post, &[JSON, ("Content-Encoding", "gzip")], "2");
     refused(501, "BAD_REQUEST", "PUT /v1/stream/t", &[("Stream-Forked-From", "/v1/stream/s")], "");
     // This caller sends all of its body before it looks for an answer.
@@ -308,4 +312,13 @@ async fn a_trace_context_reaches_the_holder_and_never_fails_an_append() {
     assert_eq!(client.inspect(("small", "chat")).await.unwrap().last.unwrap().seq, 7);
     expect(413, http[0], "POST /v1/topics/small/chat", &[JSON, PARENT], &"7".repeat(1_001));
     expect(201, http[0], "PUT /v1/stream/largest", &[TEXT, PARENT], &"x".repeat(1 << 20));
+}
+
+#[test]
+fn an_etag_that_a_proxy_has_weakened_still_names_its_position() {
+    let (_cluster, http) = watched_cluster(1);
+    expect(201, http[0], "PUT /v1/stream/draft", &[JSON], "1");
+    let tag = format!("W/{}", expect(200, http[0], "GET /v1/stream/draft", &[], "").header("etag").unwrap());
+    expect(204, http[0], "POST /v1/stream/draft", &[JSON, ("If-Match", &tag)], "2");
+    expect(412, http[0], "POST /v1/stream/draft", &[JSON, ("If-Match", &tag)], "3");
 }

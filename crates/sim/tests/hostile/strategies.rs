@@ -169,7 +169,7 @@ prop_compose! {
         let expected_unread = expected_unread.map(|(life, seq)| wire::Position { life, seq });
         let form = Some(wire::Form { content_type: content_type.into(), closed, expiry, abandon_after, abandoned });
         let producer = producer.map(|(id, epoch, seq)| wire::Producer { id, epoch, seq });
-        let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer, expected_last, expected_unread })));
+        let kind = Some(call::Kind::Append(Box::new(wire::Append { mode, messages, form, order, producer, expected_last, expected_unread, ..wire::Append::default() })));
         let (topic, channel) = (topic.into(), "chat".into());
         request::Kind::Call(wire::Call { shard: SHARD, topic, channel, kind, ..wire::Call::default() })
     }

@@ -188,7 +188,7 @@ fn an_append_and_the_record_that_it_makes() {
         order: "09".into(),
         producer: Some(wire::Producer { id: "p".into(), epoch: 5, seq: 0 }),
         expected_last: None,
-        expected_unread: None,
+        ..wire::Append::default()
     };
     let (mut append, mut command) = (Vec::new(), Vec::new());
     Append::encode(&mut append, Key { topic: TopicId(1), name: b"chat" }, GroupId(1), 1_000, &call);

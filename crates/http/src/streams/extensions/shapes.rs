@@ -121,7 +121,7 @@ struct PostedHeader {
 
 /// The messages in a POST's body. What a read has answered will do.
 pub fn sends(body: &[u8]) -> Result<Vec<wire::Send>, Problem> {
-    let posted: Vec<Posted> = serde_json::from_slice(body)
+    let posted: Vec<Posted> = serde_json::from_slice(crate::streams::json::text(body))
         .map_err(|why| Problem::bad_request(format!("the body is not an array of messages: {why}")))?;
     let header = |PostedHeader { name, value, value_base64 }| {
         bytes("value", value, value_base64).map(|value| Header { name, value })
