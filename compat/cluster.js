@@ -83,6 +83,11 @@ export class Cluster {
     return cluster;
   }
 
+  /** Freezes a node, so that requests to it are under way when it is killed. */
+  pause(node) {
+    this.#processes.get(node).kill("SIGSTOP");
+  }
+
   urlOf(node) {
     return `http://${this.#http[node - 1]}`;
   }
@@ -105,10 +110,10 @@ export class Cluster {
     this.#processes.set(node, spawn(PROGRAM, command, { stdio: "ignore" }));
   }
 
-  async kill(node) {
+  async kill(node, signal = "SIGKILL") {
     const child = this.#processes.get(node);
     this.#processes.delete(node);
-    if (child.kill("SIGKILL")) await once(child, "exit");
+    if (child.kill(signal)) await once(child, "exit");
   }
 
   async stop() {

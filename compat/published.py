@@ -48,6 +48,11 @@ with ThreadPoolExecutor() as threads:
     assert polling.result() == WORDS
     writer.result()
 
+with DurableStream.create(f"{elsewhere}-long", content_type="application/json") as handle:
+    httpx.post(f"{elsewhere}-long", json=list(range(25_000))).raise_for_status()
+    with handle.stream(live=False) as response:
+        assert response.read_json() == list(range(25_000))
+
 with DurableStream.create(f"{elsewhere}-bytes", content_type="application/octet-stream") as handle:
     handle.append(bytes(range(256)), seq="b")
     try:
