@@ -155,6 +155,9 @@ When you add an entry, add one line for it under its subject.
 - [282](282-waiting-for-a-channel.md) A follow can wait for its channel to be created, so watching creates nothing.
 - [283](283-trace-context.md) A request's trace context becomes a header of its messages, unless it does not fit.
 - [284](284-abandoned-streams.md) A silent writer's stream closes by the log's time, and only those who wait have a reminder.
+- [1360](1360-bursts-of-the-stock-producer.md) An array that is too large for one append is stored in parts, which the shard counts within their producer's seq.
+- [1361](1361-a-stop-that-fails-no-append.md) A stopping node serves its open connections until their callers have dropped them.
+- [1362](1362-characters-split-between-appends.md) A character that is split between appends goes out with the message in which it ends.
 
 ## Security
 
