@@ -24,6 +24,7 @@ pub mod config;
 mod consensus;
 pub mod control;
 pub mod counters;
+mod driver;
 mod excuse;
 pub mod fingerprint;
 pub mod history;
@@ -43,5 +44,6 @@ pub mod summary;
 mod witness;
 
 pub use broker::{Broker, Credential, Leadership, Relay, Start, StartError, Verified};
+pub use driver::{Distrusted, Driver};
 pub use replica::Chore;
 pub use witness::Proof;

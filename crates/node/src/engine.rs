@@ -1,6 +1,5 @@
-//! The engine's event loop. Each iteration reads all input that has arrived and lets the broker work. It then
-//! passes the new log appends to the log thread, writes to other nodes, writes to clients, and starts the
-//! disk's jobs, in that order.
+//! The engine's event loop. Each iteration reads all input that has arrived, and then calls [`Broker::step`], which
+//! decides the order of the rest.
 //!
 //! Input that arrives during one iteration is handled together in the next, and appends that are made during
 //! one sync share the next. So the busier the node is, the more each sync and each packet carries, and a
@@ -14,10 +13,11 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
-use runnel_core::storage::Done;
-use runnel_core::{Broker, Start, StartError};
+use runnel_core::ids::SubjectId;
+use runnel_core::storage::{Done, Job, Mark};
+use runnel_core::{Broker, Chore, Distrusted, Driver, Start, StartError};
 use runnel_proto::wire::Cluster;
-use runnel_store::{Folder, Opened, Options, Store};
+use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::crew::Crew;
 use crate::disk::Disk;
@@ -67,6 +67,42 @@ struct Engine<'a> {
     mailbox: Mailbox,
     news: Receiver<News>,
     may_have_set_aside: bool,
+}
+
+/// What the broker may use during one step.
+struct Server<'a, R> {
+    network: &'a mut Network,
+    disk: &'a mut Disk,
+    crew: &'a Crew,
+    report_dial: &'a R,
+    has_spare_cores: bool,
+}
+
+impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
+    type Log = LogBuffer;
+
+    fn append(
+        &mut self,
+        append: impl FnOnce(&mut LogBuffer) -> Result<Mark, Distrusted>,
+    ) -> Result<(), Distrusted> {
+        self.disk.log().append(append)
+    }
+
+    fn write_to_nodes(&mut self, broker: &mut Broker) {
+        self.network.write_to_nodes(broker, self.report_dial);
+    }
+
+    fn write_to_clients(&mut self, broker: &mut Broker) {
+        self.network.write_to_clients(broker, self.has_spare_cores);
+    }
+
+    fn run_chores(&mut self, chores: &mut [Chore]) {
+        self.crew.run(chores, self.has_spare_cores);
+    }
+
+    fn start_job(&mut self, job: Job, subject: Option<SubjectId>) {
+        self.disk.run(job, subject);
+    }
 }
 
 fn process_age() -> Duration {
@@ -180,29 +216,25 @@ impl Engine<'_> {
                 self.keep_house()?;
                 vitals.beat(now, stop.load(Ordering::Relaxed), &mut self.broker);
             }
-            self.disk.log().append(|buffer| {
-                self.broker.flush(buffer);
-                match self.broker.distrust() {
-                    Some(why) => Err(match self.broker.unreadable() {
-                        Some(what) => runnel_store::Error::Unreadable(what).into(),
-                        None if self.broker.is_undone() => Error::Undone(why.to_owned()),
-                        None => Error::Distrusted(why.to_owned()),
-                    }),
-                    None => Ok(self.broker.mark()),
-                }
-            })?;
-            self.network.write_to_nodes(&mut self.broker, &report_dial);
-            self.network.write_to_clients(&mut self.broker, pace.has_spare_cores());
-            self.broker.do_chores(|chores| crew.run(chores, pace.has_spare_cores()));
-            while let Some(job) = self.broker.poll_job() {
-                let subject = self.broker.subject_awaiting(&job);
-                self.disk.run(job, subject);
-            }
+            let (network, disk, has_spare_cores) =
+                (&mut self.network, &mut self.disk, pace.has_spare_cores());
+            let mut server =
+                Server { network, disk, crew: &crew, report_dial: &report_dial, has_spare_cores };
+            self.broker.step(&mut server).map_err(|Distrusted| self.why_distrusted())?;
             self.disk.wake(self.broker.is_busy());
 
             if stop.load(Ordering::Relaxed) && self.continue_stop(vitals) {
                 return Ok(());
             }
+        }
+    }
+
+    fn why_distrusted(&self) -> Error {
+        let why = self.broker.distrust().unwrap_or_default().to_owned();
+        match self.broker.unreadable() {
+            Some(what) => runnel_store::Error::Unreadable(what).into(),
+            None if self.broker.is_undone() => Error::Undone(why),
+            None => Error::Distrusted(why),
         }
     }
 

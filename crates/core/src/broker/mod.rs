@@ -1,9 +1,8 @@
 //! One node's broker: its replicas, and what ties them to its clients, peers and disk.
 //!
 //! The driver works in turns. It sets the time, passes in what has happened with the `handle_*`
-//! methods, calls [`Broker::flush`], takes what is to be done with the `poll_*` methods, and ends with
-//! [`Broker::do_chores`]. All that a turn gathers, in whatever shards, shares one sync and one write
-//! to each socket.
+//! methods, and calls [`Broker::step`]. All that a turn gathers, in whatever shards, shares one sync
+//! and one write to each socket.
 
 mod beats;
 mod checkpoint;
@@ -42,6 +41,7 @@ pub use relay::Relay;
 
 use crate::config::Instant;
 use crate::counters::Counters;
+use crate::driver::{Distrusted, Driver};
 use crate::history::Runs;
 use crate::host::{Host, Load, Turn};
 use crate::ids::ConnectionId;
@@ -49,7 +49,7 @@ use crate::message::Address;
 use crate::peer::Lane;
 use crate::replica::{Chore, Replica};
 use crate::state::Eviction;
-use crate::storage::{Job, Log, Mark};
+use crate::storage::{Log, Mark};
 use crate::witness::{Proof, Witnessing};
 use checkpoint::Checkpoints;
 use first_run::FirstRun;
@@ -221,8 +221,27 @@ impl Broker {
         }
     }
 
+    /// Ends a turn: does all that has become possible, and hands the results to the driver.
+    ///
+    /// What somebody waits for goes first. The sync takes longest, and a commit needs the other nodes' syncs too.
+    /// Nobody waits for a follower to apply entries, so the chores come after the sockets.
+    pub fn step(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+        driver.append(|log| {
+            self.flush(log);
+            if self.host.distrust.is_some() { Err(Distrusted) } else { Ok(self.witnessing.mark) }
+        })?;
+        driver.write_to_nodes(self);
+        driver.write_to_clients(self);
+        self.do_chores(|chores| driver.run_chores(chores));
+        while let Some(job) = self.host.jobs.poll() {
+            let subject = self.subject_awaiting(&job);
+            driver.start_job(job, subject);
+        }
+        Ok(())
+    }
+
     /// Does all that has become possible, and appends to the log what that needs.
-    pub fn flush(&mut self, log: &mut impl Log) {
+    fn flush(&mut self, log: &mut impl Log) {
         if self.host.distrust.is_some() {
             return;
         }
@@ -275,9 +294,8 @@ impl Broker {
         }
     }
 
-    /// Ends a turn, once its messages are on their way. `run` must run every chore, and may use any
-    /// threads. More jobs may come of them.
-    pub fn do_chores(&mut self, run: impl FnOnce(&mut [Chore])) {
+    /// `run` must run every chore. More jobs may come of them.
+    fn do_chores(&mut self, run: impl FnOnce(&mut [Chore])) {
         let replicas = self.replicas.all.iter_mut().zip(&mut self.has_chore);
         let mut replicas: Vec<_> = replicas
             .filter_map(|(replica, has_chore)| replica.as_mut().filter(|_| std::mem::take(has_chore)))
@@ -440,11 +458,6 @@ impl Broker {
     /// Frames for another node. They may be dropped if it can't be reached.
     pub fn poll_peer(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
         self.host.peers.poll()
-    }
-
-    /// Work for the disk.
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.host.jobs.poll()
     }
 
     /// Why the disk can't be trusted, once that has been found. The broker then does nothing more,

@@ -48,7 +48,7 @@ impl Broker {
     }
 
     /// The subject for which a job reads. The node's own work has none.
-    pub fn subject_awaiting(&self, job: &Job) -> Option<SubjectId> {
+    pub(super) fn subject_awaiting(&self, job: &Job) -> Option<SubjectId> {
         let (Job::Read(id, _) | Job::List(id, _)) = job else { return None };
         self.host.jobs.client_of(*id).map(|connection| self.subject_of(connection))
     }
@@ -119,7 +119,7 @@ impl Broker {
     }
 
     /// Asks the driver, of each silent client that has been probed, whether its machine has acknowledged anything within
-    /// the given time. Call this in each turn, before `flush`. A driver that cannot tell says yes.
+    /// the given time. Call this in each turn, before `step`. A driver that cannot tell says yes.
     pub fn check_probes(&mut self, is_acknowledged: impl FnMut(ConnectionId, Duration) -> bool) {
         self.host.check_probes(is_acknowledged);
     }

@@ -16,6 +16,7 @@ use runnel_proto::{NodeId, wire};
 
 use super::ClientId;
 use super::nodes::{Input, ProcessId, items};
+use super::output::ClientFrames;
 use super::{Event, World};
 use crate::agenda::millis;
 use crate::setup::Setup;
@@ -83,11 +84,11 @@ pub struct Connections {
 }
 
 impl Connections {
-    /// What the node has written and its socket has not taken.
-    pub fn backlog(&self, id: ConnectionId, setup: &Setup) -> usize {
-        self.all
-            .get(&id)
-            .map_or(0, |connection| connection.bytes_to_client.saturating_sub(setup.socket_bytes))
+    /// What the node has written and its socket has not taken, once it has written `more_bytes`.
+    pub fn backlog(&self, id: ConnectionId, more_bytes: usize, setup: &Setup) -> usize {
+        self.all.get(&id).map_or(0, |connection| {
+            (connection.bytes_to_client + more_bytes).saturating_sub(setup.socket_bytes)
+        })
     }
 
     /// Whether the client's machine acknowledges what the node writes, as it does even if its process is frozen.
@@ -158,7 +159,7 @@ impl World {
 
     /// The oldest piece that is on its way in one direction arrives, if it can.
     pub(super) fn carry(&mut self, id: ConnectionId, direction: Direction) {
-        let had_backlog = self.connections.backlog(id, &self.setup) > 0;
+        let had_backlog = self.connections.backlog(id, 0, &self.setup) > 0;
         match self.passage(id, direction) {
             Passage::Open => {}
             Passage::Blocked => return self.later(RETRANSMISSION, Event::Carry(id, direction)),
@@ -282,12 +283,10 @@ impl World {
         }
     }
 
-    pub(super) fn write_to_clients(&mut self, node: NodeId) {
+    pub(super) fn write_to_clients(&mut self, node: NodeId, frames: Vec<ClientFrames>) {
         self.report_unreachable_clients(node);
         let mut sent = Vec::new();
-        while let Some((id, bytes, is_last)) =
-            self.process_mut(node).and_then(|process| process.broker.poll_client())
-        {
+        for ClientFrames { connection: id, bytes, is_last } in frames {
             self.digest(&bytes);
             for event in items::<wire::Event>(&bytes).into_iter().filter_map(|event| event.kind) {
                 tracing::debug!(connection = %id, "says {event:?}");
@@ -307,9 +306,6 @@ impl World {
             if is_last {
                 self.put(id, Direction::ToClient, Piece::Close);
             }
-            let backlog = self.connections.backlog(id, &self.setup);
-            let broker = &mut self.process_mut(node).expect("it is running").broker;
-            if is_last { broker.handle_disconnected(id) } else { broker.handle_backlog(id, backlog) }
         }
         self.audit.offers.sent(node, sent.iter().map(|(_, event)| event), self.now, &mut self.coverage);
         self.audit.sent(sent, self.now, &mut self.coverage);

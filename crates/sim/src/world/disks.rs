@@ -68,7 +68,7 @@ impl World {
     }
 
     /// Hands to the disk what a turn has left for it.
-    pub(super) fn start_disk_work(&mut self, id: NodeId) {
+    pub(super) fn start_disk_work(&mut self, id: NodeId, jobs: Vec<Job>) {
         let process = self.process_mut(id).expect("it is running");
         let (broker, storage, mut events) = (&mut process.broker, &mut process.storage, Vec::new());
         if !storage.is_syncing
@@ -78,7 +78,7 @@ impl World {
                 (true, Some((batch, std::mem::take(&mut storage.unsealed))));
             events.push(DiskEvent::Sync);
         }
-        while let Some(job) = broker.poll_job() {
+        for job in jobs {
             match job {
                 Job::Checkpoint(_) | Job::Import(..) => storage.writes.push_back(job),
                 _ => events.push(DiskEvent::Read(job)),

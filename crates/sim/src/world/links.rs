@@ -48,10 +48,8 @@ impl World {
         Duration::from_millis(most * 1_000 / self.setup.config.move_bytes_per_second)
     }
 
-    pub(super) fn write_to_nodes(&mut self, from: NodeId) {
-        while let Some((to, lane, bytes)) =
-            self.process_mut(from).and_then(|process| process.broker.poll_peer())
-        {
+    pub(super) fn write_to_nodes(&mut self, from: NodeId, frames: Vec<(NodeId, Lane, Vec<u8>)>) {
+        for (to, lane, bytes) in frames {
             self.digest(&bytes);
             let mut items: Vec<Item> = items(&bytes);
             if self.links.uninformed.contains(&to) {

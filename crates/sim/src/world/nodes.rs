@@ -16,6 +16,7 @@ use runnel_proto::{NodeId, ShardId, frame, id};
 use runnel_store::Opened;
 use runnel_store::memory::Drive;
 
+use super::output::{Gatherer, Output};
 use super::past::Past;
 use super::storage::{Storage, Trap, Work};
 use super::{Event, News, World};
@@ -381,7 +382,7 @@ impl World {
                 Input::Join(address, zone) => broker.handle_join(address, zone),
                 Input::Connected(connection) => broker.handle_connected(connection),
                 Input::Drained(connection) => {
-                    broker.handle_backlog(connection, self.connections.backlog(connection, &self.setup))
+                    broker.handle_backlog(connection, self.connections.backlog(connection, 0, &self.setup))
                 }
                 Input::Disconnected(connection) => broker.handle_hung_up(connection),
                 Input::Requests(connection, requests) => {
@@ -405,9 +406,14 @@ impl World {
         broker.check_probes(|connection, _| self.connections.is_acknowledged(connection));
         let relays: Vec<_> =
             callers.into_iter().filter_map(|caller| Some((caller, broker.take_relay(caller)?))).collect();
-        broker.flush(&mut Tap(&mut process.storage.buffer, &mut process.storage.unsealed));
-        broker.do_chores(|chores| chores.iter_mut().for_each(runnel_core::Chore::run));
-        if let Some(why) = broker.distrust().map(str::to_owned) {
+        self.tell_zone(id);
+        let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
+        let (broker, mut output) = (&mut process.broker, Output::default());
+        let log = Tap(&mut process.storage.buffer, &mut process.storage.unsealed);
+        let mut driver =
+            Gatherer { log, connections: &self.connections, setup: &self.setup, output: &mut output };
+        if broker.step(&mut driver).is_err() {
+            let why = broker.distrust().expect("a step fails for no other reason").to_owned();
             self.coverage.reach("distrusted_by_witness");
             return self.set_aside(id, &why);
         }
@@ -416,10 +422,9 @@ impl World {
         }
         self.review_leases(id);
         self.review_description(id);
-        self.tell_zone(id);
-        self.start_disk_work(id);
-        self.write_to_nodes(id);
-        self.write_to_clients(id);
+        self.start_disk_work(id, output.jobs);
+        self.write_to_nodes(id, output.to_nodes);
+        self.write_to_clients(id, output.to_clients);
         for (connection, relay) in relays {
             self.relay(id, connection, relay);
         }

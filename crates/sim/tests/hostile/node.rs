@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_core::config::Config;
-use runnel_core::ids::ConnectionId;
-use runnel_core::storage::{Done, Job, RoomWanted};
-use runnel_core::{Broker, Chore, Start, control};
+use runnel_core::ids::{ConnectionId, SubjectId};
+use runnel_core::storage::{Done, Job, Mark, RoomWanted};
+use runnel_core::{Broker, Distrusted, Driver, Start, control};
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
 use runnel_proto::{NodeId, frame};
 use runnel_store::memory::Drive;
-use runnel_store::{Opened, Options};
+use runnel_store::{LogBuffer, Opened, Options};
 
 /// The time of day at which the node first starts, in milliseconds.
 pub const EPOCH: u64 = 1_800_000_000_000;
@@ -34,6 +34,46 @@ pub struct Node {
     disk: Opened,
     now: Duration,
     calls: u64,
+}
+
+/// What a step has given.
+struct Output<'a> {
+    log: &'a mut LogBuffer,
+    written: Vec<u8>,
+    jobs: Vec<Job>,
+}
+
+impl Driver for Output<'_> {
+    type Log = LogBuffer;
+
+    fn append(
+        &mut self,
+        append: impl FnOnce(&mut LogBuffer) -> Result<Mark, Distrusted>,
+    ) -> Result<(), Distrusted> {
+        append(self.log).map(drop)
+    }
+
+    fn write_to_nodes(&mut self, broker: &mut Broker) {
+        while let Some((_, _, bytes)) = broker.poll_peer() {
+            let mut bytes = BytesMut::from(&bytes[..]);
+            while frame::split(&mut bytes).expect("what it tells other nodes is in legal frames").is_some() {}
+        }
+    }
+
+    fn write_to_clients(&mut self, broker: &mut Broker) {
+        while let Some((connection, bytes, is_last)) = broker.poll_client() {
+            self.written.extend(bytes);
+            if is_last {
+                broker.handle_disconnected(connection)
+            } else {
+                broker.handle_backlog(connection, 0)
+            }
+        }
+    }
+
+    fn start_job(&mut self, job: Job, _: Option<SubjectId>) {
+        self.jobs.push(job);
+    }
 }
 
 impl Node {
@@ -115,10 +155,11 @@ impl Node {
         let (broker, Opened { store, buffer, writer, .. }) = (&mut self.broker, &mut self.disk);
         self.now += TURN;
         broker.set_time(self.now, EPOCH + self.now.as_millis() as u64);
-        broker.flush(buffer);
-        broker.do_chores(|chores| chores.iter_mut().for_each(Chore::run));
+        let mut output = Output { log: buffer, written: Vec::new(), jobs: Vec::new() };
+        broker.step(&mut output).expect("its disk is trusted");
+        let Output { written, jobs, .. } = output;
         let mut done = Vec::from_iter(buffer.seal(broker.mark()).map(|batch| writer.write(batch).unwrap()));
-        while let Some(job) = broker.poll_job() {
+        for job in jobs {
             if let Job::Checkpoint(checkpoint) = &job {
                 self.room_wanted = checkpoint.room_wanted;
             }
@@ -133,19 +174,6 @@ impl Node {
         done.into_iter().for_each(|done| broker.handle_done(done));
         assert_eq!((broker.distrust(), broker.counters().damaged_replicas), (None, 0));
 
-        while let Some((_, _, bytes)) = broker.poll_peer() {
-            let mut bytes = BytesMut::from(&bytes[..]);
-            while frame::split(&mut bytes).expect("what it tells other nodes is in legal frames").is_some() {}
-        }
-        let mut written = Vec::new();
-        while let Some((connection, bytes, is_last)) = broker.poll_client() {
-            written.extend(bytes);
-            if is_last {
-                broker.handle_disconnected(connection)
-            } else {
-                broker.handle_backlog(connection, 0)
-            }
-        }
         written
     }
 

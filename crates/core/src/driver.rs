@@ -1,0 +1,37 @@
+//! What a broker needs of whoever runs it. The server and the simulator each implement [`Driver`], and
+//! [`Broker::step`] alone decides in what order they are called.
+
+use crate::ids::SubjectId;
+use crate::storage::{Job, Log, Mark};
+use crate::{Broker, Chore};
+
+/// A broker's log, sockets, spare threads and disk.
+pub trait Driver {
+    /// The log's open batch.
+    type Log: Log;
+
+    /// Lets `append` add to the log. All that it adds must be sealed together, with the watermark that it returns.
+    /// If it fails, nothing more may be written, not even what it has added.
+    fn append(
+        &mut self,
+        append: impl FnOnce(&mut Self::Log) -> Result<Mark, Distrusted>,
+    ) -> Result<(), Distrusted>;
+
+    /// Sends all that [`Broker::poll_peer`] gives.
+    fn write_to_nodes(&mut self, broker: &mut Broker);
+
+    /// Sends all that [`Broker::poll_client`] gives, and tells the broker of each connection's backlog or end.
+    fn write_to_clients(&mut self, broker: &mut Broker);
+
+    /// Runs every chore before it returns, on any threads.
+    fn run_chores(&mut self, chores: &mut [Chore]) {
+        chores.iter_mut().for_each(Chore::run);
+    }
+
+    /// Starts work on the disk. A read for a client comes with the subject of that client's access token.
+    fn start_job(&mut self, job: Job, subject: Option<SubjectId>);
+}
+
+/// The broker has found that its disk can't be trusted. [`Broker::distrust`] says why.
+#[derive(Debug)]
+pub struct Distrusted;
