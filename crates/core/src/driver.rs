@@ -1,9 +1,9 @@
 //! What a broker needs of whoever runs it. The server and the simulator each implement [`Driver`], and
-//! [`Broker::step`] alone decides in what order they are called.
+//! [`Node::step`] alone decides in what order they are called.
 
 use crate::ids::SubjectId;
 use crate::storage::{Job, Log, Mark};
-use crate::{Broker, Chore};
+use crate::{Chore, Node};
 
 /// A broker's log, sockets, spare threads and disk.
 pub trait Driver {
@@ -17,11 +17,11 @@ pub trait Driver {
         append: impl FnOnce(&mut Self::Log) -> Result<Mark, Distrusted>,
     ) -> Result<(), Distrusted>;
 
-    /// Sends all that [`Broker::poll_peer`] gives.
-    fn write_to_nodes(&mut self, broker: &mut Broker);
+    /// Sends all that [`Node::poll_peer`] gives.
+    fn write_to_nodes(&mut self, broker: &mut Node);
 
-    /// Sends all that [`Broker::poll_client`] gives, and tells the broker of each connection's backlog or end.
-    fn write_to_clients(&mut self, broker: &mut Broker);
+    /// Sends all that [`Node::poll_client`] gives, and tells the broker of each connection's backlog or end.
+    fn write_to_clients(&mut self, broker: &mut Node);
 
     /// Runs every chore before it returns, on any threads.
     fn run_chores(&mut self, chores: &mut [Chore]) {
@@ -32,6 +32,6 @@ pub trait Driver {
     fn start_job(&mut self, job: Job, subject: Option<SubjectId>);
 }
 
-/// The broker has found that its disk can't be trusted. [`Broker::distrust`] says why.
+/// The broker has found that its disk can't be trusted. [`Node::distrust`] says why.
 #[derive(Debug)]
 pub struct Distrusted;

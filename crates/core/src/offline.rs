@@ -18,7 +18,7 @@ use crate::notes::{Identity, LogEnd, Note};
 use crate::state::State;
 use crate::storage::{Changes, EntryHeader, Log, Records, Recovered};
 use crate::summary::Summary;
-use crate::{Broker, Start, StartError, control};
+use crate::{Node, Start, StartError, control};
 
 /// What recovery makes of one node's disk.
 pub struct StoppedNode {
@@ -40,7 +40,7 @@ impl StoppedNode {
     ) -> Result<StoppedNode, StartError> {
         let (config, now) = (Config::default(), Instant::ZERO);
         let start = Start { config, cluster, node, disk, seed: disk, now, boot: None };
-        let mut node = Broker::start(start, recovered)?.into_stopped();
+        let mut node = Node::start(start, recovered)?.into_stopped();
         node.replicas.retain(|replica| replica.log.end().index != 0);
         Ok(node)
     }

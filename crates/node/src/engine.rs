@@ -1,4 +1,4 @@
-//! The engine's event loop. Each iteration reads all input that has arrived, and then calls [`Broker::step`], which
+//! The engine's event loop. Each iteration reads all input that has arrived, and then calls [`Node::step`], which
 //! decides the order of the rest.
 //!
 //! Input that arrives during one iteration is handled together in the next, and appends that are made during
@@ -15,7 +15,7 @@ use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
 use runnel_core::ids::SubjectId;
 use runnel_core::storage::{Done, Job, Mark};
-use runnel_core::{Broker, Chore, Distrusted, Driver, Start, StartError};
+use runnel_core::{Chore, Distrusted, Driver, Node, Start, StartError};
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
@@ -57,7 +57,7 @@ impl Mailbox {
 }
 
 struct Engine<'a> {
-    broker: Broker,
+    broker: Node,
     network: Network,
     disk: Disk,
     sentry: Option<Sentry>,
@@ -88,11 +88,11 @@ impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
         self.disk.log().append(append)
     }
 
-    fn write_to_nodes(&mut self, broker: &mut Broker) {
+    fn write_to_nodes(&mut self, broker: &mut Node) {
         self.network.write_to_nodes(broker, self.report_dial);
     }
 
-    fn write_to_clients(&mut self, broker: &mut Broker) {
+    fn write_to_clients(&mut self, broker: &mut Node) {
         self.network.write_to_clients(broker, self.has_spare_cores);
     }
 
@@ -138,7 +138,7 @@ pub fn run(
         now: clock.elapsed(),
         boot: clock.boot(),
     };
-    let mut broker = Broker::start(start, recovered).map_err(|error| match error {
+    let mut broker = Node::start(start, recovered).map_err(|error| match error {
         StartError::Unreadable(what) => runnel_store::Error::Unreadable(what).into(),
         StartError::Distrusted(why) => Error::Distrusted(why),
     })?;

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use runnel_core::Broker;
+use runnel_core::Node;
 use runnel_core::Proof;
 use runnel_core::control::REPLICAS;
 use runnel_core::history::Run;
@@ -33,7 +33,7 @@ pub struct Membership<'a> {
     pub has_served: bool,
     /// To the thread that takes back the folder's mark `irreplaceable`, while it has that mark.
     pub to_unmark: Option<Sender<()>>,
-    /// The [`Broker::proven_mark`] of the broker that ended last, for the one that starts next.
+    /// The [`Node::proven_mark`] of the broker that ended last, for the one that starts next.
     pub proven_mark: Option<Proof>,
     /// Likewise its runs, or those that came with the description.
     pub runs: Vec<Run>,
@@ -72,7 +72,7 @@ impl<'a> Membership<'a> {
     }
 
     /// To be called a few times a second. `has_links` says whether any other node is connected.
-    pub fn keep(&mut self, broker: &mut Broker, has_links: bool, now: Instant) -> Result<(), Error> {
+    pub fn keep(&mut self, broker: &mut Node, has_links: bool, now: Instant) -> Result<(), Error> {
         self.has_served |= broker.serves();
         if self.has_served && (has_links || broker.cluster().members.len() == 1) {
             self.in_touch_at = now;
@@ -101,7 +101,7 @@ impl<'a> Membership<'a> {
     }
 
     /// The log has every description, but the log may be what is damaged.
-    fn remember(&mut self, broker: &Broker) {
+    fn remember(&mut self, broker: &Node) {
         let cluster = broker.cluster();
         if cluster.version <= self.latest.version {
             return;
@@ -117,7 +117,7 @@ impl<'a> Membership<'a> {
     }
 
     /// The broker calls only the few nodes that it depends on, and all of those may have been replaced.
-    fn ask_around(&mut self, broker: &mut Broker, now: Instant) {
+    fn ask_around(&mut self, broker: &mut Node, now: Instant) {
         match self.asking.as_ref().map(Receiver::try_recv) {
             Some(Err(error)) if error.is_empty() => return,
             Some(Ok(Greeting { node, cluster: Some(cluster), ref history, .. }))

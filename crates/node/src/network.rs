@@ -22,7 +22,7 @@ use mio::net::TcpListener;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use runnel_auth::Verifier;
-use runnel_core::Broker;
+use runnel_core::Node;
 use runnel_core::ids::ConnectionId;
 use runnel_core::peer::Lane;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
@@ -217,7 +217,7 @@ impl Network {
     }
 
     /// Reads both clocks, for the broker too.
-    pub fn tell_time(&mut self, broker: &mut Broker) -> Instant {
+    pub fn tell_time(&mut self, broker: &mut Node) -> Instant {
         self.now = Instant::now();
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         self.wall_moves_at =
@@ -242,7 +242,7 @@ impl Network {
             || self.is_knocked_at
     }
 
-    pub fn handle_event(&mut self, event: &Event, broker: &mut Broker) {
+    pub fn handle_event(&mut self, event: &Event, broker: &mut Node) {
         if event.token() == LISTENER {
             self.is_knocked_at = true;
             return;
@@ -307,7 +307,7 @@ impl Network {
     }
 
     /// Passes to the broker what has arrived.
-    pub fn read(&mut self, broker: &mut Broker) {
+    pub fn read(&mut self, broker: &mut Node) {
         for key in std::mem::take(&mut self.others_to_read) {
             self.read_from(key, TURN_BYTES.1, broker);
         }
@@ -333,7 +333,7 @@ impl Network {
         }
     }
 
-    fn read_from(&mut self, key: usize, budget: usize, broker: &mut Broker) -> usize {
+    fn read_from(&mut self, key: usize, budget: usize, broker: &mut Node) -> usize {
         let mut total = 0;
         while let Some(connection) = self.connections.get_mut(key) {
             connection.queued = false;
@@ -369,7 +369,7 @@ impl Network {
 
     /// Answers the bytes of a frame that is slow to arrive as if they were a ping. The client's own ping waits behind
     /// that frame, and it cannot see how much has left its buffers, so it would take the node for dead.
-    fn tell_progress(&mut self, key: usize, broker: &mut Broker) {
+    fn tell_progress(&mut self, key: usize, broker: &mut Node) {
         if let Some(connection) = self.connections.get_mut(key)
             && let Party::Client(id) = connection.party
             && connection.is_welcomed
@@ -382,7 +382,7 @@ impl Network {
         }
     }
 
-    fn parse(&mut self, key: usize, broker: &mut Broker) -> Result<(), Error> {
+    fn parse(&mut self, key: usize, broker: &mut Node) -> Result<(), Error> {
         while let Some(connection) = self.connections.get_mut(key) {
             let received = &mut connection.link.received;
             match connection.party {
@@ -438,7 +438,7 @@ impl Network {
         Ok(())
     }
 
-    fn reject(&mut self, key: usize, error: Error, broker: &mut Broker) {
+    fn reject(&mut self, key: usize, error: Error, broker: &mut Node) {
         tracing::debug!(%error, "closing a connection");
         if error.code() == Code::WrongVersion && self.complaints.is_due(&error.message, self.now) {
             tracing::warn!(from = self.remote(key), "{}", error.message);
@@ -458,7 +458,7 @@ impl Network {
         address.and_then(Result::ok).map_or("?".into(), |address| address.ip().to_string())
     }
 
-    pub fn write_to_clients(&mut self, broker: &mut Broker, has_spare_cores: bool) {
+    pub fn write_to_clients(&mut self, broker: &mut Node, has_spare_cores: bool) {
         let mut outlets = Vec::new();
         while let Some((id, bytes, is_last)) = broker.poll_client() {
             let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
@@ -482,12 +482,12 @@ impl Network {
         self.shed_buffered(broker);
     }
 
-    fn send(&mut self, key: usize, bytes: Vec<u8>, broker: &mut Broker) {
+    fn send(&mut self, key: usize, bytes: Vec<u8>, broker: &mut Node) {
         self.connections[key].link.outlet.push(bytes);
         self.flush(key, broker);
     }
 
-    fn flush(&mut self, key: usize, broker: &mut Broker) {
+    fn flush(&mut self, key: usize, broker: &mut Node) {
         let connection = &mut self.connections[key];
         let Ok(unsent @ ..MAX_BACKLOG_BYTES) = connection.link.outlet.flush() else {
             return self.close(key, broker);
@@ -499,7 +499,7 @@ impl Network {
         }
     }
 
-    fn close(&mut self, key: usize, broker: &mut Broker) {
+    fn close(&mut self, key: usize, broker: &mut Node) {
         let Some(connection) = self.connections.try_remove(key) else { return };
         connection.ticket.and_then(|ticket| self.lobby.leave(ticket));
         self.welcomed -= usize::from(connection.is_welcomed);
@@ -523,7 +523,7 @@ impl Network {
     }
 
     /// Closes what has been silent too long. The broker sees to clients.
-    pub fn sweep(&mut self, broker: &mut Broker) {
+    pub fn sweep(&mut self, broker: &mut Node) {
         self.hurry(broker);
         self.tell_postponed(broker);
         let is_silent = |connection: &Connection| {

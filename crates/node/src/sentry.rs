@@ -10,7 +10,7 @@ use std::time::Duration;
 use crossbeam_channel::{Sender, bounded, select, tick};
 use runnel_auth::{Verifier, session_name, subject_hash};
 use runnel_core::ids::{ConnectionId, SubjectId};
-use runnel_core::{Broker, Credential, Verified};
+use runnel_core::{Credential, Node, Verified};
 use runnel_proto::{Code, Error};
 
 /// In each queue. That is well under a second's work.
@@ -62,7 +62,7 @@ impl Sentry {
     }
 
     /// Takes what the broker wants verified.
-    pub fn take(&self, broker: &mut Broker) {
+    pub fn take(&self, broker: &mut Node) {
         while let Some(credential) = broker.poll_credential() {
             let queue = if credential.client.is_some() { &self.hellos } else { &self.renewals };
             if let Err(refused) = queue.try_send(credential) {

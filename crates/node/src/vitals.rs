@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use runnel_core::Broker;
+use runnel_core::Node;
 use runnel_proto::wire::{Cluster, NodeStatus};
 
 use crate::Sockets;
@@ -93,7 +93,7 @@ impl Vitals {
         *self.0.lock() = Signs::default();
     }
 
-    pub(crate) fn beat(&self, now: Instant, is_stopping: bool, broker: &mut Broker) {
+    pub(crate) fn beat(&self, now: Instant, is_stopping: bool, broker: &mut Node) {
         let mut signs = self.0.lock();
         signs.phase = if is_stopping { Phase::Stopping } else { Phase::Running };
         signs.turned_at = Some(now);

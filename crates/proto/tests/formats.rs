@@ -21,7 +21,7 @@ fn crates() -> &'static Path {
 /// The formats that a file may define a part of. What is replicated is both stored and sent.
 fn formats_of(file: &str) -> &'static [&'static str] {
     let is_in = |prefixes: &[&str]| prefixes.iter().any(|prefix| file.starts_with(prefix));
-    if file.ends_with("tests.rs") || file.contains("/tests/") || is_in(&["core/src/broker/witness_model/"]) {
+    if file.ends_with("tests.rs") || file.contains("/tests/") || is_in(&["core/src/node/witness_model/"]) {
         &[]
     } else if is_in(&["proto/"]) {
         // The description, topics and calls are made of the client protocol's messages.

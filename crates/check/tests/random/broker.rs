@@ -19,7 +19,7 @@ pub enum Bug {
     KeepsCursorAtHandBack,
 }
 
-pub struct Broker {
+pub struct Node {
     pub topic: Topic,
     pub groups: Vec<Group>,
     bug: Option<Bug>,
@@ -51,11 +51,11 @@ pub struct Holder {
     pub cursor: Option<Position>,
 }
 
-impl Broker {
-    pub fn new(topic: Topic, bug: Option<Bug>) -> Broker {
+impl Node {
+    pub fn new(topic: Topic, bug: Option<Bug>) -> Node {
         let groups = topic.groups.iter().map(|_| Group::default()).collect();
         let (messages, granted) = (Vec::new(), Vec::new());
-        Broker { topic, groups, bug, now_ms: 0, counter: 0, life: 0, messages, active_at: 0, granted }
+        Node { topic, groups, bug, now_ms: 0, counter: 0, life: 0, messages, active_at: 0, granted }
     }
 
     pub fn advance(&mut self, now_ms: u64) {

@@ -10,7 +10,7 @@ use runnel_check::history::Outcome::{Refused, Unknown};
 use runnel_check::history::*;
 use runnel_proto::{Code, Position};
 
-use crate::broker::{Broker, Bug};
+use crate::broker::{Bug, Node};
 use crate::client::{Client, Detail, Reply, Request};
 
 const EPOCH_US: u64 = 1_800_000_000_000_000;
@@ -33,7 +33,7 @@ struct World {
     random: ChaCha8Rng,
     now: u64,
     cluster_tolerance_us: u64,
-    broker: Broker,
+    broker: Node,
     clients: Vec<Client>,
     skews: [u64; CLIENTS],
     /// How often a call is given up, and how often one is a suspend, resume, fail or delete.
@@ -108,7 +108,7 @@ impl World {
             control_rate,
             counter: 0,
             events: vec![Event::Header(header), Event::Topic(topic.clone()), Event::Healed { at: Time(0) }],
-            broker: Broker::new(topic, bug),
+            broker: Node::new(topic, bug),
         }
     }
 
@@ -239,7 +239,7 @@ impl World {
     }
 
     fn serve(&mut self, client: usize, request: Request) {
-        let holders = |broker: &Broker| -> Vec<_> {
+        let holders = |broker: &Node| -> Vec<_> {
             let holders = broker.groups.iter().map(|group| group.holder.as_ref());
             holders
                 .map(|holder| holder.map(|holder| (holder.client.clone(), holder.hold, holder.round)))

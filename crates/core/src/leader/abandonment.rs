@@ -72,7 +72,7 @@ impl Leading<'_> {
         // On a quiet shard, the log's time moves only with an empty entry.
         let time = self.time();
         if self.leader.in_flight.is_empty() && self.leader.holds.reminders.next_due(time).is_some() {
-            self.leader.batches.hurry(self.host.now);
+            self.leader.batches.hurry(self.cx.now);
         }
     }
 }

@@ -47,7 +47,7 @@ impl Leading<'_> {
     #[inline(never)]
     pub(super) fn append_applied(&mut self, subject: Subject, bytes: &[u8], entry: &Bytes) {
         let append = Append::decode(bytes).expect("it has been applied");
-        self.host.counters.sends += append.terms.count;
+        self.cx.local.counters.sends += append.terms.count;
         let first = subject.record.last + 1 - append.terms.count;
         for (seq, message) in (first..).zip(append.messages()) {
             self.appended(subject, seq, message, entry);

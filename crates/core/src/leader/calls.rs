@@ -19,9 +19,9 @@ use super::ration::{Caller, Need};
 use super::sessions::Bindings;
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
+use crate::context::Load;
 use crate::control;
 use crate::fingerprint::Fingerprint;
-use crate::host::Load;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::message::Stored;
 use crate::state::{OUTCOME_BYTES, Recollection, Usage};
@@ -95,7 +95,7 @@ impl Leading<'_> {
         }
         self.check_room_to_wait(asker.connection)?;
         self.check_load(asker, call)?;
-        self.leader.batches.hurry(self.host.now);
+        self.leader.batches.hurry(self.cx.now);
         self.wait(Query::Refusal(asker, error));
         Ok(())
     }
@@ -103,17 +103,17 @@ impl Leading<'_> {
     #[inline]
     fn must_put_off_calls(&self) -> bool {
         // After a pause the log's time is behind, and whatever was counted from it would end early.
-        !self.host.clock.is_settled(self.host.now) || self.leader.ration.makes_calls_wait()
+        !self.cx.view.clock.is_settled(self.cx.now) || self.leader.ration.makes_calls_wait()
     }
 
     fn put_off(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
         let bytes = call.encoded_len() + size_of::<Call>();
         self.leader.put_off_bytes += bytes as u64;
-        if self.leader.put_off_bytes > self.host.config.backlog_bytes {
+        if self.leader.put_off_bytes > self.cx.view.config.backlog_bytes {
             self.leader.put_off_bytes -= bytes as u64;
             let why = Error::new(Code::Unavailable, "too many calls are waiting for this shard's leader");
             self.unbind(connection);
-            return self.host.clients.dismiss(connection, why);
+            return self.cx.local.clients.dismiss(connection, why);
         }
         self.spare_while_put_off(connection, call);
         self.leader.put_off.push((connection, generation, call.clone()));
@@ -128,7 +128,7 @@ impl Leading<'_> {
                 if let Some((session, binding)) = self.leader.bindings.of(*connection)
                     && (matches!(call.kind, Some(call::Kind::Reattach(_))) || call.number <= binding.proposed)
                 {
-                    self.leader.bindings.note_seen(session, self.host.now);
+                    self.leader.bindings.note_seen(session, self.cx.now);
                 }
             }
             for (connection, generation, call) in std::mem::take(&mut self.leader.put_off) {
@@ -147,7 +147,7 @@ impl Leading<'_> {
         if let Err(error) = self.check_rights(asker.connection, call, kind)
             && !self.lets_go(asker, call, kind)
         {
-            self.host.clients.forbidden += 1;
+            self.cx.local.clients.forbidden += 1;
             return Err(error);
         }
         self.check_room(asker.connection, kind)
@@ -198,7 +198,7 @@ impl Leading<'_> {
             call::Kind::Release(_) => return self.log(asker, call, Action::Release),
             call::Kind::Admin(admin) => {
                 self.check_control()?;
-                control::check(&self.host.cluster, admin)?;
+                control::check(&self.cx.view.cluster, admin)?;
                 if self.leader.ration.is_disk_full() && control::adds_state(admin) {
                     return self.shed(Code::DiskFull);
                 }
@@ -206,9 +206,9 @@ impl Leading<'_> {
                 let for_topics = self.check_room_for_topics(admin)?;
                 self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
                 if let Some((bytes, last)) = for_topics {
-                    self.leader.topics_ration.charge(bytes, last, self.host.now);
+                    self.leader.topics_ration.charge(bytes, last, self.cx.now);
                 }
-                self.await_outcome(asker, call, Condition::of_admin(admin, &self.host.cluster), None);
+                self.await_outcome(asker, call, Condition::of_admin(admin, &self.cx.view.cluster), None);
                 return Ok(());
             }
             _ => return self.ask(asker, call, kind),
@@ -242,7 +242,7 @@ impl Leading<'_> {
             Some(suspend::End::Until(time)) => (time, true),
             Some(suspend::End::Duration(duration)) => {
                 // Counted from the latest that it can be now, and not from the log's time.
-                let doubt = self.host.clock.latest(self.host.now).saturating_sub(self.time());
+                let doubt = self.cx.view.clock.latest(self.cx.now).saturating_sub(self.time());
                 (duration.saturating_add(doubt), false)
             }
             None => return Err(Error::new(Code::BadRequest, "a suspension needs a time or a duration")),
@@ -278,8 +278,8 @@ impl Leading<'_> {
         if self.leader.ration.is_disk_full() {
             return self.shed(Code::DiskFull);
         }
-        if self.leader.is_overloaded(self.state, self.host) {
-            self.leader.evidence.send_shed(self.host.now);
+        if self.leader.is_overloaded(self.state, self.cx.read()) {
+            self.leader.evidence.send_shed(self.cx.now);
             return self.shed(Code::Overloaded);
         }
         Ok(())
@@ -381,11 +381,11 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn lacks_headroom(&self) -> bool {
         // The ration follows the room only by the heartbeat, and far more than the room can be accepted in one.
-        self.leader.ration.is_for_deletes() || self.host.room.headroom() == 0
+        self.leader.ration.is_for_deletes() || self.cx.quotas.room.headroom() == 0
     }
 
     pub(super) fn refuse_without_headroom(&mut self) -> Error {
-        self.host.counters.shed += 1;
+        self.cx.local.counters.shed += 1;
         let why = "the disks have room only for deletes; if this lasts, delete channels or topics, or grow the disks";
         Error::new(Code::Overloaded, why)
     }
@@ -394,7 +394,7 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn promise(&mut self, bytes: u64) {
         self.leader.promised.0 += bytes;
-        self.host.room.promise(bytes);
+        self.cx.quotas.room.promise(bytes);
     }
 
     /// Whether the node is too far behind to add any call or session to this shard's log.
@@ -403,12 +403,13 @@ impl Leading<'_> {
     /// overload a node, for example to drain that node or to limit a topic.
     #[inline]
     pub(super) fn is_log_overloaded(&self) -> bool {
-        self.host.load == Load::Extreme
-            && (self.leader.shard != ShardId::CONTROL || self.leader.has_large_backlog(self.state, self.host))
+        self.cx.view.load == Load::Extreme
+            && (self.leader.shard != ShardId::CONTROL
+                || self.leader.has_large_backlog(self.state, self.cx.read()))
     }
 
     pub(super) fn shed(&mut self, code: Code) -> Result<(), Error> {
-        self.host.counters.shed += 1;
+        self.cx.local.counters.shed += 1;
         Err(code.into())
     }
 
@@ -423,12 +424,12 @@ impl Leading<'_> {
         }
         let leave = self.take_share(asker.connection, call, action)?;
         self.reserve_outcome(asker.session, call)?;
-        let now = self.host.now;
+        let now = self.cx.now;
         let due = match action {
             Action::Change(.., Change::Commit(_) | Change::Detach { .. }) | Action::Release
-                if self.host.is_busy =>
+                if self.cx.view.is_busy =>
             {
-                now + self.host.config.commit_delay
+                now + self.cx.view.config.commit_delay
             }
             _ => now,
         };
@@ -442,7 +443,7 @@ impl Leading<'_> {
         }
         if has_messages {
             let time = self.time();
-            self.leader.batches.note_doubt(self.host.clock.doubt(time, now));
+            self.leader.batches.note_doubt(self.cx.view.clock.doubt(time, now));
         }
         self.leader.active_at = now;
         Ok(())
@@ -459,7 +460,7 @@ impl Leading<'_> {
         if !budget.admits_outcome(sessions.ledger(), binding.subject)
             && binding.unapplied >= sessions.room_in(session, oldest_awaited)
         {
-            self.host.counters.shed += 1;
+            self.cx.local.counters.shed += 1;
             return Err(too_many_outcomes());
         }
         binding.unapplied += 1;
@@ -474,13 +475,13 @@ impl Leading<'_> {
         if matches!(known, Recollection::OtherCall | Recollection::GivenUp) {
             return self.dismiss_copy(asker.connection);
         }
-        self.host.counters.repeats += 1;
+        self.cx.local.counters.repeats += 1;
         let condition = match kind {
             _ if attaches(kind) => Condition::Fence,
             call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Skip(_) | call::Kind::Delete(_) => {
                 Condition::Fence
             }
-            call::Kind::Admin(admin) => Condition::of_admin(admin, &self.host.cluster),
+            call::Kind::Admin(admin) => Condition::of_admin(admin, &self.cx.view.cluster),
             _ => Condition::None,
         };
         let is_forbidden = attaches(kind) && self.check_rights(asker.connection, call, kind).is_err();
@@ -526,7 +527,7 @@ impl Leading<'_> {
         if self.leader.pools.has(&scope) {
             self.join(asker, scope, member, room, keeps_alive);
         } else {
-            self.host.charge(asker.connection, 1)?;
+            self.cx.charge(asker.connection, 1)?;
             self.wait(Query::Join { asker, scope, member, room, keeps_alive });
         }
         Ok(())
@@ -543,7 +544,7 @@ impl Leading<'_> {
             self.leader.holds.loans.claim(asker.session, Token(call.token), reattach.elapsed);
             // Without its lease this node may have been deposed, and its successor may have answered a newer attach.
             if !self.has_lease() {
-                self.leader.batches.hurry(self.host.now);
+                self.leader.batches.hurry(self.cx.now);
             }
             self.wait(query);
             return Ok(());
@@ -567,7 +568,7 @@ impl Leading<'_> {
             }
             call::Kind::Describe(_) => {
                 self.check_control()?;
-                self.host.charge(asker.connection, 1)?;
+                self.cx.charge(asker.connection, 1)?;
                 Query::Describe(asker)
             }
             call::Kind::List(list) => {
@@ -585,7 +586,7 @@ impl Leading<'_> {
         };
         // Only an entry that is proposed after the call came, and is committed, shows that this is
         // still the leader. It brings the log's time up to date as well.
-        self.leader.batches.hurry(self.host.now);
+        self.leader.batches.hurry(self.cx.now);
         self.wait(query);
         Ok(())
     }
@@ -613,7 +614,7 @@ impl Leading<'_> {
     pub(super) fn topic_of_channel(&self, call: &Call) -> Result<&Topic, Error> {
         name::check_channel(&call.channel)?;
         let topic = self.topic(call)?;
-        match self.host.cluster.shard_of(&call.topic, &call.channel) {
+        match self.cx.view.cluster.shard_of(&call.topic, &call.channel) {
             Some(shard) if shard == self.leader.shard => Ok(topic),
             _ => Err(Code::WrongShard.into()),
         }

@@ -18,7 +18,7 @@ use super::holds::{Holds, Wait};
 use super::pages::Reading;
 use super::queries::Wanted;
 use crate::channel::{Key, Record};
-use crate::host::Turn;
+use crate::context::Turn;
 use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::message::Stored;
 use crate::state::{HoldId, Subject};
@@ -51,7 +51,7 @@ impl Leading<'_> {
             let list = &mut self.leader.bindings.of(asker.connection).expect("it is bound").1.holds;
             holds[id].place = list.len() as u32;
             list.push(id);
-            self.host.clients.count_holds(asker.connection, 1);
+            self.cx.local.clients.count_holds(asker.connection, 1);
             id
         });
         let hold = &mut holds[id];
@@ -60,7 +60,7 @@ impl Leading<'_> {
         hold.delivered = taken.min(record.position(record.last));
         holds.set_wait(id, Wait::Nothing);
         if cursor.lent_until != 0 {
-            holds.loans.take_up(id, deadline, elapsed, self.host.now);
+            holds.loans.take_up(id, deadline, elapsed, self.cx.now);
         }
         let key = self.state.table.get(slot).0;
         self.leader.pools.forget(key, group);
@@ -74,13 +74,13 @@ impl Leading<'_> {
 
     pub(super) fn interrupt(&mut self, to: ConnectionId, token: Token, lost: Option<Code>) {
         let interrupt = Interrupt { shard: self.leader.shard.0, token: token.0, lost: lost.map(Into::into) };
-        self.host.clients.send(to, event::Kind::Interrupt(interrupt));
+        self.cx.local.clients.send(to, event::Kind::Interrupt(interrupt));
     }
 
     /// Ends a hold, and tells its holder why unless it asked for that.
     pub(super) fn end_hold(&mut self, id: HoldId, why: Option<Code>) {
         let hold = self.leader.holds.remove(id, &mut self.state.table);
-        self.host.clients.count_holds(hold.connection, -1);
+        self.cx.local.clients.count_holds(hold.connection, -1);
         let list =
             &mut self.leader.bindings.of(hold.connection).expect("a hold ends with its binding").1.holds;
         list.swap_remove(hold.place as usize);
@@ -103,7 +103,7 @@ impl Leading<'_> {
             let cursor = record.cursor(hold.group).expect("a hold ends with its group");
             if cursor.token != hold.token {
                 let displaced = cursor.token > hold.token;
-                self.host.counters.displacements += u64::from(displaced);
+                self.cx.local.counters.displacements += u64::from(displaced);
                 let loan_end = loan_end.filter(|_| self.leader.holds.loans.contains(id));
                 self.end_hold(id, displaced.then_some(Code::Displaced).or(loan_end));
             } else if std::mem::replace(&mut hold.round, cursor.round) != cursor.round {
@@ -123,7 +123,7 @@ impl Leading<'_> {
             && let Some(id) = self.leader.holds.find(&self.state.table, subject.slot, group)
             && self.leader.holds.loans.contains(id)
         {
-            self.leader.holds.loans.renew(id, None, self.host.now);
+            self.leader.holds.loans.renew(id, None, self.cx.now);
             self.changed(subject, Some(Code::LoanEnded));
         } else if subject.record.is_closed() {
             // It may have committed the last message without having been sent it.
@@ -147,12 +147,12 @@ impl Leading<'_> {
             let hold = &self.leader.holds[id];
             let is_live = hold.wait() == Wait::Nothing
                 && self.has_lease()
-                && self.host.clients.has_room(hold.connection);
+                && self.cx.local.clients.has_room(hold.connection);
             if is_live && self.next_step(id, record) == Ok(seq) {
                 let message =
                     Stored::decode(message).and_then(|stored| stored.to_wire(record.position(seq), entry));
                 self.push(id, message.expect("a leader encoded it"));
-                self.host.counters.live_deliveries += 1;
+                self.cx.local.counters.live_deliveries += 1;
                 is_taken = true;
             } else {
                 self.wake(id, record);
@@ -167,8 +167,8 @@ impl Leading<'_> {
     /// so pools have more kept, and only their own.
     fn keep_untaken(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
         let limit = match &self.leader.pools {
-            pools if !pools.has_members() => self.host.config.recent_bytes,
-            pools if pools.cover(self.state.table.get(slot).0) => self.host.config.pool_bytes,
+            pools if !pools.has_members() => self.cx.view.config.recent_bytes,
+            pools if pools.cover(self.state.table.get(slot).0) => self.cx.view.config.pool_bytes,
             _ => return,
         };
         self.leader.untaken.keep(record.position(seq), message, limit);
@@ -180,13 +180,18 @@ impl Leading<'_> {
         hold.delivered = message.position.unwrap_or_default();
         hold.credit -= window_cost(&message.body, &message.headers) as i32;
         let delivery = Delivery { shard: self.leader.shard.0, token: hold.token.0, message: Some(message) };
-        self.host.clients.send(hold.connection, event::Kind::Delivery(delivery));
+        self.cx.local.clients.send(hold.connection, event::Kind::Delivery(delivery));
     }
 
     fn push_waiting(&mut self, id: HoldId, message: wire::Message) {
-        let waited = self.host.clock.earliest(self.host.now).saturating_sub(message.time);
-        self.host.timings.backlog_delivery.get_or_insert_default().record(Duration::from_millis(waited), 1);
-        self.host.counters.backlog_deliveries += 1;
+        let waited = self.cx.view.clock.earliest(self.cx.now).saturating_sub(message.time);
+        self.cx
+            .local
+            .timings
+            .backlog_delivery
+            .get_or_insert_default()
+            .record(Duration::from_millis(waited), 1);
+        self.cx.local.counters.backlog_deliveries += 1;
         self.push(id, message);
     }
 
@@ -210,7 +215,7 @@ impl Leading<'_> {
             let wait = self.next_step(id, record).err().unwrap_or(Wait::Turn);
             self.leader.holds.set_wait(id, wait);
             if wait == Wait::Turn {
-                self.host.clients.enqueue(
+                self.cx.local.clients.enqueue(
                     self.leader.holds[id].connection,
                     self.leader.shard,
                     Turn::Hold(id),
@@ -230,7 +235,7 @@ impl Leading<'_> {
         if hold.delivered.max(record.position(cursor.committed)) == end {
             hold.delivered = record.position(record.last + 1);
             let finished = Finished { shard: self.leader.shard.0, token: hold.token.0, end: Some(end) };
-            self.host.clients.send(hold.connection, event::Kind::Finished(finished));
+            self.cx.local.clients.send(hold.connection, event::Kind::Finished(finished));
         }
     }
 
@@ -241,10 +246,10 @@ impl Leading<'_> {
 
     pub(super) fn wake_due(&mut self) {
         let time = self.time();
-        for _ in 0..(DUE_PER_TICK / self.host.leaders.max(1)).max(1) {
+        for _ in 0..(DUE_PER_TICK / self.cx.view.leaders.max(1)).max(1) {
             let Some(id) = self.leader.holds.next_due(time) else { break };
             self.leader.holds.set_wait(id, Wait::Turn);
-            self.host.clients.enqueue_resumed(self.leader.holds[id].connection, self.leader.shard, id);
+            self.cx.local.clients.enqueue_resumed(self.leader.holds[id].connection, self.leader.shard, id);
         }
     }
 
@@ -276,7 +281,7 @@ impl Leading<'_> {
     fn await_lease(&mut self, id: HoldId) {
         self.leader.holds.set_wait(id, Wait::Turn);
         self.leader.holds.unleased.push(id);
-        self.host.counters.unleased_deliveries += 1;
+        self.cx.local.counters.unleased_deliveries += 1;
         self.ask_for_lease();
     }
 
@@ -297,7 +302,7 @@ impl Leading<'_> {
                 let message =
                     Stored::decode(&kept).and_then(|stored| stored.to_wire(record.position(first), &kept));
                 self.push_waiting(id, message.expect("a leader encoded it"));
-                self.host.counters.kept_deliveries += 1;
+                self.cx.local.counters.kept_deliveries += 1;
                 self.leader.holds.set_wait(id, Wait::Nothing);
                 self.wake(id, &record);
             }
@@ -328,7 +333,7 @@ impl Leading<'_> {
                 self.await_lease(id);
                 return false;
             }
-            Ok(_) if self.host.clients.is_overfed(self.leader.holds[id].connection) => {}
+            Ok(_) if self.cx.local.clients.is_overfed(self.leader.holds[id].connection) => {}
             Ok(messages) => {
                 for message in messages {
                     if self.next_step(id, &record).ok().map(|seq| record.position(seq)) == message.position {

@@ -106,7 +106,7 @@ impl Leading<'_> {
         else {
             return;
         };
-        if binding.is_back(&self.host.clients) {
+        if binding.is_back(&self.cx.local.clients) {
             return;
         }
         let holds = &self.leader.holds;
@@ -115,7 +115,7 @@ impl Leading<'_> {
             .map(|hold| LostLoan::new(self.state.table.get(hold.slot).0, hold.group, hold.token, true))
             .collect();
         if !loans.is_empty() || !binding.members.is_empty() {
-            let dead_at = self.host.now + self.host.config.reconnect_grace;
+            let dead_at = self.cx.now + self.cx.view.config.reconnect_grace;
             self.leader.departures.awaited.insert(session, Departure { dead_at, evidence, loans });
         }
     }
@@ -123,7 +123,7 @@ impl Leading<'_> {
     /// Call as soon as an `Open` is read. Binding it waits for the log, and a slow log must not use up the grace.
     /// Gives the client's session, if it has one.
     pub(super) fn note_return(&mut self, connection: ConnectionId) -> Option<SessionId> {
-        let client = self.host.clients.all.get(&connection).and_then(|connection| connection.client);
+        let client = self.cx.local.clients.all.get(&connection).and_then(|connection| connection.client);
         let session = self.state.sessions.of_client(&client?)?;
         self.leader.departures.awaited.remove(&session);
         if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
@@ -152,7 +152,7 @@ impl Leading<'_> {
             let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
             let command = Command::Acquit(key, GroupId(verdict.group), verdict.message, Token(token));
             self.charge_upkeep(self.upkeep_bytes(key));
-            self.leader.batches.push(command, self.host.now);
+            self.leader.batches.push(command, self.cx.now);
         }
     }
 
@@ -173,19 +173,19 @@ impl Leading<'_> {
     /// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.
     pub(super) fn judge_overrun(&self, id: HoldId, session: SessionId, length: Duration) -> Option<Evidence> {
         let (hold, binding) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session]);
-        let (client, now) = (self.host.clients.all.get(&hold.connection)?, self.host.now);
+        let (client, now) = (self.cx.local.clients.all.get(&hold.connection)?, self.cx.now);
         if client.closing
-            || binding.is_back(&self.host.clients)
+            || binding.is_back(&self.cx.local.clients)
             || self.may_be_at_fault()
-            || self.host.is_behind
+            || self.cx.view.is_behind
         {
             return None;
         }
         if !self.is_kept_alive(id) {
-            return self.host.has_vanished(hold.connection).then_some(Evidence::Doubtful);
+            return self.cx.read().has_vanished(hold.connection).then_some(Evidence::Doubtful);
         }
         // Silence during this node's own pause proves nothing.
-        let is_silent = client.heard_at.max(self.host.dazed_until) + length / 2 <= now;
+        let is_silent = client.heard_at.max(self.cx.view.dazed_until) + length / 2 <= now;
         let has_answered =
             client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
         let may_have_lost_relay = client.is_relayed && !has_answered;
@@ -210,13 +210,13 @@ impl Leading<'_> {
             && !self.leader.pools.keeps_alive(connection, &binding.members, key, GroupId(verdict.group))
         {
             let (since, tokens) = self.leader.departures.vanished.entry(connection).or_default();
-            *since = self.host.now;
+            *since = self.cx.now;
             tokens.push(verdict.token);
         }
     }
 
     pub(super) fn acquit_those_heard_again(&mut self) {
-        let clients = &self.host.clients.all;
+        let clients = &self.cx.local.clients.all;
         let has_news =
             |id: &_, (since, _): &mut (Instant, _)| clients.get(id).is_none_or(|it| it.heard_at > *since);
         for (connection, (_, tokens)) in
@@ -230,16 +230,16 @@ impl Leading<'_> {
 
     /// Whether a client may have given up on this node, or may have made calls that were not accepted.
     fn may_be_at_fault(&self) -> bool {
-        self.host.now < self.host.dazed_until || self.is_log_overloaded() || !self.leader.put_off.is_empty()
+        self.cx.now < self.cx.view.dazed_until || self.is_log_overloaded() || !self.leader.put_off.is_empty()
     }
 
     pub(super) fn abandon_loans_of_dead_workers(&mut self) {
-        let now = self.host.now;
-        if now < self.host.dazed_until {
+        let now = self.cx.now;
+        if now < self.cx.view.dazed_until {
             // The node has been paused, so a worker that tried to reconnect in time got no answer.
             self.leader.departures.awaited.clear();
         }
-        if self.host.is_behind {
+        if self.cx.view.is_behind {
             // A worker's `Open` may be waiting to be read.
             return;
         }

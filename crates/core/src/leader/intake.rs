@@ -1,4 +1,4 @@
-//! Which calls count against their subject's share of the disks, and for how much. [`crate::host::Writers`] counts.
+//! Which calls count against their subject's share of the disks, and for how much. [`crate::context::Writers`] counts.
 
 use runnel_proto::grants::{Action as Right, Scope};
 use runnel_proto::wire::{self, Call, call};
@@ -8,7 +8,7 @@ use super::Leading;
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, Origin};
 use crate::config::Instant;
-use crate::host::{Bulk, Clients, Stock};
+use crate::context::{Bulk, Clients, Stock};
 use crate::ids::{ConnectionId, TopicId};
 use crate::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
 
@@ -57,8 +57,8 @@ impl Leading<'_> {
         call: &Call,
         append: &wire::Append,
     ) -> Result<(), Error> {
-        let Some(subject) = subject(&self.host.clients, from, call) else { return Ok(()) };
-        self.host.writers.pace(subject, bulk_of(&call.channel, append), self.host.now)
+        let Some(subject) = subject(&self.cx.local.clients, from, call) else { return Ok(()) };
+        self.cx.quotas.writers.pace(subject, bulk_of(&call.channel, append), self.cx.now)
     }
 
     /// Counts a call that is about to be logged against its subject's share of the disks. Beyond that share, messages
@@ -71,19 +71,19 @@ impl Leading<'_> {
         action: Action,
     ) -> Result<Leave, Error> {
         // On full disks, the log itself refuses all that would store something new.
-        if !self.host.config.needs_tokens || self.leader.ration.is_disk_full() {
+        if !self.cx.view.config.needs_tokens || self.leader.ration.is_disk_full() {
             return Ok(Leave::ToStore);
         }
         let Some((stock, bytes)) = self.growth(call, action) else { return Ok(Leave::ToStore) };
-        let Some(subject) = subject(&self.host.clients, from, call) else { return Ok(Leave::ToStore) };
+        let Some(subject) = subject(&self.cx.local.clients, from, call) else { return Ok(Leave::ToStore) };
         match (
-            self.host.writers.admit(subject, (stock, bytes), self.leader.subject_share, self.host.now),
+            self.cx.quotas.writers.admit(subject, (stock, bytes), self.leader.subject_share, self.cx.now),
             stock,
         ) {
             (Ok(()), _) => Ok(Leave::ToStore),
             (Err(_), Stock::Records) => Ok(Leave::ToStoreNothingNew),
             (Err(error), Stock::Messages) => {
-                self.host.counters.shed += 1;
+                self.cx.local.counters.shed += 1;
                 Err(error)
             }
         }

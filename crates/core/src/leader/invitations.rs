@@ -21,7 +21,7 @@ use super::sessions::Bindings;
 use super::sweep::Sweep;
 use crate::channel::Record;
 use crate::config::Instant;
-use crate::host::{Host, Load};
+use crate::context::{Load, ReadContext};
 use crate::ids::{ConnectionId, GroupId, Map, SessionId, TopicId};
 use crate::state::SlotId;
 use crate::storage::{JobId, Records};
@@ -76,12 +76,12 @@ impl Invitations {
 
     /// Until when pools must leave a session's channels alone, because its holds may yet come back.
     /// A client is not counted as absent for as long as it is the leader that keeps it waiting.
-    pub fn expected_until(&self, session: SessionId, bindings: &Bindings, host: &Host) -> Instant {
+    pub fn expected_until(&self, session: SessionId, bindings: &Bindings, cx: ReadContext) -> Instant {
         if self.is_in_lane(session) {
-            return host.now + host.config.absence;
+            return cx.now + cx.view.config.absence;
         }
         let deferred = bindings.by_session.get(&session).map_or(Instant::ZERO, |it| it.expected_until);
-        deferred.max(bindings.seen_at(session, host.now) + host.config.absence)
+        deferred.max(bindings.seen_at(session, cx.now) + cx.view.config.absence)
     }
 
     fn is_in_lane(&self, session: SessionId) -> bool {
@@ -113,7 +113,7 @@ impl Leading<'_> {
         if let Some((session, binding)) = self.leader.bindings.of(connection)
             && self.leader.invitations.deferrals.contains_key(&session)
         {
-            binding.expected_until = self.host.now + self.host.config.absence;
+            binding.expected_until = self.cx.now + self.cx.view.config.absence;
             self.continue_deferral(session, holds);
         }
     }
@@ -130,16 +130,16 @@ impl Leading<'_> {
         let deferral = invitations.deferrals.get_mut(&session).expect("the caller has just seen it");
         (deferral.holds, deferral.is_in_lane) = (holds, true);
         if invitations.unnamed.range(tokens_of(session)).next().is_some() {
-            self.host.urgent_lane.join(member);
+            self.cx.local.urgent_lane.join(member);
         } else {
-            self.host.background_lane.join(member);
+            self.cx.local.background_lane.join(member);
         }
     }
 
     /// A session has lost its connection. Its client may not have seen what was named, so that will be named again.
     pub(super) fn interrupt_deferral(&mut self, session: SessionId) {
         let invitations = &mut self.leader.invitations;
-        let expected_until = invitations.expected_until(session, &self.leader.bindings, self.host);
+        let expected_until = invitations.expected_until(session, &self.leader.bindings, self.cx.read());
         if invitations.deferrals.remove(&session).is_some() {
             invitations.unnamed.extend(invitations.named.extract_if(tokens_of(session), |_| true));
             self.leader.bindings.by_session.entry(session).or_default().expected_until = expected_until;
@@ -153,26 +153,27 @@ impl Leading<'_> {
             return;
         };
         deferral.is_in_lane = false;
-        let (config, now) = (&self.host.config, self.host.now);
+        let (config, now) = (&self.cx.view.config, self.cx.now);
         let unnamed = invitations.unnamed.extract_if(tokens_of(session), |_| true);
         let tokens: Vec<u64> = unnamed.take(config.invitation_batch as usize).map(|(_, it)| it.0).collect();
         invitations.named.extend(tokens.iter().map(|&token| (session, Token(token))));
         let others = if tokens.is_empty() { deferral.holds.min(config.invitation_batch) } else { 0 };
 
-        let is_backed_up = self.host.is_behind
-            || self.host.load > Load::Normal
+        let is_backed_up = self.cx.view.is_behind
+            || self.cx.view.load > Load::Normal
             || self.leader.batches.waiting_queries() > BACKED_UP_QUERIES;
         let count = tokens.len() as u32 + others;
         let cost = config.invitation_interval * count * if is_backed_up { SLOWDOWN } else { 1 };
-        let lane = if others == 0 { &mut self.host.urgent_lane } else { &mut self.host.background_lane };
+        let lane =
+            if others == 0 { &mut self.cx.local.urgent_lane } else { &mut self.cx.local.background_lane };
         lane.charge(cost, now);
-        self.host.background_lane.leave((self.leader.shard, session));
-        self.host.counters.holds_named += tokens.len() as u64;
-        self.host.counters.idle_holds_invited += u64::from(others);
+        self.cx.local.background_lane.leave((self.leader.shard, session));
+        self.cx.local.counters.holds_named += tokens.len() as u64;
+        self.cx.local.counters.idle_holds_invited += u64::from(others);
 
         self.leader.bindings.by_session.entry(session).or_default().expected_until = now + config.absence;
         let invite = Invite { shard: self.leader.shard.0, tokens, others, wants_report: true };
-        self.host.clients.send(deferral.connection, event::Kind::Invite(invite));
+        self.cx.local.clients.send(deferral.connection, event::Kind::Invite(invite));
     }
 
     /// Names each of a channel's fencing tokens that has no hold, because the channel has just changed.
@@ -191,19 +192,19 @@ impl Leading<'_> {
     pub(super) fn name_now(&mut self, session: SessionId, token: Token) {
         let invitations = &mut self.leader.invitations;
         let Some(connection) =
-            invitations.connection_of(session).filter(|&id| self.host.clients.has_room(id))
+            invitations.connection_of(session).filter(|&id| self.cx.local.clients.has_room(id))
         else {
             return self.name_later(session, token);
         };
         invitations.unnamed.remove(&(session, token));
-        if invitations.has_room(self.host.config.invited_tokens)
+        if invitations.has_room(self.cx.view.config.invited_tokens)
             && !invitations.named.insert((session, token))
         {
             return;
         }
-        self.host.counters.holds_named += 1;
+        self.cx.local.counters.holds_named += 1;
         let invite = Invite { shard: self.leader.shard.0, tokens: vec![token.0], ..Invite::default() };
-        self.host.clients.send(connection, event::Kind::Invite(invite));
+        self.cx.local.clients.send(connection, event::Kind::Invite(invite));
     }
 
     /// Has a hold named in one of its session's next batches, or when the session is next opened.
@@ -212,14 +213,14 @@ impl Leading<'_> {
         let has_all_holds =
             self.leader.bindings.is_bound(session) && !invitations.deferrals.contains_key(&session);
         if has_all_holds
-            || !invitations.has_room(self.host.config.invited_tokens)
+            || !invitations.has_room(self.cx.view.config.invited_tokens)
             || invitations.named.contains(&(session, token))
         {
             return;
         }
         invitations.unnamed.insert((session, token));
         if invitations.is_in_lane(session) {
-            self.host.urgent_lane.join((self.leader.shard, session));
+            self.cx.local.urgent_lane.join((self.leader.shard, session));
         }
     }
 
@@ -247,7 +248,7 @@ impl Leading<'_> {
 
     fn ask_for_unread(&mut self) {
         if let Some(sweep) = self.leader.invitations.sweeps.as_mut().and_then(VecDeque::front_mut) {
-            sweep.ask(SWEEP_PAGE, self.leader.shard, self.state, self.host);
+            sweep.ask(SWEEP_PAGE, self.leader.shard, self.state, &mut self.cx);
         }
     }
 
@@ -255,7 +256,7 @@ impl Leading<'_> {
     pub(super) fn unread_page(&mut self, job: JobId, page: &Records) {
         let Some(sweeps) = &mut self.leader.invitations.sweeps else { return };
         let Some(sweep) = sweeps.front_mut().filter(|sweep| sweep.awaits(job)) else { return };
-        let (page, _) = sweep.take(page, self.leader.shard, self.state, self.host);
+        let (page, _) = sweep.take(page, self.leader.shard, self.state, &mut self.cx);
         if sweeps.pop_front_if(|sweep| sweep.is_over()).is_some() {
             self.ask_for_unread();
         }

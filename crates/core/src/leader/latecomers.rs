@@ -29,7 +29,7 @@ impl Leading<'_> {
         subject: SubjectId,
         makes_room: bool,
     ) -> bool {
-        let grants = self.host.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
+        let grants = self.cx.local.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
         let may_delete = grants.is_none_or(|it| it.all.iter().any(|grant| grant.action == Action::Admin));
         let need = if may_delete { Need::AdminConnects } else { Need::Connects };
         let (is_late, bindings) = (self.lacks_headroom(), &self.leader.bindings);

@@ -200,17 +200,17 @@ impl Loans {
 
 impl Leading<'_> {
     fn probe_silent_workers(&mut self) {
-        while let Some((id, at, is_last)) = self.leader.holds.loans.next_probe(self.host.now) {
+        while let Some((id, at, is_last)) = self.leader.holds.loans.next_probe(self.cx.now) {
             if is_last || self.is_kept_alive(id) {
-                self.host.probe_client(self.leader.holds[id].connection, at);
+                self.cx.probe_client(self.leader.holds[id].connection, at);
             }
         }
     }
 
     pub(super) fn recall_overruns(&mut self) {
         self.probe_silent_workers();
-        let now = self.host.now;
-        let Some(grace) = self.leader.holds.loans.grace(now < self.host.dazed_until, now) else { return };
+        let now = self.cx.now;
+        let Some(grace) = self.leader.holds.loans.grace(now < self.cx.view.dazed_until, now) else { return };
         // Full disks refuse commits, so all loans can run out together.
         while self.has_room_for_upkeep()
             && let Some(id) = self.leader.holds.loans.next_overrun(now, grace, is_applied(self.state))
@@ -224,7 +224,7 @@ impl Leading<'_> {
     /// no room, the call is refused here.
     #[inline]
     pub(super) fn recall_if_late(&mut self, connection: ConnectionId, call: &Call) -> Result<(), Error> {
-        let now = self.host.now;
+        let now = self.cx.now;
         if self.leader.holds.loans.due.first().is_some_and(|&(end, _)| end + GRACE <= now)
             && let Some(id) = self.loan_of(connection, call)
             && self.leader.holds.loans.is_late(id, call.elapsed, now)
@@ -245,7 +245,7 @@ impl Leading<'_> {
         if matches!(call.kind, Some(Commit(_) | Extend(_) | Fail(_) | Suspend(_)))
             && let Some(id) = self.loan_of(connection, call)
         {
-            let is_in_time = !self.leader.holds.loans.is_late(id, call.elapsed, self.host.now);
+            let is_in_time = !self.leader.holds.loans.is_late(id, call.elapsed, self.cx.now);
             self.leader.holds.loans.put_off.entry(id).or_insert(is_in_time);
         }
     }
@@ -264,8 +264,8 @@ impl Leading<'_> {
         let (session, _) = self.leader.bindings.of(hold.connection).expect("a hold ends with its binding");
         let death = self.judge_overrun(id, session, self.leader.holds.loans.terms[&id].0);
         let end = end_of_loan(self.state.table.get(hold.slot).0, hold.group, hold.token, death);
-        self.leader.batches.push(end, self.host.now);
-        self.host.counters.overruns += 1;
+        self.leader.batches.push(end, self.cx.now);
+        self.cx.local.counters.overruns += 1;
         let overrun = (session, hold.token);
         let overruns = &mut self.leader.holds.loans.overruns;
         if overruns.len() == MAX_OVERRUNS {
@@ -290,14 +290,14 @@ impl Leading<'_> {
     /// A commit renews its loan as it goes into the log, and again when it is applied.
     #[inline]
     pub(super) fn renew_for_commit(&mut self, asker: Asker, key: Key, group: GroupId, token: Token) {
-        let Leading { leader: Leader { holds, .. }, state, host } = self;
+        let Leading { leader: Leader { holds, .. }, state, cx } = self;
         holds.loans.take_claim(asker.session, token);
         if !holds.loans.is_empty()
             && let Some(id) = state.table.peek(key).and_then(|slot| holds.find(&state.table, slot, group))
             && holds[id].token == token
             && holds.loans.contains(id)
         {
-            holds.loans.renew(id, None, host.now);
+            holds.loans.renew(id, None, cx.now);
             holds.loans.last_commits.insert(id, (asker.session, asker.number));
         }
     }
@@ -327,7 +327,7 @@ impl Leading<'_> {
         if let Some(id) = hold.filter(|id| extensions.get(id) == Some(&asker.number)) {
             extensions.remove(&id);
         }
-        let is_in_time = hold.is_none_or(|id| self.leader.holds.loans.renew(id, deadline, self.host.now));
+        let is_in_time = hold.is_none_or(|id| self.leader.holds.loans.renew(id, deadline, self.cx.now));
         match is_loan {
             Ok(_) if is_in_time => self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {})),
             Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),

@@ -6,7 +6,7 @@
 //! Two timers keep a deposed leader from delivering what its successor has suspended or given to
 //! someone else. A leader delivers only within its **lease**, which a majority has granted it. And a new
 //! leader answers nothing that stops deliveries until its **fence** has passed: until the leases that its
-//! voters knew of have ended, or every member is known to be in its term. `replica/lease.rs` has the argument.
+//! voters knew of have ended, or every member is known to be in its term. `shard/lease.rs` has the argument.
 
 mod abandonment;
 mod appends;
@@ -53,7 +53,7 @@ use crate::census::Full;
 use crate::command::Command;
 use crate::config::{Instant, SLOW_BEAT, TICK};
 use crate::consensus::Consensus;
-use crate::host::{Host, Load, drift};
+use crate::context::{Context, Load, NodeEvent, ReadContext, drift};
 use crate::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
 use crate::state::State;
 use crate::storage::JobId;
@@ -141,11 +141,11 @@ pub struct Leader {
     proposed_at: Instant,
 }
 
-/// A leader at work, with the shard's state and the node's services to hand.
+/// A leader at work, with the shard's state and its context to hand.
 pub struct Leading<'a> {
     pub leader: &'a mut Leader,
     pub state: &'a mut State,
-    pub host: &'a mut Host,
+    pub cx: Context<'a>,
 }
 
 impl Leader {
@@ -233,9 +233,9 @@ impl Leader {
     }
 
     /// Whether [`Leading::tick`] has nothing urgent to do before `until`. The control group's leader has its reviews.
-    pub fn is_quiet(&self, host: &Host, until: Instant) -> bool {
+    pub fn is_quiet(&self, cx: ReadContext, until: Instant) -> bool {
         let (reached, at) = self.reached;
-        let latest = host.clock.latest(until).max(reached + (until - at).as_millis() as u64);
+        let latest = cx.view.clock.latest(until).max(reached + (until - at).as_millis() as u64);
         self.shard != ShardId::CONTROL
             && self.is_established()
             && !self.ration.is_disk_full()
@@ -255,20 +255,20 @@ impl Leader {
 
     /// Whether sends must be refused because the node or the shard is too far behind.
     #[inline]
-    fn is_overloaded(&self, state: &State, host: &Host) -> bool {
-        host.is_behind || host.load >= Load::High || self.has_large_backlog(state, host)
+    fn is_overloaded(&self, state: &State, cx: ReadContext) -> bool {
+        cx.view.is_behind || cx.view.load >= Load::High || self.has_large_backlog(state, cx)
     }
 
     /// Whether this shard alone has too many bytes that are accepted and not yet applied.
     #[inline]
-    fn has_large_backlog(&self, state: &State, host: &Host) -> bool {
-        state.pending_bytes() + self.batches.bytes() > host.config.backlog_bytes / 4
+    fn has_large_backlog(&self, state: &State, cx: ReadContext) -> bool {
+        state.pending_bytes() + self.batches.bytes() > cx.view.config.backlog_bytes / 4
     }
 
     /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
     /// If the shortage `may_pass` by itself, calls wait for that briefly.
-    pub fn set_allowance(&mut self, allowance: Option<Allowance>, may_pass: bool, host: &Host) {
-        self.ration.update(allowance, host.now, |connection| host.clients.all.contains_key(&connection));
+    pub fn set_allowance(&mut self, allowance: Option<Allowance>, may_pass: bool, cx: ReadContext) {
+        self.ration.update(allowance, cx.now, |connection| cx.local.clients.all.contains_key(&connection));
         if !may_pass {
             self.ration.stop_waiting();
         }
@@ -297,25 +297,32 @@ impl Leading<'_> {
     /// The present on the log's clock, which is never ahead of the true time. It goes on even if the log
     /// was once stamped too far ahead, but slowly, so that the true time catches up.
     fn time(&mut self) -> LogTime {
-        let ((reached, at), now) = (self.leader.reached, self.host.now);
+        let ((reached, at), now) = (self.leader.reached, self.cx.now);
         // Otherwise the monotonic clock has no say, since it may be the one clock that is wrong.
         let passed = if self.leader.is_log_ahead { now - at - drift(now - at) } else { Duration::ZERO };
-        let (carried, confirmed) = (reached + passed.as_millis() as u64, self.host.clock.confirmed(now));
+        let (carried, confirmed) = (reached + passed.as_millis() as u64, self.cx.view.clock.confirmed(now));
         let known = confirmed.max(self.state.summary.time);
         if known > carried {
             self.leader.reached = (known, now);
-            self.leader.is_log_ahead = known > confirmed && known > self.host.clock.latest(now) + FAR_AHEAD;
+            self.leader.is_log_ahead =
+                known > confirmed && known > self.cx.view.clock.latest(now) + FAR_AHEAD;
         }
         known.max(carried)
     }
 
+    /// The node's description, or one that the control group has just applied here and that the node has yet to take.
+    fn newest_cluster(&self) -> &Cluster {
+        let applied = self.state.summary.cluster.as_ref().filter(|it| self.cx.view.would_adopt(it));
+        applied.unwrap_or(&self.cx.view.cluster)
+    }
+
     fn route(&self) -> Route {
-        Route { shard: self.leader.shard.0, term: self.leader.term, leader: self.host.node.0 }
+        Route { shard: self.leader.shard.0, term: self.leader.term, leader: self.cx.view.node.0 }
     }
 
     fn answer(&mut self, to: ConnectionId, number: u64, kind: answer::Kind) {
         let answer = Answer { shard: self.leader.shard.0, number, kind: Some(kind) };
-        self.host.clients.send(to, event::Kind::Answer(answer));
+        self.cx.local.clients.send(to, event::Kind::Answer(answer));
     }
 
     fn refuse(&mut self, to: ConnectionId, number: u64, error: impl Into<Error>) {
@@ -323,16 +330,16 @@ impl Leading<'_> {
     }
 
     fn has_lease(&self) -> bool {
-        self.host.now < self.leader.lease_until
+        self.cx.now < self.leader.lease_until
     }
 
     /// Probes the other voters, so that the lease is renewed in one round trip and not with the next heartbeats.
     fn ask_for_lease(&mut self) {
-        self.leader.evidence.lease_wanted(self.host.now);
+        self.leader.evidence.lease_wanted(self.cx.now);
         for &voter in &self.state.summary.voters {
             let node = ReplicaId(voter).node();
-            if node != self.host.node {
-                self.host.peers.probe_sparingly(node, self.host.now);
+            if node != self.cx.view.node {
+                self.cx.out.emit(NodeEvent::LeaseWanted(node));
             }
         }
     }
@@ -341,24 +348,24 @@ impl Leading<'_> {
     pub fn extend_lease(&mut self, until: Instant) {
         self.leader.lease_until = self.leader.lease_until.max(until);
         if self.has_lease() {
-            self.leader.evidence.lease_held(self.host.now);
+            self.leader.evidence.lease_held(self.cx.now);
             self.wake_unleased();
         }
     }
 
     /// Turns the batches that are due into entries. Their appends will ask for a lease until `lease_until` or later.
     pub fn propose(&mut self, consensus: &mut Consensus, lease_until: Instant) {
-        let (now, is_rationed) = (self.host.now, self.leader.ration.is_in_force());
+        let (now, is_rationed) = (self.cx.now, self.leader.ration.is_in_force());
         if is_rationed && self.leader.batches.bytes() == 0 {
             // Nobody is charged for an entry that holds only the time, so on full disks there is at most one in a tick.
             self.leader.batches.postpone(self.leader.proposed_at + TICK);
         }
         while self.leader.batches.due().is_some_and(|due| due <= now) {
             let time = self.time();
-            let doubt = self.host.clock.doubt(time, now);
+            let doubt = self.cx.view.clock.doubt(time, now);
             // On a busy node every packet and sync is shared anyway, and the faster of two answers is worth more.
             // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
-            let is_thrifty = !self.host.is_busy
+            let is_thrifty = !self.cx.view.is_busy
                 && self.leader.shard != ShardId::CONTROL
                 && !self.leader.ration.is_disk_full();
             let mut for_index = 0;
@@ -394,11 +401,11 @@ impl Leading<'_> {
         }
         if !std::mem::replace(&mut self.leader.announced, true) {
             self.note_unsplit_topics();
-            self.leader.bindings.note_announcement(self.host.now);
-            self.host.clients.broadcast(&event::Kind::Route(self.route()));
+            self.leader.bindings.note_announcement(self.cx.now);
+            self.cx.local.clients.broadcast(&event::Kind::Route(self.route()));
         }
         let is_unfenced =
-            self.leader.fenced_until.take_if(|until| *until <= self.host.now || unanimous()).is_some();
+            self.leader.fenced_until.take_if(|until| *until <= self.cx.now || unanimous()).is_some();
         // The control group may have confirmed the topics that an outcome waits for.
         if is_unfenced || self.leader.shard == ShardId::CONTROL {
             self.retry_held_back();
@@ -409,14 +416,14 @@ impl Leading<'_> {
     }
 
     pub fn tick(&mut self) {
-        self.leader.evidence.clock_seen(self.host.clock.is_checked(self.host.now), self.host.now);
+        self.leader.evidence.clock_seen(self.cx.view.clock.is_checked(self.cx.now), self.cx.now);
         if !self.leader.announced {
             return;
         }
         self.propose_topics();
         self.propose_disk_full();
         // With slow disks, an entry commits only after the lease that it asked for has ended.
-        let is_short = |until: Instant| until < self.host.now + 2 * TICK;
+        let is_short = |until: Instant| until < self.cx.now + 2 * TICK;
         let has_slow_entry = self.leader.in_flight.front().is_some_and(|&(_, until)| is_short(until));
         let is_awaited = !self.leader.holds.unleased.is_empty() || self.leader.evidence.awaits_lease();
         if has_slow_entry && is_short(self.leader.lease_until) || is_awaited {
@@ -435,7 +442,7 @@ impl Leading<'_> {
         self.tick_pools();
         self.tick_recount();
         self.tick_restamp();
-        if self.leader.deaths.is_none_or(|(_, at)| self.host.now >= at + SLOW_BEAT) {
+        if self.leader.deaths.is_none_or(|(_, at)| self.cx.now >= at + SLOW_BEAT) {
             self.count_deaths();
         }
         self.forget_absent_sessions();
@@ -449,17 +456,17 @@ impl Leading<'_> {
             proposed_at.saturating_sub(active_at)
         };
         let pause = quiet.clamp(QUIET_PAUSES.0, QUIET_PAUSES.1);
-        if self.state.summary.lives != 0 && self.host.now >= proposed_at + pause {
-            self.leader.batches.hurry(self.host.now);
+        if self.state.summary.lives != 0 && self.cx.now >= proposed_at + pause {
+            self.leader.batches.hurry(self.cx.now);
         }
     }
 
     /// The first call only notes where to count from. So call it as the leadership begins and ends, and in between.
     pub fn count_deaths(&mut self) {
-        let time = self.host.clock.confirmed(self.host.now).max(self.state.summary.time);
+        let time = self.cx.view.clock.confirmed(self.cx.now).max(self.state.summary.time);
         let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
-        let before = self.leader.deaths.replace((deaths, self.host.now));
-        self.host.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
+        let before = self.leader.deaths.replace((deaths, self.cx.now));
+        self.cx.local.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
     }
 
     /// Says in the log whether a replica's disk is nearly full, if that is news. Whether a call would create a record is
@@ -467,7 +474,7 @@ impl Leading<'_> {
     fn propose_disk_full(&mut self) {
         let is_full = self.leader.ration.is_disk_full();
         if self.leader.logged_disk_full.replace(is_full).unwrap_or(self.state.summary.disk_full) != is_full {
-            self.leader.batches.push(Command::DiskFull(is_full), self.host.now);
+            self.leader.batches.push(Command::DiskFull(is_full), self.cx.now);
         }
     }
 
@@ -478,20 +485,20 @@ impl Leading<'_> {
         let said = self.leader.full.entry(topic).or_insert(eras.census.full);
         let full = if is_sure { full } else { full.or(*said) };
         if std::mem::replace(said, full) != full {
-            self.leader.batches.push(Command::Full(topic, full), self.host.now);
+            self.leader.batches.push(Command::Full(topic, full), self.cx.now);
         }
     }
 
     /// Proposes the control group's next description.
     pub fn describe(&mut self, cluster: &Cluster) {
-        self.leader.batches.push(Command::Describe(&cluster.encode_to_vec()), self.host.now);
+        self.leader.batches.push(Command::Describe(&cluster.encode_to_vec()), self.cx.now);
         self.leader.has_described = true;
     }
 
     /// Tells the clients to look elsewhere, and lets go of the table. The leader must then be dropped.
     pub fn resign(mut self, successor: Route) {
         self.count_deaths();
-        self.host.counters.deposed_in_flight += u64::from(!self.leader.in_flight.is_empty());
+        self.cx.local.counters.deposed_in_flight += u64::from(!self.leader.in_flight.is_empty());
         self.drop_pools();
         self.drop_all_holds();
         let held_back = std::mem::take(&mut self.leader.held_back).into_iter().map(|(_, query)| query);
@@ -500,7 +507,7 @@ impl Leading<'_> {
         }
         for connection in self.leader.bindings.connections() {
             self.unbind(connection);
-            self.host.clients.send(connection, event::Kind::Closed(successor));
+            self.cx.local.clients.send(connection, event::Kind::Closed(successor));
         }
         self.release_followed();
         self.drop_restamp();

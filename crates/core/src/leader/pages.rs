@@ -12,7 +12,7 @@ use super::Leading;
 use super::asker::{Asker, FollowId};
 use super::sessions::Binding;
 use crate::channel::{Key, Record};
-use crate::host::{Purpose, Turn};
+use crate::context::{Purpose, Turn};
 use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
 use crate::state::{HoldId, SlotId};
 use crate::storage::{self, Job, JobId, Missing, Records};
@@ -101,8 +101,8 @@ impl Leading<'_> {
         let waiting = &mut self.leader.bindings.of(connection).expect("it is bound").1.pages;
         if waiting.len() < MAX_WAITING {
             waiting.push_back(page);
-            self.host.clients.count_pages(connection, 1);
-            self.host.clients.enqueue(connection, self.leader.shard, Turn::Page);
+            self.cx.local.clients.count_pages(connection, 1);
+            self.cx.local.clients.enqueue(connection, self.leader.shard, Turn::Page);
         } else {
             page.slot().into_iter().for_each(|slot| self.state.table.unpin(slot));
             self.refuse(connection, number, Code::Overloaded);
@@ -117,7 +117,7 @@ impl Leading<'_> {
         if pages.len() < pages.capacity() / 4 {
             pages.shrink_to(2 * pages.len() + 4);
         }
-        self.host.clients.count_pages(connection, -1);
+        self.cx.local.clients.count_pages(connection, -1);
         match page.kind {
             PageKind::List(topic, unread_by, list) => self.list(page.asker, topic, unread_by, list),
             PageKind::Read(slot, read) => {
@@ -205,7 +205,7 @@ impl Leading<'_> {
     pub(super) fn push_read(&mut self, id: JobId, read: storage::Read) {
         // The followers may have committed a message that this node has not written yet.
         let newest = read.known.iter().map(|(_, location)| location.address).max();
-        self.host.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
+        self.cx.local.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
     }
 
     /// Whether a caller asked for the whole of it. The others take their messages in turns of any size.
@@ -219,9 +219,9 @@ impl Leading<'_> {
 
     fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
         let is_page = self.is_page(&reading);
-        let id = self.host.jobs.expect(self.leader.shard, Purpose::Client { connection, is_page });
-        self.host.clients.read_started(connection, is_page);
-        self.leader.reads.insert(id, (reading, self.host.now));
+        let id = self.cx.local.jobs.expect(self.leader.shard, Purpose::Client { connection, is_page });
+        self.cx.local.clients.read_started(connection, is_page);
+        self.leader.reads.insert(id, (reading, self.cx.now));
         id
     }
 
@@ -296,7 +296,7 @@ impl Leading<'_> {
                 began: self.began(topic),
             },
         );
-        self.host.jobs.push(Job::List(
+        self.cx.local.jobs.push(Job::List(
             id,
             storage::List {
                 space: self.state.space,

@@ -184,7 +184,7 @@ impl Leading<'_> {
     pub(super) fn abandon(&mut self, query: Query, successor: Route) {
         self.waited(query.connection(), query.is_attach());
         if let Query::Open { connection, .. } = query {
-            self.host.clients.send(connection, event::Kind::Closed(successor));
+            self.cx.local.clients.send(connection, event::Kind::Closed(successor));
         }
         query.slot().into_iter().for_each(|slot| self.state.table.unpin(slot));
     }
@@ -196,7 +196,7 @@ impl Leading<'_> {
         {
             *version = self.state.summary.cluster.as_ref().map(|cluster| cluster.topics_version);
         }
-        let (slot, since) = (query.slot(), held_since.unwrap_or(self.host.now));
+        let (slot, since) = (query.slot(), held_since.unwrap_or(self.cx.now));
         let (connection, is_attach) = (query.connection(), query.is_attach());
         let wanted_hold = query.wanted_hold();
         let superseded = |asker: Asker| {
@@ -214,7 +214,7 @@ impl Leading<'_> {
             _ if query.asker().is_some_and(superseded) => {}
             Query::Open { connection, open, returning, proposed_for } => {
                 if let Some(session) = returning {
-                    self.leader.bindings.end_opening(session, self.host.now);
+                    self.leader.bindings.end_opening(session, self.cx.now);
                 }
                 if let Some(subject) = proposed_for {
                     self.leader.bindings.budget.proposed.remove(subject, Usage::SESSION);
@@ -228,7 +228,7 @@ impl Leading<'_> {
                     Recollection::GivenUp
                 ) => {}
             Query::Outcome { condition, .. } if !self.is_met(condition, since) => {
-                self.host.counters.fenced_answers +=
+                self.cx.local.counters.fenced_answers +=
                     u64::from(held_since.is_none() && matches!(condition, Condition::Fence));
                 return self.leader.held_back.push((since, query));
             }
@@ -287,20 +287,20 @@ impl Leading<'_> {
     }
 
     fn is_met(&self, condition: Condition, since: Duration) -> bool {
-        let now = self.host.now;
+        let now = self.cx.now;
         match condition {
             Condition::None => true,
             Condition::Fence => self.leader.fenced_until.is_none(),
             Condition::TopicsConfirmed { version, history_of } => {
-                history_of.is_none_or(|topic| self.host.splits.is_done(topic, version.unwrap_or(0)))
+                history_of.is_none_or(|topic| self.cx.view.splits.is_done(topic, version.unwrap_or(0)))
                     && version <= Some(self.state.summary.topics_version)
                     && self.is_met(Condition::Spread, since)
             }
             Condition::Spread => {
                 let mut present =
-                    self.host.peers.all.values().filter(|peer| peer.heard_within(now, 3 * SLOW_BEAT));
+                    self.cx.view.peers.all.values().filter(|peer| peer.heard_within(now, 3 * SLOW_BEAT));
                 now >= since + SPREAD_PATIENCE
-                    || present.all(|peer| peer.cluster_version >= self.host.cluster.version)
+                    || present.all(|peer| peer.cluster_version >= self.newest_cluster().version)
             }
         }
     }
@@ -372,7 +372,7 @@ impl Leading<'_> {
     /// still there, only when that client opens the shard.
     fn awaits_holder(&self, slot: SlotId) -> bool {
         let is_awaited =
-            |session| self.leader.bindings.is_awaited(session, self.host.config.absence, self.host.now);
+            |session| self.leader.bindings.is_awaited(session, self.cx.view.config.absence, self.cx.now);
         self.state.record(slot).cursors.iter().any(|it| it.is_held_by_session() && is_awaited(it.session))
     }
 
@@ -402,14 +402,14 @@ impl Leading<'_> {
                     let Leader { invitations, bindings, .. } = &*self.leader;
                     let binding = bindings.by_session.get(&cursor.session);
                     let returning =
-                        binding.filter(|it| self.host.now < it.expected_until).and_then(|it| it.connection);
+                        binding.filter(|it| self.cx.now < it.expected_until).and_then(|it| it.connection);
                     invitations
                         .connection_of(cursor.session)
                         .or(returning)
                         .filter(|_| cursor.is_held_by_session())
                 };
                 let connection = hold.map(|hold| self.leader.holds[hold].connection).or_else(deferred);
-                let holder = connection.and_then(|connection| self.host.clients.all.get(&connection));
+                let holder = connection.and_then(|connection| self.cx.local.clients.all.get(&connection));
                 let reason = Some(record.failure_reason(cursor))
                     .filter(|reason| !reason.is_empty() && self.may_consume(to, key, &group.name));
                 GroupInfo {
@@ -436,9 +436,10 @@ impl Leading<'_> {
             groups: groups.collect(),
             suspended_without_groups_until: record.suspended_without_groups_until,
             shard: self.leader.shard.0,
-            leader: self.host.node.0,
+            leader: self.cx.view.node.0,
             nodes: self
-                .host
+                .cx
+                .view
                 .cluster
                 .shard(self.leader.shard)
                 .map(|shard| shard.nodes.clone())

@@ -16,7 +16,7 @@ use super::Leading;
 use super::sweep::Sweep;
 use crate::channel::{Eras, Key};
 use crate::command::{Command, EVERY_GROUP};
-use crate::host::Load;
+use crate::context::Load;
 use crate::ids::TopicId;
 use crate::storage::{JobId, Records, unread_key_bytes};
 
@@ -47,16 +47,17 @@ impl Leading<'_> {
         let Some(topic) = self.choose_recount() else { return self.leader.recount = None };
         let most_per_record =
             unread_key_bytes(&[0; MAX_NAME_BYTES], self.state.summary.group_count(topic).max(1));
-        let fitting = (self.host.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
+        let fitting =
+            (self.cx.quotas.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
         let eras = self.state.summary.eras(topic).map_or(1, Eras::count);
-        let count = fitting.div_ceil(self.host.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
+        let count = fitting.div_ceil(self.cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
         if let Some(Recount { sweep, unsaved, .. }) = &mut self.leader.recount
             && !sweep.is_over()
-            && self.host.load == Load::Normal
+            && self.cx.view.load == Load::Normal
             && !self.leader.ration.is_in_force()
         {
             if unsaved.is_empty() {
-                sweep.ask(count, self.leader.shard, self.state, self.host);
+                sweep.ask(count, self.leader.shard, self.state, &mut self.cx);
             }
             for name in unsaved.split_off(unsaved.len().saturating_sub(count)) {
                 self.rewrite(Key { topic, name: &name });
@@ -87,7 +88,7 @@ impl Leading<'_> {
     }
 
     fn has_many_eras(&self, topic: TopicId) -> bool {
-        self.state.summary.eras(topic).is_some_and(|eras| eras.count() > self.host.config.retained_eras)
+        self.state.summary.eras(topic).is_some_and(|eras| eras.count() > self.cx.view.config.retained_eras)
     }
 
     /// Takes a page of a sweep, if it is for this.
@@ -95,7 +96,7 @@ impl Leading<'_> {
         if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.leader.recount
             && sweep.awaits(job)
         {
-            let (page, _) = sweep.take(page, self.leader.shard, self.state, self.host);
+            let (page, _) = sweep.take(page, self.leader.shard, self.state, &mut self.cx);
             let end = sweep.is_over().then_some((*topic, *version, *era));
             for (key, record) in page.iter() {
                 if self.is_uncounted(key, record) {
@@ -103,10 +104,10 @@ impl Leading<'_> {
                 }
             }
             if let Some((topic, version, era)) = end {
-                self.host.counters.recounts += 1;
-                self.leader.batches.push(Command::Swept(topic, version), self.host.now);
+                self.cx.local.counters.recounts += 1;
+                self.leader.batches.push(Command::Swept(topic, version), self.cx.now);
                 if self.has_many_eras(topic) {
-                    self.leader.batches.push(Command::ForgetEras(topic, era), self.host.now);
+                    self.leader.batches.push(Command::ForgetEras(topic, era), self.cx.now);
                 }
             }
         }
@@ -118,6 +119,6 @@ impl Leading<'_> {
 
     fn rewrite(&mut self, key: Key) {
         self.promise(unread_key_bytes(key.name, self.state.summary.group_count(key.topic)));
-        self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.host.now);
+        self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.cx.now);
     }
 }

@@ -18,7 +18,7 @@ use super::sweep::Sweep;
 use super::{Leader, Leading};
 use crate::channel::{Extent, Key, Record};
 use crate::command::Command;
-use crate::host::{Load, Purpose};
+use crate::context::{Load, Purpose};
 use crate::ids::{LogTime, TopicId};
 use crate::peer::TopicsInForce;
 use crate::state::SlotId;
@@ -149,10 +149,15 @@ impl Leading<'_> {
             && names.is_empty()
             && sweep.can_ask()
             && (is_alone || !*has_had_page)
-            && self.host.load == Load::Normal
+            && self.cx.view.load == Load::Normal
         {
             *has_had_page = true;
-            sweep.ask(PER_TICK.div_ceil(self.host.leaders.max(1)), self.leader.shard, self.state, self.host);
+            sweep.ask(
+                PER_TICK.div_ceil(self.cx.view.leaders.max(1)),
+                self.leader.shard,
+                self.state,
+                &mut self.cx,
+            );
         }
         self.continue_restamp();
     }
@@ -212,7 +217,7 @@ impl Leading<'_> {
     /// Takes a page of a sweep, if it is for this.
     pub(super) fn restamp_page(&mut self, job: JobId, page: &Records) {
         if let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.sweep.awaits(job)) {
-            let (page, _) = restamp.sweep.take(page, self.leader.shard, self.state, self.host);
+            let (page, _) = restamp.sweep.take(page, self.leader.shard, self.state, &mut self.cx);
             let names = self.names_to_restamp(&page);
             self.leader.restamp.as_mut().expect("it took the page").names.extend(names);
             self.continue_restamp();
@@ -230,7 +235,7 @@ impl Leading<'_> {
 
     /// Begins the next search, or logs that the pass is over. A shard has one search at a time.
     fn continue_restamp(&mut self) {
-        if self.host.load != Load::Normal || !self.has_room_for_upkeep() {
+        if self.cx.view.load != Load::Normal || !self.has_room_for_upkeep() {
             return;
         }
         while let Some(restamp) =
@@ -244,7 +249,7 @@ impl Leading<'_> {
             }
             let Some(&slot) = restamp.pinned.front() else {
                 if restamp.sweep.is_over() && !std::mem::replace(&mut restamp.has_ended, true) {
-                    self.leader.batches.push(Command::Restamped(topic, restamp.era), self.host.now);
+                    self.leader.batches.push(Command::Restamped(topic, restamp.era), self.cx.now);
                 }
                 return;
             };
@@ -262,7 +267,7 @@ impl Leading<'_> {
                 self.state.table.unpin(slot);
                 continue;
             };
-            let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
+            let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
             let since = summary.earliest_for(boundary);
             restamp.search = Some((job, Search::Boundary { boundary, since, first: record.position(first) }));
             self.push_read(job, self.plan_read(slot, &record, first, 1, since));
@@ -282,7 +287,7 @@ impl Leading<'_> {
                 restamp.from = summary.latest_for(sent_at).max(boundary) + 1;
                 let message = Position::new(found.life, found.seq - 1);
                 if record.stamp_to_split(message, 0).is_some() {
-                    let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
+                    let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
                     restamp.search = Some((job, Search::Time { message, before: since }));
                     self.push_read(job, self.plan_read(slot, &record, message.seq, 1, 0));
                 }
@@ -340,12 +345,12 @@ impl Leading<'_> {
         if *next > message.seq {
             self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
             let command = Command::Restamp(self.state.table.get(slot).0, *message, *sent_by, *measured);
-            self.leader.batches.push(command, self.host.now);
+            self.leader.batches.push(command, self.cx.now);
             return;
         }
-        let job = self.host.jobs.expect(self.leader.shard, Purpose::Sweep);
+        let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
         let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
-        self.host.jobs.push(Job::Measure(job, self.plan_read(slot, &record, *next, limit, 0)));
+        self.cx.local.jobs.push(Job::Measure(job, self.plan_read(slot, &record, *next, limit, 0)));
         self.leader.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
     }
 }

@@ -67,18 +67,18 @@ impl Leading<'_> {
         call: &Call,
         kind: &call::Kind,
     ) -> Result<(), Error> {
-        if !self.host.config.needs_tokens {
+        if !self.cx.view.config.needs_tokens {
             return Ok(());
         }
-        let connection = self.host.clients.all.get(&from).ok_or(Code::Unauthenticated)?;
-        connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, &self.host.cluster, call, kind))
+        let connection = self.cx.local.clients.all.get(&from).ok_or(Code::Unauthenticated)?;
+        connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, &self.cx.view.cluster, call, kind))
     }
 
     /// Whether a connection may consume a channel for a group, and so see the reasons of that group's failures.
     /// Those often hold an exception's text, which is not for whoever only watches.
     pub(super) fn may_consume(&self, id: ConnectionId, key: Key, group: &str) -> bool {
         let (Some(connection), Some(eras)) =
-            (self.host.clients.all.get(&id), self.state.summary.eras(key.topic))
+            (self.cx.local.clients.all.get(&id), self.state.summary.eras(key.topic))
         else {
             return false;
         };
@@ -98,7 +98,8 @@ impl Leading<'_> {
         ) {
             return Ok(());
         }
-        let (Some(connection), limits) = (self.host.clients.all.get(&from), self.host.config.per_connection)
+        let (Some(connection), limits) =
+            (self.cx.local.clients.all.get(&from), self.cx.view.config.per_connection)
         else {
             return Ok(());
         };
@@ -111,7 +112,7 @@ impl Leading<'_> {
         if connection.waiting >= limits.waiting {
             return Err(too_many_calls(limits.waiting));
         }
-        let (clients, subject) = (&self.host.clients, connection.subject);
+        let (clients, subject) = (&self.cx.local.clients, connection.subject);
         match kind {
             call::Kind::Attach(_) if !clients.has_room_to_hold(subject, limits.holds) => {
                 Err(node_has_all_holds())
@@ -127,8 +128,8 @@ impl Leading<'_> {
 
     /// For a call that has to wait although those of its kind usually don't.
     pub(super) fn check_room_to_wait(&self, from: ConnectionId) -> Result<(), Error> {
-        let most = self.host.config.per_connection.waiting;
-        match self.host.clients.all.get(&from) {
+        let most = self.cx.view.config.per_connection.waiting;
+        match self.cx.local.clients.all.get(&from) {
             Some(connection) if connection.waiting >= most => Err(too_many_calls(most)),
             _ => Ok(()),
         }
@@ -136,10 +137,10 @@ impl Leading<'_> {
 
     /// For a hold that comes back to this node.
     pub(super) fn check_room_to_return(&self, to: ConnectionId) -> Result<(), Error> {
-        let most = self.host.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
-        match self.host.clients.all.get(&to) {
+        let most = self.cx.view.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
+        match self.cx.local.clients.all.get(&to) {
             Some(connection) if connection.holds >= most => Err(too_many_holds(most)),
-            Some(connection) if !self.host.clients.has_room_to_hold(connection.subject, most) => {
+            Some(connection) if !self.cx.local.clients.has_room_to_hold(connection.subject, most) => {
                 Err(node_has_all_holds())
             }
             _ => Ok(()),
@@ -148,23 +149,23 @@ impl Leading<'_> {
 
     /// Has a query run once everything before it has been applied. It counts until [`Self::waited`].
     pub(super) fn wait(&mut self, query: Query) {
-        let (id, most) = (query.connection(), self.host.config.per_connection.waiting);
-        if let Some(connection) = self.host.clients.all.get_mut(&id) {
+        let (id, most) = (query.connection(), self.cx.view.config.per_connection.waiting);
+        if let Some(connection) = self.cx.local.clients.all.get_mut(&id) {
             connection.waiting += 1;
             connection.attaching += usize::from(query.is_attach());
             // Only retries and `Open`s get this far, which can't be refused.
             if connection.waiting > most.saturating_mul(2) {
-                self.host.clients.dismiss(id, too_many_calls(most));
+                self.cx.local.clients.dismiss(id, too_many_calls(most));
             }
         }
         if let Some(wanted) = query.wanted_hold() {
             self.leader.holds.begin_request(wanted.slot, wanted.group);
         }
-        self.leader.batches.wait(query, self.host.now);
+        self.leader.batches.wait(query, self.cx.now);
     }
 
     pub(super) fn waited(&mut self, id: ConnectionId, is_attach: bool) {
-        if let Some(connection) = self.host.clients.all.get_mut(&id) {
+        if let Some(connection) = self.cx.local.clients.all.get_mut(&id) {
             connection.waiting -= 1;
             connection.attaching -= usize::from(is_attach);
         }

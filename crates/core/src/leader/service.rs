@@ -13,7 +13,7 @@ use runnel_proto::wire::replica_status::Service;
 
 use super::{Leader, Leading};
 use crate::config::{Instant, STALL};
-use crate::host::Host;
+use crate::context::ReadContext;
 use crate::state::State;
 
 /// Evidence that is older than this proves nothing.
@@ -122,11 +122,11 @@ fn is_within(moment: Option<Instant>, span: Duration, now: Instant) -> bool {
 
 impl Leader {
     /// How the shard is doing, given that its log is not [stalled](Progress::stall).
-    pub fn service(&self, progress: &Progress, state: &State, host: &Host) -> Service {
-        let (evidence, now) = (&self.evidence, host.now);
+    pub fn service(&self, progress: &Progress, state: &State, cx: ReadContext) -> Service {
+        let (evidence, now) = (&self.evidence, cx.now);
         let is_stalled = |since: Option<Instant>| since.is_some_and(|since| now >= since + STALL);
         let is_shedding =
-            self.is_overloaded(state, host) || is_within(evidence.send_shed_at, SHEDDING_LINGERS, now);
+            self.is_overloaded(state, cx) || is_within(evidence.send_shed_at, SHEDDING_LINGERS, now);
         let is_proven = self.is_established()
             && progress.has_applied_within(EVIDENCE_LIFETIME, state, now)
             && is_within(evidence.lease_held_at, EVIDENCE_LIFETIME, now);
@@ -134,7 +134,8 @@ impl Leader {
             Service::NoClock
         } else if is_stalled(evidence.lease_wanted_since) {
             Service::NoLease
-        } else if host.jobs.is_stalled(now) && is_stalled(self.reads.values().map(|&(_, began)| began).min())
+        } else if cx.local.jobs.is_stalled(now)
+            && is_stalled(self.reads.values().map(|&(_, began)| began).min())
         {
             Service::NotReading
         } else if self.ration.is_disk_full() || state.summary.disk_full {
@@ -153,7 +154,7 @@ impl Leader {
 impl Leading<'_> {
     /// Proposes an empty entry and asks for the lease, unless there is recent evidence of each or some is on its way.
     pub fn probe(&mut self, progress: &Progress) {
-        let now = self.host.now;
+        let now = self.cx.now;
         if !self.leader.announced || self.leader.ration.is_disk_full() {
             return;
         }
@@ -172,7 +173,8 @@ mod tests {
     use runnel_proto::{NodeId, Position};
 
     use super::*;
-    use crate::config::{Config, TICK};
+    use crate::config::TICK;
+    use crate::context::Fixture;
     use crate::leader::pages::Reading;
     use crate::state::HoldId;
     use crate::storage::JobId;
@@ -199,13 +201,13 @@ mod tests {
     /// What a leader reports `after` something has happened to it, although it goes on applying entries.
     fn service(after: Duration, happen: Event) -> Service {
         let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
-        let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, after);
-        let state = State::new(host.new_space(), Summary::default(), 0);
+        let mut fixture = Fixture::new(NodeId(1), cluster, after);
+        let state = State::new(fixture.quotas.new_space(), Summary::default(), 0);
         let mut leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
         (leader.announced, leader.fenced_until) = (true, None);
         leader.evidence.lease_held(Instant::ZERO);
         happen(&mut leader);
-        leader.service(&Progress { applied_at: Some(after), ..Progress::default() }, &state, &host)
+        leader.service(&Progress { applied_at: Some(after), ..Progress::default() }, &state, fixture.read())
     }
 
     #[test]
@@ -227,10 +229,11 @@ mod tests {
     #[test]
     fn a_shortage_of_room_is_reported_until_its_end_has_been_committed() {
         let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
-        let mut host = Host::new(NodeId(1), Config::default(), cluster, 0, Instant::ZERO);
-        let state = State::new(host.new_space(), Summary { disk_full: true, ..Summary::default() }, 0);
+        let mut fixture = Fixture::new(NodeId(1), cluster, Instant::ZERO);
+        let state =
+            State::new(fixture.quotas.new_space(), Summary { disk_full: true, ..Summary::default() }, 0);
         let leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
-        assert_eq!(leader.service(&Progress::default(), &state, &host), Service::NoRoom);
+        assert_eq!(leader.service(&Progress::default(), &state, fixture.read()), Service::NoRoom);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use super::pages::PageCall;
 use super::queries::Query;
 use crate::command::Command;
 use crate::config::Instant;
-use crate::host::{Clients, Connection};
+use crate::context::{Clients, Connection};
 use crate::ids::{ConnectionId, Map, SessionId, SubjectId};
 use crate::state::{HoldId, Usage};
 
@@ -178,17 +178,18 @@ impl Leading<'_> {
 
     fn close(&mut self, connection: ConnectionId) {
         self.unbind(connection);
-        self.host.clients.send(connection, event::Kind::Closed(Route { leader: 0, ..self.route() }));
+        self.cx.local.clients.send(connection, event::Kind::Closed(Route { leader: 0, ..self.route() }));
     }
 
     /// Binds the client's session, which may first have to go through the log.
     pub(super) fn bind(&mut self, connection: ConnectionId, open: Open) {
         let attempt = open.attempt;
-        let Some(&Connection { client: Some(client), subject, .. }) = self.host.clients.all.get(&connection)
+        let Some(&Connection { client: Some(client), subject, .. }) =
+            self.cx.local.clients.all.get(&connection)
         else {
             return;
         };
-        self.leader.bindings.budget.resize(self.host.config.session_bytes, &self.host.cluster);
+        self.leader.bindings.budget.resize(self.cx.view.config.session_bytes, &self.cx.view.cluster);
         let bindings = &self.leader.bindings.by_session;
         let kept = |session: &SessionId| !bindings.get(session).is_some_and(|binding| binding.forgetting);
         let Some(session) = self.state.sessions.of_client(&client).filter(kept) else {
@@ -202,7 +203,7 @@ impl Leading<'_> {
                 return self.close(connection);
             }
             self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);
-            self.leader.batches.push(Command::Open(client, subject), self.host.now);
+            self.leader.batches.push(Command::Open(client, subject), self.cx.now);
             return self.wait(Query::Open { connection, open, returning: None, proposed_for: Some(subject) });
         };
         match bindings.get(&session).and_then(|binding| binding.connection) {
@@ -215,12 +216,12 @@ impl Leading<'_> {
         binding.proposed = binding.proposed.max(self.state.sessions.last(session).unwrap_or(0));
         binding.inherited = binding.proposed;
         binding.subject = self.state.sessions.usage(session).expect("the session exists").0;
-        (binding.connection, binding.attempt, binding.seen_at) = (Some(connection), attempt, self.host.now);
+        (binding.connection, binding.attempt, binding.seen_at) = (Some(connection), attempt, self.cx.now);
         let last_call = binding.received.max(binding.proposed);
         self.leader.bindings.by_connection.insert(connection, session);
         let (shard, term) = (self.leader.shard.0, self.leader.term);
         let opened = Opened { shard, term, session: session.0, attempt, last_call, invites: open.holds > 0 };
-        self.host.clients.send(connection, event::Kind::Opened(opened));
+        self.cx.local.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
         self.acquit(session, Bound::Excluded(open.frozen_up_to), u64::MAX);
         self.repeat_overruns(session, connection);
@@ -230,9 +231,9 @@ impl Leading<'_> {
     /// Turns away a client whose subject has no room for another session. The client tries again until its deadline.
     #[cold]
     fn refuse_session(&mut self, connection: ConnectionId) {
-        self.host.counters.shed += 1;
+        self.cx.local.counters.shed += 1;
         if !std::mem::replace(&mut self.leader.bindings.has_warned, true) {
-            let grants = self.host.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
+            let grants = self.cx.local.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
             tracing::warn!(
                 shard = self.leader.shard.0,
                 subject = grants.map(|grants| grants.subject.as_str()),
@@ -247,7 +248,7 @@ impl Leading<'_> {
     #[cold]
     pub(super) fn dismiss_copy(&mut self, connection: ConnectionId) {
         self.unbind(connection);
-        self.host.clients.dismiss(connection, Code::ClientCopied.into());
+        self.cx.local.clients.dismiss(connection, Code::ClientCopied.into());
     }
 
     /// The shard has begun to move. Its clients get no description until all moves are over, and must
@@ -257,26 +258,26 @@ impl Leading<'_> {
     }
 
     fn tell_placement(&mut self, to: ConnectionId) {
-        let known = self.host.clients.all.get(&to).map_or(0, |connection| connection.cluster_version);
+        let known = self.cx.local.clients.all.get(&to).map_or(0, |connection| connection.cluster_version);
         if let Some(shard) =
-            self.host.cluster.shard(self.leader.shard).filter(|shard| shard.moved_version > known)
+            self.newest_cluster().shard(self.leader.shard).filter(|shard| shard.moved_version > known)
         {
             let placed = Placed { shard: shard.id, nodes: shard.all_node_ids().map(|node| node.0).collect() };
-            self.host.clients.send(to, event::Kind::Placed(placed));
+            self.cx.local.clients.send(to, event::Kind::Placed(placed));
         }
     }
 
     /// Ends a connection's holds and follows here. Their tokens stay good.
     pub fn unbind(&mut self, connection: ConnectionId) {
         let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
-        (binding.connection, binding.seen_at) = (None, self.host.now);
+        (binding.connection, binding.seen_at) = (None, self.cx.now);
         binding.generation += 1;
         let (holds, pages) = (std::mem::take(&mut binding.holds), std::mem::take(&mut binding.pages));
         self.leader.pools.remove_members(binding.members.drain(..).map(|member| (connection, member)));
         self.leader.bindings.by_connection.remove(&connection);
         self.drop_follows(connection);
-        self.host.clients.count_holds(connection, -(holds.len() as isize));
-        self.host.clients.count_pages(connection, -(pages.len() as isize));
+        self.cx.local.clients.count_holds(connection, -(holds.len() as isize));
+        self.cx.local.clients.count_pages(connection, -(pages.len() as isize));
         self.interrupt_deferral(session);
         for hold in holds {
             let Hold { slot, token, .. } = self.leader.holds.remove(hold, &mut self.state.table);
@@ -294,7 +295,8 @@ impl Leading<'_> {
     pub(super) fn drop_all_holds(&mut self) {
         for binding in self.leader.bindings.by_session.values_mut() {
             if let Some(connection) = binding.connection {
-                self.host
+                self.cx
+                    .local
                     .clients
                     .count_holds(connection, -(std::mem::take(&mut binding.holds).len() as isize));
             }
@@ -309,16 +311,16 @@ impl Leading<'_> {
             if let Some(connection) = binding.connection {
                 self.close(connection);
             }
-            self.leader.batches.push(Command::Forget(session), self.host.now);
-            self.host.counters.sessions_forgotten += 1;
+            self.leader.batches.push(Command::Forget(session), self.cx.now);
+            self.cx.local.counters.sessions_forgotten += 1;
         }
     }
 
     pub(super) fn forget_absent_sessions(&mut self) {
         let (bindings, sessions, now) =
-            (&mut self.leader.bindings, &self.state.summary.sessions, self.host.now);
-        bindings.budget.resize(self.host.config.session_bytes, &self.host.cluster);
-        let (ledger, age) = (self.state.sessions.ledger(), self.host.config.session_age);
+            (&mut self.leader.bindings, &self.state.summary.sessions, self.cx.now);
+        bindings.budget.resize(self.cx.view.config.session_bytes, &self.cx.view.cluster);
+        let (ledger, age) = (self.state.sessions.ledger(), self.cx.view.config.session_age);
         let patience = |is_hurried| if is_hurried { age / HASTE } else { age };
         if now < bindings.swept_at + patience(bindings.budget.may_be_short(ledger)) / 8 {
             return;
@@ -337,7 +339,7 @@ impl Leading<'_> {
             if now >= binding.seen_at + patience(is_in_the_way) {
                 binding.forgetting = true;
                 self.leader.batches.push(Command::Forget(session), now);
-                self.host.counters.sessions_forgotten += 1;
+                self.cx.local.counters.sessions_forgotten += 1;
             }
         }
     }

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use crate::config::Instant;
+use crate::context::Context;
 use crate::counters::Counters;
-use crate::host::Host;
 
 /// How many sends a node has acknowledged, and how many it has pushed at once.
 #[derive(Clone, Copy)]
@@ -35,10 +35,10 @@ impl Stopwatch {
     }
 
     /// One entry has been applied since `before`. Nobody knows when those of an earlier leader came.
-    pub fn applied(&mut self, index: u64, before: Lap, host: &mut Host) {
+    pub fn applied(&mut self, index: u64, before: Lap, cx: &mut Context) {
         let Some((_, moment)) = self.0.pop_front_if(|(entry, _)| *entry <= index) else { return };
-        let (took, after) = (host.now - moment, Lap::of(&host.counters));
-        host.timings.acknowledgment.get_or_insert_default().record(took, after.0 - before.0);
-        host.timings.live_delivery.get_or_insert_default().record(took, after.1 - before.1);
+        let (took, after) = (cx.now - moment, Lap::of(&cx.local.counters));
+        cx.local.timings.acknowledgment.get_or_insert_default().record(took, after.0 - before.0);
+        cx.local.timings.live_delivery.get_or_insert_default().record(took, after.1 - before.1);
     }
 }

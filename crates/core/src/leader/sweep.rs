@@ -8,7 +8,7 @@ use bytes::Bytes;
 use runnel_proto::ShardId;
 
 use crate::channel::Record;
-use crate::host::{Host, Purpose};
+use crate::context::{Context, Purpose};
 use crate::ids::{GroupId, TopicId};
 use crate::state::State;
 use crate::storage::{Job, JobId, List, Records};
@@ -70,18 +70,18 @@ impl Sweep {
     }
 
     /// Asks for the next page, unless one is on its way.
-    pub fn ask(&mut self, most: usize, shard: ShardId, state: &State, host: &mut Host) {
+    pub fn ask(&mut self, most: usize, shard: ShardId, state: &State, cx: &mut Context) {
         if self.asked.is_none() {
-            self.list(most, most, shard, state, host);
+            self.list(most, most, shard, state, cx);
         }
     }
 
-    fn list(&mut self, wanted: usize, limit: usize, shard: ShardId, state: &State, host: &mut Host) {
-        let (job, limit) = (host.jobs.expect(shard, Purpose::Sweep), limit.min(MAX_PAGE));
+    fn list(&mut self, wanted: usize, limit: usize, shard: ShardId, state: &State, cx: &mut Context) {
+        let (job, limit) = (cx.local.jobs.expect(shard, Purpose::Sweep), limit.min(MAX_PAGE));
         self.asked = Some(Asked { job, limit, wanted, saved: state.saved_index() });
         let Sweep { topic, unread_by, .. } = *self;
         let (space, prefix, after) = (state.space, self.prefix.clone(), self.after.clone());
-        host.jobs.push(Job::List(
+        cx.local.jobs.push(Job::List(
             job,
             List { space, topic, prefix, after, limit: limit as u32, unread_by, so_far: Default::default() },
         ));
@@ -107,7 +107,7 @@ impl Sweep {
         page: &Records,
         shard: ShardId,
         state: &State,
-        host: &mut Host,
+        cx: &mut Context,
     ) -> (Records, bool) {
         let Asked { limit, wanted, saved, .. } = self.asked.take().expect("a page is awaited");
         let (mut records, mut last) = (Records::default(), None);
@@ -127,7 +127,7 @@ impl Sweep {
         }
         if records.is_empty() && !self.is_over {
             // At the caller's pace, the sweep might never overtake the births.
-            self.list(wanted, 2 * limit, shard, state, host);
+            self.list(wanted, 2 * limit, shard, state, cx);
         }
         (records, saved == state.saved_index())
     }

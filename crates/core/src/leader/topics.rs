@@ -21,7 +21,7 @@ use runnel_proto::{Code, Error, ShardId};
 use super::Leading;
 use crate::command::Command;
 use crate::config::SLOW_BEAT;
-use crate::host::Host;
+use crate::context::{NodeEvent, NodeView};
 use crate::ids::TopicId;
 
 impl Leading<'_> {
@@ -30,8 +30,8 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn topic_named(&self, name: &[u8]) -> Option<&Topic> {
         let summary = &self.state.summary;
-        if summary.topics_version <= self.host.cluster.version {
-            return self.host.cluster.topic(name);
+        if summary.topics_version <= self.cx.view.cluster.version {
+            return self.cx.view.cluster.topic(name);
         }
         let mut topics = summary.topics.iter().map(|eras| eras.topic());
         topics.find(|topic| topic.name.as_bytes() == runnel_proto::name::or_default(name))
@@ -46,7 +46,7 @@ impl Leading<'_> {
         if self.leader.shard == ShardId::CONTROL {
             // Its founders begin without a description, since a slow one may only ever see a later version.
             if self.state.summary.cluster.is_none() && !self.leader.has_described {
-                self.describe(&self.host.cluster.clone());
+                self.describe(&self.cx.view.cluster.clone());
             }
         } else if self.lacks_topics() && self.has_room_for_topics() {
             self.log_newest_topics();
@@ -65,22 +65,22 @@ impl Leading<'_> {
     #[inline]
     fn lacks_topics(&self) -> bool {
         self.leader.shard != ShardId::CONTROL
-            && self.logged_topics_version() < self.host.cluster.topics_version
+            && self.logged_topics_version() < self.cx.view.cluster.topics_version
     }
 
     #[cold]
     fn has_room_for_topics(&mut self) -> bool {
         let version = self.logged_topics_version();
-        let Host { room, cluster, now, .. } = &mut *self.host;
+        let (room, cluster) = (&mut self.cx.quotas.room, &self.cx.view.cluster);
         let bytes = || cluster.topics.iter().map(|topic| topic.encoded_len() as u64).sum();
-        room.allows_topics(self.leader.shard, version, bytes, *now)
+        room.allows_topics(self.leader.shard, version, bytes, self.cx.now)
     }
 
     /// Whether the log may have other settings for a topic than the description. One that has been deleted needs none,
     /// since its calls are refused.
     #[cold]
     fn needs_newer_settings(&self, name: &[u8]) -> bool {
-        let Some(topic) = self.host.cluster.topic(name) else { return false };
+        let Some(topic) = self.cx.view.cluster.topic(name) else { return false };
         let summary = &self.state.summary;
         let is_applied =
             self.leader.announced && self.leader.proposed_topics_version <= summary.topics_version;
@@ -89,8 +89,8 @@ impl Leading<'_> {
 
     #[cold]
     fn log_newest_topics(&mut self) {
-        let topics = topics_of(&self.host.cluster);
-        self.host.room.count_topics(self.leader.shard, topics.encoded_len() as u64, self.host.now);
+        let topics = topics_of(&self.cx.view.cluster);
+        self.cx.quotas.room.count_topics(self.leader.shard, topics.encoded_len() as u64, self.cx.now);
         self.log_topics(&topics);
     }
 
@@ -103,9 +103,10 @@ impl Leading<'_> {
 
     /// Call when topics have been applied, so that the change does not wait for the next slow beat.
     pub(super) fn report_topics(&mut self) {
-        self.host.peers.check_topics = true;
-        for seat in self.host.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.all_node_ids()) {
-            self.host.peers.beat_soon(seat);
+        self.cx.out.emit(NodeEvent::TopicsApplied);
+        for seat in self.cx.view.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.all_node_ids())
+        {
+            self.cx.out.emit(NodeEvent::BeatWanted(seat));
         }
     }
 
@@ -145,13 +146,13 @@ impl Leading<'_> {
     /// Refuses a longer `idle` or a new group while a shard has too many of the topic's eras. Other changes pile up no
     /// eras, and an operator may need them to make the room that the recount is waiting for.
     pub(super) fn check_room_for_eras(&self, call: &Admin) -> Result<(), Error> {
-        let Host { peers, cluster, now, topics_with_excess_eras: own, .. } = &*self.host;
+        let NodeView { peers, cluster, topics_with_excess_eras: own, .. } = self.cx.view;
         let Some(admin::Kind::SetTopic(change)) = &call.kind else { return Ok(()) };
         let Some(topic) = cluster.topic(change.name.as_bytes()) else { return Ok(()) };
         let is_new =
             |name: &String| topic.group(name.as_bytes()).is_none() || change.remove_groups.contains(name);
         let leaves_era = change.idle > Some(topic.idle) || change.add_groups.iter().any(is_new);
-        let heard = peers.all.values().filter(|peer| peer.heard_within(*now, 3 * SLOW_BEAT));
+        let heard = peers.all.values().filter(|peer| peer.heard_within(self.cx.now, 3 * SLOW_BEAT));
         let mut excess = heard.flat_map(|peer| &peer.topics_with_excess_eras).chain(own);
         if leaves_era && excess.any(|&id| id == topic.id) {
             let why = "the topic's channels are still being brought up to date with many earlier changes; \
@@ -164,8 +165,8 @@ impl Leading<'_> {
     /// Refuses a change of topics if some shard has too little room to log them all again. While any is short of room,
     /// it gives their size and that shard's allowance, for [`TopicsRation`](super::ration::TopicsRation).
     pub(super) fn check_room_for_topics(&mut self, call: &Admin) -> Result<Option<(u64, u32)>, Error> {
-        let Host { peers, health, cluster, now, .. } = &*self.host;
-        let heard = peers.all.values().filter(|peer| peer.heard_within(*now, 3 * SLOW_BEAT));
+        let NodeView { peers, health, cluster, .. } = self.cx.view;
+        let heard = peers.all.values().filter(|peer| peer.heard_within(self.cx.now, 3 * SLOW_BEAT));
         let short = heard.map(|peer| &peer.health).chain([health]).filter(|it| it.is_full_and_needed);
         let Some(last) = short.map(|it| it.last_allowance).min() else { return Ok(None) };
         let (added, is_deletion) = match &call.kind {
@@ -177,15 +178,15 @@ impl Leading<'_> {
             _ => return Ok(None),
         };
         let bytes = (topics_of(cluster).encoded_len() + added) as u64;
-        match self.leader.topics_ration.allows(bytes, is_deletion, last, *now) {
+        match self.leader.topics_ration.allows(bytes, is_deletion, last, self.cx.now) {
             true => Ok(Some((bytes, last))),
             false => Err(self.refuse_without_headroom()),
         }
     }
 
     fn log_topics(&mut self, topics: &Cluster) {
-        self.leader.batches.push(Command::Topics(&topics.encode_to_vec()), self.host.now);
-        (self.leader.proposed_topics_version, self.leader.active_at) = (topics.version, self.host.now);
+        self.leader.batches.push(Command::Topics(&topics.encode_to_vec()), self.cx.now);
+        (self.leader.proposed_topics_version, self.leader.active_at) = (topics.version, self.cx.now);
     }
 }
 

@@ -7,20 +7,20 @@ use super::holds::Holds;
 use super::queries::to_answer;
 use super::{Leader, Leading};
 use crate::command::{Action, Change};
+use crate::context::Context;
 use crate::counters::Counters;
-use crate::host::Host;
 use crate::ids::{GroupId, SessionId, TopicId};
 use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
     pub leader: Option<&'a mut Leader>,
-    pub host: &'a mut Host,
+    pub cx: Context<'a>,
 }
 
 impl Observer for Watch<'_> {
     fn counters(&mut self) -> &mut Counters {
-        &mut self.host.counters
+        &mut self.cx.local.counters
     }
 
     /// Warms the holds, as the table does its slots.
@@ -35,13 +35,13 @@ impl Observer for Watch<'_> {
     #[inline]
     fn call_applied(&mut self, state: &mut State, applied: Applied) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, host: self.host }.call_applied(applied);
+            Leading { leader, state, cx: self.cx.reborrow() }.call_applied(applied);
         }
     }
 
     fn recalled(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = Leading { leader, state, host: self.host };
+            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
             leading.changed(subject, Some(Code::LoanOverrun));
             leading.reconsider(subject.slot, subject.record);
         }
@@ -49,9 +49,9 @@ impl Observer for Watch<'_> {
 
     fn abandoned(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            self.host.counters.abandoned_loans += 1;
+            self.cx.local.counters.abandoned_loans += 1;
             leader.departures.note_verdict(&state.summary.verdicts);
-            let mut leading = Leading { leader, state, host: self.host };
+            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
             leading.watch_for_return();
             // Only a frozen worker still has a hold, and so can be told.
             leading.changed(subject, Some(Code::LoanOverrun));
@@ -61,7 +61,7 @@ impl Observer for Watch<'_> {
 
     fn acquitted(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = Leading { leader, state, host: self.host };
+            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
             // The channel may have been backing off until now.
             leading.changed(subject, None);
             leading.reconsider(subject.slot, subject.record);
@@ -70,25 +70,25 @@ impl Observer for Watch<'_> {
 
     fn renewed(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, host: self.host }.reconsider(subject.slot, subject.record);
+            Leading { leader, state, cx: self.cx.reborrow() }.reconsider(subject.slot, subject.record);
         }
     }
 
     fn restamped(&mut self, state: &mut State, topic: TopicId, era: u32) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, host: self.host }.restamped(topic, era);
+            Leading { leader, state, cx: self.cx.reborrow() }.restamped(topic, era);
         }
     }
 
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = Leading { leader, state, host: self.host };
+            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
             leading.stir_all_follows();
             leading.note_unsplit_topics();
             leading.report_topics();
         }
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| !groups.is_empty()) {
-            let mut leading = Leading { leader, state, host: self.host };
+            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
             for hold in leading.leader.holds.in_groups(groups) {
                 leading.end_hold(hold, Some(Code::HoldLost));
             }
@@ -125,7 +125,7 @@ impl Leading<'_> {
         }
         if outcome.is_effective() {
             if is_birth {
-                self.host.counters.births += 1;
+                self.cx.local.counters.births += 1;
                 self.stir_follows_at_birth(subject.slot);
                 self.watch_new_life_for_abandonment(subject);
             }
@@ -160,7 +160,7 @@ impl Leading<'_> {
 
     #[inline]
     fn took_effect(&mut self, action: Action, subject: Subject, entry: &Bytes) {
-        let counters = &mut self.host.counters;
+        let counters = &mut self.cx.local.counters;
         match action {
             Action::Send(message) => {
                 counters.sends += 1;

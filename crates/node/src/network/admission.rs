@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::net::TcpStream;
 use runnel_core::ids::{ConnectionId, SubjectId};
 use runnel_core::shares::is_short;
-use runnel_core::{Broker, Verified};
+use runnel_core::{Node, Verified};
 use runnel_proto::{Code, Error, frame};
 
 use super::{Network, Party};
@@ -26,7 +26,7 @@ const MODEST_CLIENTS: usize = 16;
 
 impl Network {
     /// With TLS, the door does this.
-    pub(super) fn accept(&mut self, broker: &mut Broker) {
+    pub(super) fn accept(&mut self, broker: &mut Node) {
         self.share_files();
         self.is_knocked_at = false;
         for _ in 0..TURN_ACCEPTS {
@@ -52,12 +52,12 @@ impl Network {
         self.connections.len() + 2 * self.relays.open()
     }
 
-    pub fn handle_admitted(&mut self, admitted: Admitted, broker: &mut Broker) {
+    pub fn handle_admitted(&mut self, admitted: Admitted, broker: &mut Node) {
         let Admitted { stream, session, is_node, .. } = admitted;
         self.receive(Link::new(TcpStream::from_std(stream), Some(session), is_node), broker);
     }
 
-    fn receive(&mut self, link: io::Result<Link>, broker: &mut Broker) {
+    fn receive(&mut self, link: io::Result<Link>, broker: &mut Node) {
         let Ok((from, link)) = link.and_then(|link| Ok((link.outlet.stream.peer_addr()?, link))) else {
             return;
         };
@@ -80,7 +80,7 @@ impl Network {
         &mut self,
         key: usize,
         id: ConnectionId,
-        broker: &mut Broker,
+        broker: &mut Node,
     ) -> Result<bool, Error> {
         let (link, most) = (&mut self.connections[key].link, self.limits.hello_bytes);
         let frame = frame::split_within(&mut link.received, most).map_err(|error| {
@@ -97,12 +97,7 @@ impl Network {
     }
 
     /// Passes on what the sentry has made of an access token.
-    pub fn handle_verdict(
-        &mut self,
-        id: ConnectionId,
-        verdict: Result<Verified, Error>,
-        broker: &mut Broker,
-    ) {
+    pub fn handle_verdict(&mut self, id: ConnectionId, verdict: Result<Verified, Error>, broker: &mut Node) {
         let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
         let Some(connection) = self.connections.get(key).filter(|it| it.party == Party::Client(id)) else {
             return;
@@ -140,7 +135,7 @@ impl Network {
         self.welcomed + 2 * self.relays.open()
     }
 
-    fn refuse_if_full(&mut self, key: usize, broker: &mut Broker) -> bool {
+    fn refuse_if_full(&mut self, key: usize, broker: &mut Node) -> bool {
         // So that an operator with a node's certificate can always get in.
         let is_full = self.clients() >= self.room.clients && !self.connections[key].link.is_node;
         if is_full {
@@ -153,7 +148,7 @@ impl Network {
         is_full
     }
 
-    fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &mut Broker) {
+    fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &mut Node) {
         self.connections[key].link.limit_system_buffer();
         if let Some(relay) = broker.take_relay(id) {
             self.hand_to_relay(key, relay, broker);
@@ -164,7 +159,7 @@ impl Network {
     }
 
     /// Ends a connection that says it is a node's, and has no certificate for that.
-    pub(super) fn refuse_as_node(&mut self, key: usize, broker: &mut Broker) {
+    pub(super) fn refuse_as_node(&mut self, key: usize, broker: &mut Node) {
         if self.refusals.is_due(NOT_A_NODE, self.now) {
             tracing::warn!(from = self.remote(key), "refused a connection as a node: {NOT_A_NODE}");
         }
@@ -179,7 +174,7 @@ impl Network {
     }
 
     /// Counts what is left of a connection's bytes when its whole frames have been taken from `unparsed` of them.
-    pub(super) fn count_half_sent(&mut self, key: usize, unparsed: usize, broker: &mut Broker) {
+    pub(super) fn count_half_sent(&mut self, key: usize, unparsed: usize, broker: &mut Node) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let is_exempt = matches!(connection.party, Party::Node(_));
         let bytes = if is_exempt { 0 } else { connection.link.received.len() };
@@ -199,7 +194,7 @@ impl Network {
     }
 
     /// The slowest go first, and enough of them that this is seldom needed.
-    fn shed_half_sent(&mut self, broker: &mut Broker) {
+    fn shed_half_sent(&mut self, broker: &mut Node) {
         let holders = self.connections.iter().filter(|(_, connection)| connection.half_sent > 0);
         let mut holders: Vec<_> = holders.map(|(key, connection)| (connection.half_sent_at, key)).collect();
         holders.sort_unstable();
@@ -213,7 +208,7 @@ impl Network {
     }
 
     /// Refuses the clients and strangers that have had their time.
-    pub(super) fn hurry(&mut self, broker: &mut Broker) {
+    pub(super) fn hurry(&mut self, broker: &mut Node) {
         let late = self.connections.iter().filter(|(_, connection)| {
             connection.ticket.is_some()
                 && matches!(connection.party, Party::Unknown | Party::Client(_))
@@ -226,7 +221,7 @@ impl Network {
     }
 
     /// Tells a caller of the limit that it is over, and heeds nothing more from it.
-    pub(super) fn refuse(&mut self, key: usize, why: Error, broker: &mut Broker) {
+    pub(super) fn refuse(&mut self, key: usize, why: Error, broker: &mut Node) {
         if self.refusals.is_due(&why.message, self.now) {
             tracing::warn!(from = self.remote(key), "refused a connection: {}", why.message);
         }

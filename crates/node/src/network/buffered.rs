@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use runnel_core::Broker;
+use runnel_core::Node;
 use runnel_core::ids::SubjectId;
 
 use super::{Network, Party};
@@ -15,7 +15,7 @@ use super::{Network, Party};
 const SHORT_DIVISOR: usize = 8;
 
 impl Network {
-    pub(super) fn count_buffered(&mut self, key: usize, broker: &Broker) {
+    pub(super) fn count_buffered(&mut self, key: usize, broker: &Node) {
         let connection = &mut self.connections[key];
         let stale = if let Party::Client(id) = connection.party { broker.stale_bytes(id) } else { 0 };
         let memory = connection.link.outlet.memory() + stale;
@@ -23,7 +23,7 @@ impl Network {
     }
 
     /// Closes connections if there is too much, and enough of them that this is seldom needed.
-    pub(super) fn shed_buffered(&mut self, broker: &mut Broker) {
+    pub(super) fn shed_buffered(&mut self, broker: &mut Node) {
         broker.handle_short_of_buffers(self.buffered > self.limits.buffered_bytes / SHORT_DIVISOR);
         if self.buffered <= self.limits.buffered_bytes {
             return;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
-use runnel_core::Broker;
+use runnel_core::Node;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::frame::{self, Items};
 use runnel_proto::limits::{MAX_APPENDED, MAX_HEADERS};
@@ -101,7 +101,7 @@ impl Network {
         key: usize,
         id: ConnectionId,
         frame: Bytes,
-        broker: &mut Broker,
+        broker: &mut Node,
     ) -> Result<(), Error> {
         let mut rest = Rest { bytes: frame.len(), items: frame::items(frame) };
         if rest.bytes <= SLICE_BYTES {
@@ -128,14 +128,14 @@ impl Network {
     }
 
     /// Keeps the clients whose frames wait for long from taking the node for dead, since their pings wait too.
-    pub(super) fn tell_postponed(&mut self, broker: &mut Broker) {
+    pub(super) fn tell_postponed(&mut self, broker: &mut Node) {
         for key in self.postponed.keys.clone() {
             self.tell_progress(key, broker);
         }
     }
 
     /// Gives postponed frames a slice each, for as long as the turn has room.
-    pub(super) fn take_postponed(&mut self, broker: &mut Broker) {
+    pub(super) fn take_postponed(&mut self, broker: &mut Node) {
         if !self.until_postponed().is_zero() {
             return;
         }

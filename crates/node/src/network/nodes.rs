@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::net::TcpStream;
-use runnel_core::Broker;
+use runnel_core::Node;
 use runnel_core::peer::Lane;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::{Error, NodeId};
@@ -24,7 +24,7 @@ const REDIAL: Duration = Duration::from_millis(50);
 
 impl Network {
     /// Ends a connection with a node that speaks none of this one's versions. Says whether it is such a one.
-    fn refuse_version(&mut self, key: usize, greeting: &Greeting, broker: &mut Broker) -> bool {
+    fn refuse_version(&mut self, key: usize, greeting: &Greeting, broker: &mut Node) -> bool {
         let (cluster, dialled) = (broker.cluster(), self.connections[key].dialled);
         let node = dialled.or((greeting.cluster_id == cluster.id).then_some(NodeId(greeting.node)));
         let whom = match node.and_then(|node| cluster.member(node)) {
@@ -43,7 +43,7 @@ impl Network {
         true
     }
 
-    pub(super) fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Broker) -> Result<(), Error> {
+    pub(super) fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Node) -> Result<(), Error> {
         let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
         if let Some((node, why)) = self.connections[key].dialled.zip(greeting.why_refused()) {
             self.complain_of(node, why);
@@ -101,7 +101,7 @@ impl Network {
     }
 
     /// A joiner asks every member in turn, so it comes to the one that can let it in.
-    fn asked_to_admit(&mut self, address: String, zone: String, broker: &mut Broker) {
+    fn asked_to_admit(&mut self, address: String, zone: String, broker: &mut Node) {
         let cluster = broker.cluster();
         if self.admits_any(broker) {
             broker.handle_join(address, zone);
@@ -115,13 +115,13 @@ impl Network {
         }
     }
 
-    fn admits_any(&self, broker: &Broker) -> bool {
+    fn admits_any(&self, broker: &Node) -> bool {
         let cluster = broker.cluster();
         Admission::of(cluster) == Admission::Any
             || self.never_founds && growth::is_founder(cluster, self.node)
     }
 
-    fn greeting(&self, broker: &Broker) -> Greeting {
+    fn greeting(&self, broker: &Node) -> Greeting {
         Greeting {
             cluster_id: broker.cluster().id,
             node: self.node.0,
@@ -134,7 +134,7 @@ impl Network {
     /// result of each dial that this begins.
     pub fn write_to_nodes(
         &mut self,
-        broker: &mut Broker,
+        broker: &mut Node,
         report: &(impl Fn(Dialled) + Clone + Send + 'static),
     ) {
         while let Some((node, lane, bytes)) = broker.poll_peer() {
@@ -153,7 +153,7 @@ impl Network {
         }
     }
 
-    pub fn handle_dialled(&mut self, (node, lane, line): Dialled, broker: &mut Broker) {
+    pub fn handle_dialled(&mut self, (node, lane, line): Dialled, broker: &mut Node) {
         let added = line.and_then(|Line { stream, session }| {
             stream.set_nonblocking(true)?;
             let link = Link::new(TcpStream::from_std(stream), session, self.tls.is_some())?;

@@ -5,13 +5,13 @@ use std::os::fd::AsRawFd;
 
 use mio::unix::SourceFd;
 use runnel_core::peer::Lane;
-use runnel_core::{Broker, Relay};
+use runnel_core::{Node, Relay};
 use runnel_proto::NodeId;
 
 use super::Network;
 
 impl Network {
-    pub(super) fn hand_to_relay(&mut self, key: usize, relay: Relay, broker: &Broker) {
+    pub(super) fn hand_to_relay(&mut self, key: usize, relay: Relay, broker: &Node) {
         self.leave_lobby(key);
         let connection = self.connections.remove(key);
         self.half_sent -= connection.half_sent;

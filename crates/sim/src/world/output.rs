@@ -1,10 +1,10 @@
-//! The simulator's side of [`Broker::step`]. No simulated time passes within a step, so it only gathers what the
+//! The simulator's side of [`Node::step`]. No simulated time passes within a step, so it only gathers what the
 //! broker gives, and the world sets that on its way afterwards.
 
 use runnel_core::ids::{ConnectionId, SubjectId};
 use runnel_core::peer::Lane;
 use runnel_core::storage::{Job, Mark};
-use runnel_core::{Broker, Distrusted, Driver};
+use runnel_core::{Distrusted, Driver, Node};
 use runnel_proto::NodeId;
 use runnel_store::LogBuffer;
 
@@ -44,11 +44,11 @@ impl<'a> Driver for Gatherer<'a> {
         append(&mut self.log).map(drop)
     }
 
-    fn write_to_nodes(&mut self, broker: &mut Broker) {
+    fn write_to_nodes(&mut self, broker: &mut Node) {
         self.output.to_nodes.extend(std::iter::from_fn(|| broker.poll_peer()));
     }
 
-    fn write_to_clients(&mut self, broker: &mut Broker) {
+    fn write_to_clients(&mut self, broker: &mut Node) {
         while let Some((connection, bytes, is_last)) = broker.poll_client() {
             self.output.to_clients.push(ClientFrames { connection, bytes, is_last });
             if is_last {

@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use runnel_core::config::Config;
 use runnel_core::ids::{ConnectionId, SubjectId};
 use runnel_core::storage::{Done, Job, Mark, RoomWanted};
-use runnel_core::{Broker, Distrusted, Driver, Start, control};
+use runnel_core::{Distrusted, Driver, Start, control};
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
 use runnel_proto::{NodeId, frame};
 use runnel_store::memory::Drive;
@@ -21,7 +21,7 @@ const ANSWER_TURNS: u32 = 10;
 const START_TURNS: u32 = 100;
 
 pub struct Node {
-    pub broker: Broker,
+    pub broker: runnel_core::Node,
     /// The last that an answer has named.
     pub newest_token: u64,
     /// While this is set, listings of the index that have been read wait in it.
@@ -53,14 +53,14 @@ impl Driver for Output<'_> {
         append(self.log).map(drop)
     }
 
-    fn write_to_nodes(&mut self, broker: &mut Broker) {
+    fn write_to_nodes(&mut self, broker: &mut runnel_core::Node) {
         while let Some((_, _, bytes)) = broker.poll_peer() {
             let mut bytes = BytesMut::from(&bytes[..]);
             while frame::split(&mut bytes).expect("what it tells other nodes is in legal frames").is_some() {}
         }
     }
 
-    fn write_to_clients(&mut self, broker: &mut Broker) {
+    fn write_to_clients(&mut self, broker: &mut runnel_core::Node) {
         while let Some((connection, bytes, is_last)) = broker.poll_client() {
             self.written.extend(bytes);
             if is_last {
@@ -117,7 +117,7 @@ impl Node {
             now,
             boot: None,
         };
-        let broker = Broker::start(start, std::mem::take(&mut disk.recovered)).unwrap();
+        let broker = runnel_core::Node::start(start, std::mem::take(&mut disk.recovered)).unwrap();
         let mut node = Node {
             broker,
             newest_token: 0,

@@ -6,7 +6,7 @@ use runnel_proto::{Position, wire};
 use super::parking::Concern;
 use super::{Follow, FollowId, Occasion, Wait};
 use crate::channel::Record;
-use crate::host::Turn;
+use crate::context::Turn;
 use crate::ids::ConnectionId;
 use crate::leader::Leading;
 use crate::leader::asker::Asker;
@@ -40,7 +40,7 @@ impl Leading<'_> {
                 return Some(messages);
             }
         }
-        if self.host.clients.has_room(id.0)
+        if self.cx.local.clients.has_room(id.0)
             && let Some(messages) = self.kept(record, first, asked.max_bytes)
         {
             return Some(messages);
@@ -52,7 +52,7 @@ impl Leading<'_> {
         } else {
             self.follow_mut(id).wait = Wait::Turn;
             let turn = Turn::Follow { number: id.1, goes_on: asked.goes_on };
-            self.host.clients.enqueue(id.0, self.leader.shard, turn);
+            self.cx.local.clients.enqueue(id.0, self.leader.shard, turn);
         }
         None
     }
@@ -92,7 +92,7 @@ impl Leading<'_> {
         if result.is_err() && self.state.record(slot).holds(first) {
             return Some(self.drop_follow(id));
         }
-        let messages = result.ok().filter(|_| !self.host.clients.is_overfed(id.0));
+        let messages = result.ok().filter(|_| !self.cx.local.clients.is_overfed(id.0));
         self.advance(id, Occasion::Read(messages.unwrap_or_default()));
         None
     }
@@ -106,7 +106,7 @@ impl Leading<'_> {
         message: &[u8],
     ) {
         if self.state.table.is_followed(slot) {
-            self.leader.follows.recent.keep(record.position(seq), message, self.host.config.follow_bytes);
+            self.leader.follows.recent.keep(record.position(seq), message, self.cx.view.config.follow_bytes);
             self.leader.follows.parking.stir(slot, Concern::Readers);
         }
     }

@@ -99,7 +99,7 @@ impl Leading<'_> {
         let (slot, follows) = (self.state.table.pin(key), &mut self.leader.follows);
         follows.last_number = follows.last_number.wrapping_add(1);
         let id = (asker.connection, follows.last_number);
-        let deadline = self.host.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
+        let deadline = self.cx.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
         let follow = Follow {
             asker,
             slot,
@@ -112,9 +112,9 @@ impl Leading<'_> {
             wait: Wait::Job,
         };
         follows.all.insert(id, follow);
-        self.host.clients.count_follows(asker.connection, 1);
+        self.cx.local.clients.count_follows(asker.connection, 1);
         if !asked.goes_on && !is_touch_skipped {
-            self.leader.batches.push(Command::Touch(key), self.host.now);
+            self.leader.batches.push(Command::Touch(key), self.cx.now);
         }
         if asked.goes_on && self.state.table.is_loaded(slot) {
             self.advance(id, Occasion::News);
@@ -126,7 +126,7 @@ impl Leading<'_> {
 
     /// Answers a follow, or has it wait for the next thing that it needs. It may have ended since it began to wait.
     fn advance(&mut self, id: FollowId, occasion: Occasion) {
-        let (time, now) = (self.time(), self.host.now);
+        let (time, now) = (self.time(), self.cx.now);
         let Follows { all, parking, .. } = &mut self.leader.follows;
         let Some(follow) = all.get_mut(&id) else { return };
         if let Wait::Parked(spot) = std::mem::replace(&mut follow.wait, Wait::Job) {
@@ -159,7 +159,7 @@ impl Leading<'_> {
         }
         let waits = matches!(view.next, Next::Nothing | Next::NoChannel | Next::Paused(_));
         // A renewal is never taken back, so it must not be counted from a clock that may just have jumped.
-        if view.cursor.is_some() && !self.host.clock.is_settled(now) {
+        if view.cursor.is_some() && !self.cx.view.clock.is_settled(now) {
             return self
                 .park(id, Spot { slot, concern: view.concern(), deadline: now + TICK, opens_at: None });
         }
@@ -177,7 +177,7 @@ impl Leading<'_> {
             }
             _ if waits && current_at < Some(deadline) => return self.go_behind_log(id),
             Next::Messages if view.cursor.is_some() && !self.has_lease() => {
-                self.host.counters.unleased_deliveries += 1;
+                self.cx.local.counters.unleased_deliveries += 1;
                 return self.go_behind_log(id);
             }
             Next::Messages => match self.fetch(id, &record, view.after.seq + 1, occasion) {
@@ -197,7 +197,7 @@ impl Leading<'_> {
     fn is_current(&self, slot: SlotId, record: &Record) -> bool {
         let Some(eras) = self.state.summary.eras(self.state.table.get(slot).0.topic) else { return false };
         let mut present = record.clone();
-        present.settle(eras, self.host.clock.latest(self.host.now), |_| true);
+        present.settle(eras, self.cx.view.clock.latest(self.cx.now), |_| true);
         self.has_lease() && (present.life, present.first()) == (record.life, record.first())
     }
 
@@ -222,7 +222,7 @@ impl Leading<'_> {
     }
 
     fn go_behind_log(&mut self, id: FollowId) {
-        let now = self.host.now;
+        let now = self.cx.now;
         let follow = self.follow_mut(id);
         follow.current_at = Some(now);
         let (asker, slot) = (follow.asker, follow.slot);
@@ -233,8 +233,8 @@ impl Leading<'_> {
 
     /// Proposes a renewal if the lease would not last for its span after an answer at `moment`, and says so.
     fn renew_lease(&mut self, id: FollowId, cursor: &Cursor, moment: Instant) -> bool {
-        let now = self.host.now;
-        let latest = self.host.clock.latest(now).max(self.time());
+        let now = self.cx.now;
+        let latest = self.cx.view.clock.latest(now).max(self.time());
         let ahead = moment.saturating_sub(now).as_millis() as u64 + u64::from(cursor.lease_span);
         let needed = latest.saturating_add(ahead);
         if cursor.lapses_at > needed {
@@ -259,10 +259,10 @@ impl Leading<'_> {
         let (Follows { all, parking, .. }, table) = (&mut self.leader.follows, &mut self.state.table);
         let follow = all.remove(&id).expect("it has just been looked at");
         if let Wait::Parked(spot) = follow.wait {
-            parking.leave(id, spot, table, self.host.now);
+            parking.leave(id, spot, table, self.cx.now);
         }
         table.unpin(follow.slot);
-        self.host.clients.count_follows(id.0, -1);
+        self.cx.local.clients.count_follows(id.0, -1);
         follow.asker
     }
 
@@ -315,7 +315,7 @@ impl Leading<'_> {
         if self.leader.follows.parking.is_empty() {
             return;
         }
-        let (time, now) = (self.time(), self.host.now);
+        let (time, now) = (self.time(), self.cx.now);
         for _ in 0..DUE_PER_TICK {
             let Some(id) = self.leader.follows.parking.next_due(time, now) else { break };
             self.advance(id, Occasion::News);

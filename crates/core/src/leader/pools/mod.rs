@@ -227,10 +227,10 @@ impl Leading<'_> {
                 scope: scope.clone(),
                 founder,
                 members: Members::default(),
-                waiting: Waiting::new(self.host.config.pool_channels),
+                waiting: Waiting::new(self.cx.view.config.pool_channels),
                 offers: VecDeque::new(),
                 sweep: None,
-                began_at: self.host.now,
+                began_at: self.cx.now,
                 last_departure: 0,
             });
         }
@@ -238,7 +238,7 @@ impl Leading<'_> {
             if pool.is_idle() {
                 pool.founder = founder;
             }
-            pool.members.join(id, room, keeps_alive, self.host.random() as u32);
+            pool.members.join(id, room, keeps_alive, self.cx.local.random() as u32);
         }
         Ok(())
     }
@@ -249,9 +249,10 @@ impl Leading<'_> {
         let Some(pool) = self.leader.pools.of(id) else { return };
         // A member with an isolated loan keeps its room, so it would be offered the same channel again at once.
         if let Some(declined) = pool.waiting.candidate(&pass.channel).filter(|_| pass.has_isolated) {
-            pool.members.declines(id, declined.isolation, self.host.now + OFFER_PATIENCE);
+            pool.members.declines(id, declined.isolation, self.cx.now + OFFER_PATIENCE);
         }
-        self.host.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
+        self.cx.local.counters.offers_withdrawn +=
+            u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
         pool.members.answered(id, !pass.has_isolated);
         if pass.leave {
             self.dismiss_member(id);
@@ -269,7 +270,8 @@ impl Leading<'_> {
         let ended = self.leader.pools.all.iter().filter(|pool| groups.contains(&pool.scope.group));
         for id in ended.flat_map(|pool| pool.members.ids()).collect::<Vec<_>>() {
             self.dismiss_member(id);
-            self.host
+            self.cx
+                .local
                 .clients
                 .send(id.0, event::Kind::Rejoin(Rejoin { shard: self.leader.shard.0, member: id.1 }));
         }
@@ -306,7 +308,7 @@ impl Leading<'_> {
     }
 
     fn now(&mut self) -> Now {
-        Now { time: self.time(), instant: self.host.now }
+        Now { time: self.time(), instant: self.cx.now }
     }
 
     pub(super) fn is_last_attempt(&self, topic: TopicId, cursor: &Cursor) -> bool {
@@ -346,11 +348,12 @@ impl Leading<'_> {
         }
         // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
         let left = self
-            .host
+            .cx
+            .view
             .config
             .absence
-            .saturating_sub(self.leader.bindings.away_for(cursor.session, self.host.now));
-        let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { self.host.now + left };
+            .saturating_sub(self.leader.bindings.away_for(cursor.session, self.cx.now));
+        let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { self.cx.now + left };
         let session = cursor.is_held_by_session().then_some(cursor.session);
         Some(Candidate {
             token: cursor.token,
@@ -377,8 +380,9 @@ impl Leading<'_> {
         candidate.session.is_some_and(|session| {
             let is_requested = self.state.table.peek(key).is_some_and(|slot| holds.is_requested(slot, group));
             // After a pause, the holder may only be waiting to be heard.
-            let until = invitations.expected_until(session, bindings, self.host).max(self.host.dazed_until);
-            is_requested || self.host.now < until
+            let until =
+                invitations.expected_until(session, bindings, self.cx.read()).max(self.cx.view.dazed_until);
+            is_requested || self.cx.now < until
         })
     }
 
@@ -395,8 +399,9 @@ impl Leading<'_> {
                 continue;
             }
             while pool.members.in_turn().next().is_some() && pool.waiting.has_any(|_| true) {
-                pool.waiting
-                    .skip_expected(now, |session| invitations.expected_until(session, bindings, self.host));
+                pool.waiting.skip_expected(now, |session| {
+                    invitations.expected_until(session, bindings, self.cx.read())
+                });
                 let takes = |id, kind| pool.members.takes(id, kind, now.instant);
                 let has_work = |&id: &MemberId| pool.waiting.has_any(|kind| takes(id, kind));
                 let Some(id) = pool.members.in_turn().find(has_work) else { break };
@@ -406,13 +411,13 @@ impl Leading<'_> {
                     break;
                 };
                 *offers += 1;
-                self.host.counters.offers += 1;
+                self.cx.local.counters.offers += 1;
                 pool.members.offered(id);
                 pool.offers.push_back(Offered {
                     number: *offers,
                     to: id,
                     channel: channel.clone(),
-                    at: self.host.now,
+                    at: self.cx.now,
                 });
                 let offer = Offer {
                     shard: shard.0,
@@ -424,7 +429,7 @@ impl Leading<'_> {
                     last_attempt: candidate.isolation == Isolation::LastAttempt,
                     overdue: now.instant >= overdue_at,
                 };
-                self.host.clients.send(id.0, event::Kind::Offer(offer));
+                self.cx.local.clients.send(id.0, event::Kind::Offer(offer));
             }
         }
     }
@@ -432,14 +437,14 @@ impl Leading<'_> {
     pub(super) fn tick_pools(&mut self) {
         self.take_reloaded();
         self.leader.pools.drop_idle();
-        let (both, now) = (self.now(), self.host.now);
+        let (both, now) = (self.now(), self.cx.now);
         for pool in &mut self.leader.pools.all {
             while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_PATIENCE) {
-                self.host.counters.offers_withdrawn +=
+                self.cx.local.counters.offers_withdrawn +=
                     u64::from(pool.waiting.withdraw(&offer.channel, offer.number));
             }
             // After a pause, absent holders may only be waiting to be heard.
-            if now >= self.host.dazed_until {
+            if now >= self.cx.view.dazed_until {
                 pool.waiting.wake(both);
             }
         }
@@ -470,11 +475,11 @@ impl Leading<'_> {
         if pool.sweep.is_none() && pool.waiting.sweep_at.take_if(|at| *at <= time).is_some() {
             let (sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), self.state);
             pool.sweep = Some(sweep);
-            self.host.counters.sweeps += 1;
+            self.cx.local.counters.sweeps += 1;
             self.swept(at, &unsaved);
         }
         if let Some(sweep) = &mut self.leader.pools.all[at].sweep {
-            sweep.ask(room, self.leader.shard, self.state, self.host);
+            sweep.ask(room, self.leader.shard, self.state, &mut self.cx);
         }
     }
 
@@ -483,8 +488,12 @@ impl Leading<'_> {
         let awaits = |pool: &Pool| pool.sweep.as_ref().is_some_and(|sweep| sweep.awaits(job));
         let Some(at) = self.leader.pools.all.iter().position(awaits) else { return };
         let sweep = &mut self.leader.pools.all[at].sweep;
-        let (page, is_current) =
-            sweep.as_mut().expect("it awaits the page").take(page, self.leader.shard, self.state, self.host);
+        let (page, is_current) = sweep.as_mut().expect("it awaits the page").take(
+            page,
+            self.leader.shard,
+            self.state,
+            &mut self.cx,
+        );
         sweep.take_if(|sweep| sweep.is_over());
         if is_current {
             self.swept(at, &page);

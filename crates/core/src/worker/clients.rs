@@ -1,0 +1,61 @@
+//! What a worker does with a welcomed client's requests to shards, and with the end of its connection.
+
+use runnel_proto::ShardId;
+use runnel_proto::wire::{Request, request};
+
+use super::Worker;
+use crate::channel::Evidence;
+use crate::config::Instant;
+use crate::context::NodeView;
+use crate::ids::ConnectionId;
+use crate::leader::Leading;
+
+impl Worker {
+    /// Passes a request to the shard that it is for. Gives back any that is for the node itself.
+    ///
+    /// The connection must have been welcomed, and its rights checked.
+    #[inline]
+    pub fn handle_request(
+        &mut self,
+        id: ConnectionId,
+        request: Request,
+        view: &NodeView,
+        now: Instant,
+    ) -> Option<Request> {
+        use request::Kind::{Call, Credit, Deferred, Open, Pass};
+        let leads = |shard| self.shards.get(ShardId(shard)).is_some_and(|replica| replica.leader().is_some());
+        match request.kind {
+            Some(Call(call)) => self.with_leader(ShardId(call.shard), view, now, |mut it| it.call(id, &call)),
+            Some(Credit(credit)) => {
+                self.with_leader(ShardId(credit.shard), view, now, |mut it| it.credit(id, &credit))
+            }
+            Some(Deferred(report)) => self
+                .with_leader(ShardId(report.shard), view, now, |mut it| it.report_deferred(id, report.holds)),
+            Some(Pass(pass)) => self.with_leader(ShardId(pass.shard), view, now, |mut it| it.pass(id, &pass)),
+            Some(Open(open)) if leads(open.shard) => {
+                self.with_leader(ShardId(open.shard), view, now, |mut it| it.open(id, open))
+            }
+            _ => return Some(request),
+        }
+        None
+    }
+
+    /// Ends a connection's sessions and holds in every shard.
+    pub fn unbind(&mut self, id: ConnectionId, view: &NodeView, now: Instant) {
+        self.tell_leaders(view, now, |mut leading| leading.unbind(id));
+    }
+
+    /// Tells every shard that the client of a connection may have died.
+    pub fn note_departure(&mut self, id: ConnectionId, evidence: Evidence, view: &NodeView, now: Instant) {
+        self.tell_leaders(view, now, |mut leading| leading.note_departure(id, evidence));
+    }
+
+    fn tell_leaders(&mut self, view: &NodeView, now: Instant, mut act: impl FnMut(Leading)) {
+        let (shards, mut cx) = self.split(view, now);
+        for replica in shards.iter_mut() {
+            if let Some(leading) = replica.leading(&mut cx) {
+                act(leading);
+            }
+        }
+    }
+}

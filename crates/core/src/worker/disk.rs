@@ -1,0 +1,99 @@
+//! What a worker does with the results of its shards' disk jobs.
+
+use runnel_proto::ShardId;
+
+use super::{Shards, Worker};
+use crate::config::Instant;
+use crate::context::{Local, NodeEvent, NodeView, Purpose};
+use crate::ids::SpaceId;
+use crate::peer::{Chunk, Kind};
+use crate::storage::{Done, JobId, Missing};
+
+impl Worker {
+    /// Passes a result to the shard that awaits it. Gives back any news that is for the node itself.
+    pub fn handle_done(&mut self, done: Done, view: &NodeView, now: Instant) -> Option<Done> {
+        let (shards, mut cx) = self.split(view, now);
+        match done {
+            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => return Some(done),
+            Done::Loaded(space, records) => {
+                let replica = shard_of(shards, space).and_then(|shard| shards.touch(shard));
+                if replica.is_some_and(|replica| replica.state.loaded(&records).is_err()) {
+                    cx.out.emit(NodeEvent::UnreadableRecord);
+                }
+            }
+            Done::Damaged(space, why) => {
+                if let Some(replica) = shard_of(shards, space).and_then(|shard| shards.touch(shard)) {
+                    replica.found_damage(&why, &mut cx);
+                }
+            }
+            Done::Read(job, result) => {
+                let (shard, _) = finish(cx.local, job);
+                let replica = shards.touch(shard)?;
+                let is_lost = matches!(result, Err(Missing::Lost));
+                let stranded =
+                    replica.leading(&mut cx).and_then(|mut leading| leading.read_done(job, result));
+                if let Some(stranded) = stranded {
+                    if !is_lost {
+                        replica.found_damage("a message that is held can't be read", &mut cx);
+                    }
+                    // A replica that can be repaired has resigned, which sends its clients to the next leader.
+                    if let Some(mut leading) = replica.leading(&mut cx) {
+                        leading.give_up(stranded);
+                    }
+                }
+            }
+            Done::Measured(job, extent) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.measured(job, extent);
+                }
+            }
+            Done::Unfinished(id, rest) => cx.local.jobs.go_on(id, rest),
+            Done::Listed(job, records) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.list_done(job, &records);
+                }
+            }
+            Done::Entries(job, result) => {
+                if let (shard, Purpose::Follower(fetch)) = finish(cx.local, job)
+                    && let Some(replica) = shards.touch(shard)
+                {
+                    replica.fetched(fetch, result, &mut cx);
+                }
+            }
+            Done::Exported(job, data) => {
+                if let (shard, Purpose::Export { to, transfer, number }) = finish(cx.local, job) {
+                    cx.send(
+                        to,
+                        Kind::Chunk(Chunk {
+                            shard: shard.0,
+                            transfer,
+                            number,
+                            data: data.unwrap_or_default(),
+                        }),
+                    );
+                }
+            }
+            Done::Imported(job, result) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(replica) = shards.touch(shard) {
+                    replica.imported(job, result, &mut cx);
+                }
+            }
+        }
+        None
+    }
+}
+
+fn finish(local: &mut Local, job: JobId) -> (ShardId, Purpose) {
+    let (shard, purpose) = local.jobs.finish(job);
+    if let Purpose::Client { connection, is_page } = purpose {
+        local.clients.read_finished(connection, is_page);
+    }
+    (shard, purpose)
+}
+
+fn shard_of(shards: &Shards, space: SpaceId) -> Option<ShardId> {
+    shards.iter().find(|replica| replica.state.space == space).map(|replica| replica.shard)
+}
