@@ -15,7 +15,7 @@ if (!existsSync(compiler)) {
 }
 // The folders are among the inputs, so that a deleted file counts as a change.
 const sources = readdirSync("src", { recursive: true }).map((path) => join("src", path));
-const inputs = ["tsconfig.json", "src", ...sources];
+const inputs = ["tools/build.js", "tsconfig.json", "src", ...sources];
 if (!existsSync("dist") || inputs.some((path) => changedAt(path) >= changedAt(built))) {
   for (const path of [built, "dist"]) rmSync(path, { recursive: true, force: true });
   execFileSync(process.execPath, [compiler], { stdio });
