@@ -198,6 +198,7 @@ When you add an entry, add one line for it under its subject.
 - [108](108-simulating-pools.md) How the simulator tests worker pools, and the bugs that it found there.
 - [159](159-the-log-as-the-order.md) The simulator checks streams by replaying the log against a model.
 - [187](187-what-a-mutant-costs.md) Why mutants are built with the usual optimised profile, and what one costs.
+- [1300](1300-test-suites-side-by-side.md) The test suites run side by side, and those that only compute get the time that the others leave.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
 - [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found five defects.
 
@@ -402,6 +403,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [740](740-relays-only-through-the-balancer.md) A client sought relays only through a load balancer. One that has no other way still depends on chance.
 - [741](741-a-machine-that-missed-a-restore.md) A machine that missed a restore made the restored nodes discard their disks.
 - [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
+- [1301](1301-two-cases-on-a-busy-machine.md) Why `heavy-frame` and `unread-answers` failed on a busy machine.
 - [616](616-a-vanished-worker.md) A worker whose machine vanished cost no attempt, until 752.
 - [650](650-a-released-loan-went-on-delivering.md) A Python handler that released its loan in an `except` block was given the next message, and its commit passed over the failed one.
 - [651](651-a-handler-detached-and-then-raised.md) A pool handler that detached and then raised counted no attempt.
