@@ -168,6 +168,7 @@ When you add an entry, add one line for it under its subject.
 - [127](127-who-may-ask-over-http.md) How the console authenticates its callers, and defends against other sites' pages.
 - [160](160-attacks-over-http.md) Attacks on the HTTP interface, and the limits that they led to.
 - [281](281-a-right-to-read.md) Watching needs only `read`, and `consume` can be limited to a group.
+- [1363](1363-keys-issuers-and-prefixes.md) An unusable key is skipped, issuers and audiences can be required, and a grant's prefix must end with a separator.
 
 ## Monitoring
 

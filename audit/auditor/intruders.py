@@ -191,6 +191,6 @@ class Intruded(Workload):
     async def browse(self):
         """Lists and joins where much is unread and unheld, with the right to only some of it."""
         topic, name, _ = self.pick("abandoned")
-        grants = [grant("consume", topic, **{self.random.choice(("prefix", "channel")): name})]
+        grants = [grant("consume", topic, **{self.random.choice(("starts_with", "channel")): name})]
         prefix, token = self.random.choice((name, name[:-1])), credentials.token("guest", grants)
         await self.visit("browser", token, (topic, name), ["list", "join"], prefix=prefix, grants=grants)

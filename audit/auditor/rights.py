@@ -27,12 +27,13 @@ def is_granted(grants, call, topic, channel, prefix):
             continue
         if call not in READ_CALLS and grant.get("group", "default") != "default":
             continue
+        start = grant.get("prefix", grant.get("starts_with"))
         if call in TOPIC_CALLS + CLUSTER_CALLS:
-            covers = grant.get("prefix") == "" and (call in TOPIC_CALLS or grant["topic"] == "*")
+            covers = start == "" and (call in TOPIC_CALLS or grant["topic"] == "*")
         elif call in ("list", "join"):
-            covers = "prefix" in grant and prefix.startswith(grant["prefix"])
+            covers = start is not None and prefix.startswith(start)
         else:
-            covers = channel.startswith(grant["prefix"]) if "prefix" in grant else channel == grant["channel"]
+            covers = channel.startswith(start) if start is not None else channel == grant["channel"]
         if covers:
             return True
     return False

@@ -184,6 +184,18 @@ tests:
           - exp_labels: { severity: critical, instance: b }
             exp_annotations: { summary: "The wall clock of b has leapt away from the cluster's time" }
 
+  - name: a file that is refused for longer than a copy takes
+    interval: 1m
+    input_series:
+      - { series: 'runnel_file_refused{instance="a",file="token_keys"}', values: 0 1 0 1x5 }
+    alert_rule_test:
+      - { alertname: RunnelFileRefused, eval_time: 2m }
+      - alertname: RunnelFileRefused
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, file: token_keys }
+            exp_annotations: { summary: "a can't use its token_keys file" }
+
   - name: damage is told though it is repaired
     interval: 1m
     input_series:

@@ -100,6 +100,14 @@ groups:
         annotations:
           summary: "The wall clock of {{ $labels.instance }} has leapt away from the cluster's time"
 
+      # The node goes on with a key that may have been withdrawn, and would refuse its next start.
+      - alert: RunnelFileRefused
+        expr: runnel_file_refused > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} can't use its {{ $labels.file }} file"
+
       - alert: RunnelChannelsParked
         expr: sum by (job, topic) (runnel_parked_channels) > 0
         for: 5m

@@ -13,7 +13,7 @@ os.environ |= cluster.access
 
 
 def token(prefix, expires):
-    return sh(f"cd {cluster.root} && '{BIN}' token create agent --consume --prefix {prefix} --expires {expires}").strip()
+    return sh(f"cd {cluster.root} && '{BIN}' token create agent --consume --starts-with {prefix} --expires {expires}").strip()
 
 
 async def outcome(admin, channel, next_prefix):

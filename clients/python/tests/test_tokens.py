@@ -68,7 +68,7 @@ async def test_a_hold_outlasts_its_token_only_with_a_provider(guarded: Cluster, 
     for token, words in [("", "UNAUTHENTICATED"), (fixed, "TOKEN_EXPIRED"), (Path("absent"), "absent")]:
         with pytest.raises(runnel.Refused, match=words):
             await asyncio.wait_for(runnel.Client(guarded.servers, token=token, timeout=3600), PATIENCE)  # type: ignore[arg-type]
-    Path("ops").write_text(command("token create ops --admin --topic *"))
+    Path("ops").write_text(command("token create ops --admin --topic *"), encoding="utf-8-sig")
     assert (await runnel.node_status(guarded.servers[0], token=Path("ops"))).node == 1
     with pytest.raises(runnel.Refused, match="FORBIDDEN"):
         await runnel.node_status(guarded.servers[0], token=provide)

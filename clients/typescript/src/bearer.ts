@@ -32,7 +32,8 @@ export interface TokenOptions {
 
 export function sourceOf({ token }: TokenOptions): TokenSource {
   const file = process.env.RUNNEL_TOKEN_FILE;
-  const source = token ?? (file ? () => readFile(file, "utf8") : (process.env.RUNNEL_TOKEN ?? ""));
+  const read = async (file: string) => new TextDecoder("utf-8", { fatal: true }).decode(await readFile(file));
+  const source = token ?? (file ? () => read(file) : (process.env.RUNNEL_TOKEN ?? ""));
   return typeof source === "string" ? source.trim() : source;
 }
 

@@ -4,6 +4,7 @@
 use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::name;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 
 use crate::{Action, EVERY_TOPIC, Grant, Names};
 
@@ -19,6 +20,11 @@ pub struct Claims {
     pub exp: serde_json::Number,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nbf: Option<serde_json::Number>,
+    #[serde(default, skip_serializing_if = "Value::is_null")]
+    pub iss: Value,
+    /// One name, or a list of them.
+    #[serde(default, skip_serializing_if = "Value::is_null")]
+    pub aud: Value,
     pub runnel: Vec<Claim>,
 }
 
@@ -30,11 +36,19 @@ pub struct Claim {
     topic: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     prefix: Option<String>,
+    /// A prefix that is meant to end anywhere, also in the middle of a word.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    starts_with: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     channel: Option<String>,
     /// A `null` spoils the token, so that an issuer's unset variable does not grant every group.
     #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
     group: Option<String>,
+}
+
+/// Whether a grant may give this as its `prefix`, and need not call it `starts_with`.
+pub fn ends_with_separator(prefix: &str) -> bool {
+    prefix.ends_with(|last: char| last.is_ascii() && !last.is_alphanumeric())
 }
 
 fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
@@ -52,14 +66,18 @@ enum ActionName {
 
 impl From<&Grant> for Claim {
     fn from(grant: &Grant) -> Claim {
-        let (prefix, channel) = match grant.names.clone() {
-            Names::Prefix(prefix) => (Some(prefix), None),
-            Names::Channel(channel) => (None, Some(channel)),
+        let (prefix, starts_with, channel) = match grant.names.clone() {
+            Names::Prefix(prefix) if prefix.is_empty() || ends_with_separator(&prefix) => {
+                (Some(prefix), None, None)
+            }
+            Names::Prefix(start) => (None, Some(start), None),
+            Names::Channel(channel) => (None, None, Some(channel)),
         };
         Claim {
             action: grant.action,
             topic: grant.topic.clone(),
             prefix,
+            starts_with,
             channel,
             group: grant.group.clone(),
         }
@@ -86,13 +104,20 @@ impl Claim {
         if self.topic != EVERY_TOPIC {
             name::check_label("topic", self.topic.as_bytes()).map_err(|error| error.message)?;
         }
-        let names = match (&self.prefix, &self.channel) {
-            (Some(prefix), None) => Names::Prefix(prefix.clone()),
-            (None, Some(channel)) => {
+        let names = match (&self.prefix, &self.starts_with, &self.channel) {
+            (Some(prefix), None, None) if !prefix.is_empty() && !ends_with_separator(prefix) => {
+                return Err(
+                    "a `prefix` must end with a separator such as `/`, or `alice` would cover `alice2`; \
+                            if that is meant, use `starts_with`"
+                        .into(),
+                );
+            }
+            (Some(prefix), None, None) | (None, Some(prefix), None) => Names::Prefix(prefix.clone()),
+            (None, None, Some(channel)) => {
                 name::check_channel(channel.as_bytes()).map_err(|error| error.message)?;
                 Names::Channel(channel.clone())
             }
-            _ => return Err("each grant needs either `prefix` or `channel`".into()),
+            _ => return Err("each grant needs exactly one of `prefix`, `starts_with` and `channel`".into()),
         };
         if let Some(group) = &self.group {
             if self.action != Action::Consume {

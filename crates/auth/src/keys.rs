@@ -1,16 +1,21 @@
 //! Public keys, in the form that identity providers publish: a JSON Web Key Set.
 //!
 //! A key decides the algorithm, and a token has no say in it. A set with anything secret in it is refused,
-//! so that whoever reads a node's files can't make tokens.
+//! so that whoever reads a node's files can't make tokens. Any other key that can't be used is skipped, as RFC 7517
+//! asks in section 5. To refuse the set for it would keep the keys valid that the set withdraws.
 
-use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, PublicKeyUse, ThumbprintHash};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, ThumbprintHash};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::{Problem, Signer};
 
-/// What a token's `aud` must include, if it has one.
-const AUDIENCE: &str = "runnel";
+/// The members that hold a private key or a shared secret.
+const SECRETS: [&str; 3] = ["d", "k", "priv"];
+/// The sizes of modulus that the library verifies with.
+const RSA_BYTES: std::ops::RangeInclusive<usize> = 256..=1_024;
 
 pub(crate) struct Key {
     pub id: String,
@@ -23,21 +28,28 @@ pub(crate) struct Key {
 /// The contents of a file of keys.
 #[derive(Default, Serialize, Deserialize)]
 pub struct KeySet {
-    keys: Vec<serde_json::Value>,
+    keys: Vec<Value>,
 }
 
 impl KeySet {
     /// Reads and checks one.
     pub fn parse(text: &[u8]) -> Result<KeySet, Problem> {
+        let (text, ..) = encoding_rs::UTF_8.decode(text);
         // The parser's own words could quote a private key that was put here by mistake.
-        let set: KeySet = serde_json::from_slice(text).map_err(|error| {
+        let set: KeySet = serde_json::from_str(&text).map_err(|error| {
             Problem(format!(
                 "it is not a JSON Web Key Set (line {}, column {})",
                 error.line(),
                 error.column()
             ))
         })?;
-        set.usable().map(|_| set)
+        match set.keys.iter().position(|key| SECRETS.iter().any(|secret| key.get(secret).is_some())) {
+            None => Ok(set),
+            Some(at) => Err(Problem(format!(
+                "key {} is private or a shared secret; nodes take only public keys",
+                at + 1
+            ))),
+        }
     }
 
     /// Its keys' ids, in their order.
@@ -62,30 +74,33 @@ impl KeySet {
         serde_json::to_string_pretty(self).expect("keys are plain data") + "\n"
     }
 
-    pub(crate) fn usable(&self) -> Result<Vec<Key>, Problem> {
-        let mut keys: Vec<Key> = Vec::new();
-        for (place, value) in self.keys.iter().enumerate() {
-            let problem = |what| Problem(format!("key {} {what}", place + 1));
-            let Some(key) = read(value).map_err(problem)? else { continue };
-            if keys.iter().any(|other| other.id == key.id) {
-                return Err(problem("has the same `kid` as another"));
-            }
-            keys.push(key);
-        }
-        Ok(keys)
+    /// Why each signing key that nodes can't use is skipped.
+    pub fn skipped(&self) -> Vec<Problem> {
+        let problem = |(at, key): (usize, &Value)| {
+            Some(Problem(format!(
+                "key {} (`kid` {}) is skipped, since it {}",
+                at + 1,
+                key["kid"],
+                read(key).err()?
+            )))
+        };
+        self.keys.iter().enumerate().filter_map(problem).collect()
+    }
+
+    pub(crate) fn usable(&self) -> Vec<Key> {
+        self.keys.iter().filter_map(|key| read(key).ok()?).collect()
     }
 }
 
 /// Nothing for a key that is not meant for signatures.
-fn read(value: &serde_json::Value) -> Result<Option<Key>, &'static str> {
-    const MALFORMED: &str = "is malformed";
-    if value.get("d").is_some() || value.get("k").is_some() {
-        return Err("is private or a shared secret; nodes take only public keys");
-    }
-    let key = Jwk::deserialize(value).map_err(|_| MALFORMED)?;
-    if key.common.public_key_use == Some(PublicKeyUse::Encryption) {
+fn read(value: &Value) -> Result<Option<Key>, &'static str> {
+    const MALFORMED: &str = "is malformed, or of a kind that is not supported";
+    let is_for_signatures = value.get("use").is_none_or(|purpose| purpose == "sig")
+        && value["key_ops"].as_array().is_none_or(|operations| operations.contains(&"verify".into()));
+    if !is_for_signatures {
         return Ok(None);
     }
+    let key = Jwk::deserialize(canonical(value.clone())?).map_err(|_| MALFORMED)?;
     use Algorithm::{ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
     let fitting: &[Algorithm] = match &key.algorithm {
         AlgorithmParameters::OctetKeyPair(key) if key.curve == EllipticCurve::Ed25519 => &[EdDSA],
@@ -99,11 +114,32 @@ fn read(value: &serde_json::Value) -> Result<Option<Key>, &'static str> {
     let mut rules = Validation::new(algorithm);
     // The library would judge these by the wall clock, which may be wrong.
     (rules.validate_exp, rules.validate_nbf) = (false, false);
-    rules.set_audience(&[AUDIENCE]);
+    // The verifier judges the audience, together with the issuer.
+    rules.validate_aud = false;
     Ok(Some(Key {
         id: key.common.key_id.clone().ok_or("has no `kid`")?,
         thumbprint: key.thumbprint(ThumbprintHash::SHA256).map_err(|_| MALFORMED)?,
         public: DecodingKey::from_jwk(&key).map_err(|_| MALFORMED)?,
         rules,
     }))
+}
+
+/// Mends the spellings that providers publish and the library does not take.
+fn canonical(mut key: Value) -> Result<Value, &'static str> {
+    // RFC 9864's name for EdDSA with this curve.
+    if key["alg"] == "Ed25519" {
+        key["alg"] = "EdDSA".into();
+    }
+    for name in ["n", "e", "x", "y"] {
+        let Some(text) = key[name].as_str() else { continue };
+        let bytes =
+            BASE64.decode(text.trim_end_matches('=')).map_err(|_| "has a number that is not base64url")?;
+        // RSA's numbers must have no leading zero, while a curve's have a fixed length.
+        let zeros = bytes.iter().take_while(|&&byte| byte == 0 && matches!(name, "n" | "e")).count();
+        if name == "n" && !RSA_BYTES.contains(&(bytes.len() - zeros)) {
+            return Err("is an RSA key of fewer than 2,048 bits, or more than 8,192");
+        }
+        key[name] = BASE64.encode(&bytes[zeros..]).into();
+    }
+    Ok(key)
 }

@@ -17,6 +17,8 @@ const ID_LENGTH: usize = 16;
 pub struct Signer {
     private: EncodingKey,
     public: Jwk,
+    issuer: Option<String>,
+    audience: Option<String>,
 }
 
 impl Signer {
@@ -28,7 +30,8 @@ impl Signer {
 
     /// Reads what [`to_pem`](Self::to_pem) or `openssl genpkey -algorithm ed25519` wrote.
     pub fn from_pem(text: &[u8]) -> Result<Signer, Problem> {
-        let signer = pem::parse(text).ok().and_then(|pem| Signer::from_der(pem.contents()));
+        let (text, ..) = encoding_rs::UTF_8.decode(text);
+        let signer = pem::parse(text.as_bytes()).ok().and_then(|pem| Signer::from_der(pem.contents()));
         signer.ok_or("it is not an Ed25519 private key in PEM".into())
     }
 
@@ -38,7 +41,12 @@ impl Signer {
         // So that an id is never taken for a flag.
         let thumbprint = public.thumbprint(ThumbprintHash::SHA256).ok()?.replace('-', "_");
         public.common.key_id = Some(thumbprint[..ID_LENGTH].into());
-        Some(Signer { private, public })
+        Some(Signer { private, public, issuer: None, audience: None })
+    }
+
+    /// Gives its tokens an `iss` and an `aud`.
+    pub fn naming(self, issuer: Option<String>, audience: Option<String>) -> Signer {
+        Signer { issuer, audience, ..self }
     }
 
     /// The private key, to be kept secret.
@@ -59,8 +67,14 @@ impl Signer {
     pub fn sign(&self, subject: &str, expires_at: SystemTime, grants: &[Grant]) -> Result<String, Problem> {
         let since = expires_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let exp = since.as_secs().saturating_add(u64::from(since.subsec_nanos() > 0)).into();
-        let claims =
-            Claims { sub: subject.into(), exp, nbf: None, runnel: grants.iter().map(Into::into).collect() };
+        let claims = Claims {
+            sub: subject.into(),
+            exp,
+            nbf: None,
+            iss: self.issuer.clone().into(),
+            aud: self.audience.clone().into(),
+            runnel: grants.iter().map(Into::into).collect(),
+        };
         claims.grants().map_err(Problem)?;
         let header = Header { kid: Some(self.id().into()), ..Header::new(Algorithm::EdDSA) };
         let token = jsonwebtoken::encode(&header, &claims, &self.private)

@@ -1,6 +1,6 @@
 //! Turns tokens into grants, by the keys in a file that may change.
 //!
-//! A file that can't be used changes nothing: the keys from before stay, and the log says so.
+//! A file that can't be used changes nothing: the keys from before stay, and the log and [`KeyFile`] say so.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -15,17 +15,28 @@ use runnel_proto::{Code, Error};
 
 use crate::claims::Claims;
 use crate::keys::Key;
-use crate::{Grants, KeySet, Problem};
+use crate::{Grants, KeySet, Problem, Realm};
 
 /// The longest token. It fits in a `Hello`, and in the headers that proxies pass.
 pub const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// How far ahead of this node's time an issuer's clock may be, for `nbf`. Expiry gets no such grace.
 const LEEWAY_MILLIS: u64 = 60_000;
 
+/// What has become of the file of keys as it was last seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyFile {
+    /// It can't be used, so earlier keys are in force.
+    pub is_refused: bool,
+    /// The signing keys that were skipped in the file that is in force.
+    pub skipped_keys: usize,
+}
+
 /// The public keys of a node.
 pub struct Verifier {
     path: PathBuf,
+    realm: Realm,
     keys: RwLock<Arc<Vec<Key>>>,
+    file: Mutex<KeyFile>,
     /// What the last look at the file gave, good or bad.
     seen: Mutex<Result<Vec<u8>, Problem>>,
     opened: Instant,
@@ -38,9 +49,41 @@ impl Verifier {
     pub fn open(path: impl Into<PathBuf>) -> Result<Verifier, Problem> {
         let path = path.into();
         let seen = read(&path);
-        let keys = parse(&seen).map_err(|problem| Problem(format!("{}: {problem}", path.display())))?;
-        let (keys, seen) = (RwLock::new(Arc::new(keys)), Mutex::new(seen));
-        Ok(Verifier { path, keys, seen, opened: Instant::now(), time_at_opening: AtomicU64::new(0) })
+        let in_file = |problem: &Problem| Problem(format!("{}: {problem}", path.display()));
+        let set = parse(&seen).map_err(|problem| in_file(&problem))?;
+        if let ([], [problem, ..]) = (&set.usable()[..], &set.skipped()[..]) {
+            return Err(in_file(&Problem(format!("it has no usable key: {problem}"))));
+        }
+        let verifier = Verifier {
+            path,
+            realm: Realm::default(),
+            keys: RwLock::default(),
+            file: Mutex::default(),
+            seen: Mutex::new(seen),
+            opened: Instant::now(),
+            time_at_opening: AtomicU64::new(0),
+        };
+        verifier.take(&set);
+        Ok(verifier)
+    }
+
+    /// Takes only the tokens of this realm.
+    pub fn within(self, realm: Realm) -> Verifier {
+        Verifier { realm, ..self }
+    }
+
+    /// For the metrics.
+    pub fn key_file(&self) -> KeyFile {
+        *self.file.lock()
+    }
+
+    fn take(&self, set: &KeySet) {
+        let skipped = set.skipped();
+        for problem in &skipped {
+            tracing::warn!(file = %self.path.display(), "{problem}");
+        }
+        *self.keys.write() = Arc::new(set.usable());
+        *self.file.lock() = KeyFile { is_refused: false, skipped_keys: skipped.len() };
     }
 
     /// Has tokens judged by this time of day, which was right `at` that moment, and no longer by the wall clock.
@@ -66,14 +109,14 @@ impl Verifier {
         *seen = now;
         let file = self.path.display();
         match parse(&seen) {
-            Ok(keys) => {
-                let ids: Vec<&str> = keys.iter().map(|key| key.id.as_str()).collect();
-                tracing::info!(%file, ?ids, "the token keys have changed");
-                *self.keys.write() = Arc::new(keys);
+            Ok(set) => {
+                tracing::info!(%file, ids = ?set.ids(), "the token keys have changed");
+                self.take(&set);
                 true
             }
             Err(problem) => {
                 tracing::error!(%file, "keeping the old token keys, since the file can't be used: {problem}");
+                self.file.lock().is_refused = true;
                 false
             }
         }
@@ -112,10 +155,17 @@ impl Verifier {
         }
         let header = jsonwebtoken::decode_header(token).map_err(|_| "it is not a signed JSON Web Token")?;
         let keys = self.keys.read().clone();
-        let key = keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
-        let key = key.ok_or("its `kid` is not among this node's --token-keys")?;
-        let decoded = jsonwebtoken::decode::<Claims>(token, &key.public, &key.rules);
-        let claims = decoded.map_err(|error| explain(error.kind()))?.claims;
+        // Several keys may have one `kid`, usually each for another algorithm.
+        let mut outcome = Err("its `kid` is not among the usable keys of this node's --token-keys");
+        for key in keys.iter().filter(|key| Some(&key.id) == header.kid.as_ref()) {
+            let decoded = jsonwebtoken::decode::<Claims>(token, &key.public, &key.rules);
+            outcome = decoded.map(|decoded| (key, decoded.claims)).map_err(|error| explain(error.kind()));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        let (key, claims) = outcome?;
+        self.realm.check(&claims)?;
         let not_before = claims.nbf.as_ref().and_then(serde_json::Number::as_f64).unwrap_or(0.0);
         if (not_before * 1_000.0) as u64 > self.now() + LEEWAY_MILLIS {
             return Err("its `nbf` is yet to come".into());
@@ -148,15 +198,14 @@ fn read(path: &std::path::Path) -> Result<Vec<u8>, Problem> {
     std::fs::read(path).map_err(|error| Problem(error.to_string()))
 }
 
-fn parse(text: &Result<Vec<u8>, Problem>) -> Result<Vec<Key>, Problem> {
-    KeySet::parse(text.as_ref().map_err(Problem::clone)?)?.usable()
+fn parse(text: &Result<Vec<u8>, Problem>) -> Result<KeySet, Problem> {
+    KeySet::parse(text.as_ref().map_err(Problem::clone)?)
 }
 
 /// The library's own words could quote the token.
 fn explain(kind: &ErrorKind) -> &'static str {
     match kind {
         ErrorKind::InvalidAlgorithm => "its algorithm is not its key's",
-        ErrorKind::InvalidAudience => "its `aud` does not include `runnel`",
         ErrorKind::Json(_) | ErrorKind::MissingRequiredClaim(_) | ErrorKind::InvalidClaimFormat(_) => {
             "it needs the claims `sub`, `exp` and `runnel`, as in docs/security.md"
         }

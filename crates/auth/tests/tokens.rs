@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair};
+use aws_lc_rs::rand::SystemRandom;
+use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPair, RSA_PKCS1_SHA256};
 use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use base64::prelude::{BASE64_URL_SAFE, BASE64_URL_SAFE_NO_PAD as BASE64};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
-use runnel_auth::{Action, Grant, KeySet, Names, Scope, Signer, Verifier};
+use runnel_auth::{Action, Grant, KeySet, Names, Realm, Scope, Signer, Verifier};
 use runnel_proto::Code;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -75,6 +76,11 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
     assert_eq!(outcome("exp", json!(FAR as f64 + 0.5)), Ok(FAR * 1_000));
     let in_group = json!([{"action": "consume", "topic": "t", "prefix": "", "group": "g"}]);
     assert_eq!(outcome("runnel", in_group), Ok(FAR * 1_000));
+    for names in [json!({"prefix": "alice/"}), json!({"prefix": "eu-"}), json!({"starts_with": "alice"})] {
+        let mut grant = names;
+        (grant["action"], grant["topic"]) = ("send".into(), "t".into());
+        assert_eq!(outcome("runnel", json!([grant])), Ok(FAR * 1_000));
+    }
     assert_eq!(outcome("exp", json!(1)), Err(Code::TokenExpired));
     for (name, value) in [
         ("exp", Value::Null),
@@ -86,6 +92,9 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
         ("nbf", json!(FAR)),
         ("runnel", Value::Null),
         ("runnel", json!([])),
+        ("runnel", json!([{"action": "send", "topic": "t", "prefix": "alice"}])),
+        ("runnel", json!([{"action": "send", "topic": "t", "prefix": "users/zoë"}])),
+        ("runnel", json!([{"action": "send", "topic": "t", "prefix": "a/", "starts_with": "a"}])),
         ("runnel", json!([{"action": "send", "topic": "t"}])),
         ("runnel", json!([{"action": "send", "topic": "", "prefix": ""}])),
         ("runnel", json!([{"action": "send", "topic": "t", "prefix": "", "channel": "a"}])),
@@ -117,16 +126,17 @@ fn a_bad_file_keeps_the_old_keys_and_a_good_one_withdraws_them() {
         new.to_pem(),
         json!({"keys": [{"kty": "oct", "kid": "a", "k": "c2VjcmV0"}]}).to_string(),
         keys_of(&new).replace("\"x\"", "\"d\": \"c2VjcmV0\", \"x\""),
-        keys_of(&new).replace("EdDSA", "HS256"),
-        keys_of(&new).replace("kid", "other"),
+        json!({"keys": [{"kty": "AKP", "kid": "a", "alg": "ML-DSA-44", "pub": "AA", "priv": "AA"}]})
+            .to_string(),
     ] {
         std::fs::write(&file, &bad).unwrap();
         assert!(!verifier.reload() && Verifier::open(file.path()).is_err(), "{bad}");
         assert_eq!(verifier.confirm(&grants), Ok(()));
+        assert!(verifier.key_file().is_refused);
     }
     // Another key under the same id is another key.
     std::fs::write(&file, keys_of(&new).replace(new.id(), old.id())).unwrap();
-    assert!(verifier.reload() && !verifier.reload());
+    assert!(verifier.reload() && !verifier.reload() && !verifier.key_file().is_refused);
     assert!(verifier.confirm(&grants).is_err() && verifier.verify(&token_of(&old)).is_err());
 }
 
@@ -140,4 +150,98 @@ fn a_token_expires_by_the_time_that_the_node_has_told() {
     assert_eq!(verifier.verify(&token).unwrap_err().code(), Code::TokenExpired);
     verifier.set_time(500_000_000, Instant::now());
     assert!(verifier.verify(&old_token).is_ok());
+}
+
+fn public_key_of(signer: &Signer) -> Value {
+    serde_json::from_str::<Value>(&keys_of(signer)).unwrap()["keys"][0].take()
+}
+
+fn with(mut key: Value, name: &str, value: Value) -> Value {
+    key[name] = value;
+    key
+}
+
+#[test]
+fn a_key_that_cannot_be_used_is_skipped_and_keeps_no_withdrawn_one() {
+    let [old, new, other] = [(); 3].map(|()| Signer::generate());
+    let unusable = |name, value| with(public_key_of(&other), name, value);
+    let modulus = |bytes| BASE64.encode(vec![0xc1; bytes]);
+    for (key, skipped_keys) in [
+        (json!({"kty": "EC", "crv": "P-521", "kid": "a", "x": "AA", "y": "AA"}), 1),
+        (json!({"kty": "EC", "crv": "secp256k1", "kid": "a", "x": "AA", "y": "AA"}), 1),
+        (json!({"kty": "AKP", "alg": "ML-DSA-44", "kid": "a", "pub": "AA"}), 1),
+        (json!({"kty": "RSA", "alg": "RSA-OAEP-256", "kid": "a", "n": modulus(256), "e": "AQAB"}), 1),
+        (json!({"kty": "RSA", "kid": "a", "n": modulus(128), "e": "AQAB"}), 1),
+        (json!("no key"), 1),
+        (unusable("alg", json!("HS256")), 1),
+        (unusable("kid", Value::Null), 1),
+        (unusable("use", json!("enc")), 0),
+        (unusable("key_ops", json!(["encrypt"])), 0),
+    ] {
+        let (file, verifier) = verifier_of(&keys_of(&old));
+        std::fs::write(&file, json!({"keys": [key, public_key_of(&new)]}).to_string()).unwrap();
+        assert!(verifier.reload() && Verifier::open(file.path()).is_ok(), "{key}");
+        let verdicts = [&old, &other, &new].map(|signer| verifier.verify(&token_of(signer)).is_ok());
+        assert_eq!(
+            (verdicts, verifier.key_file().skipped_keys),
+            ([false, false, true], skipped_keys),
+            "{key}"
+        );
+
+        std::fs::write(&file, json!({"keys": [key]}).to_string()).unwrap();
+        assert!(verifier.reload() && verifier.verify(&token_of(&new)).is_err(), "{key}");
+        assert_eq!(Verifier::open(file.path()).is_err(), skipped_keys > 0, "{key}");
+    }
+}
+
+#[test]
+fn keys_work_as_providers_really_spell_them() {
+    let pair = aws_lc_rs::rsa::KeyPair::generate(aws_lc_rs::rsa::KeySize::Rsa2048).unwrap();
+    let parts = aws_lc_rs::rsa::PublicKeyComponents::<Vec<u8>>::from(pair.public_key());
+    let claims =
+        json!({"sub": "bob", "exp": FAR, "runnel": [{"action": "admin", "topic": "*", "prefix": ""}]});
+    let text =
+        [json!({"alg": "RS256", "kid": "a"}), claims].map(|it| BASE64.encode(it.to_string())).join(".");
+    let mut signature = vec![0; pair.public_modulus_len()];
+    pair.sign(&RSA_PKCS1_SHA256, &SystemRandom::new(), text.as_bytes(), &mut signature).unwrap();
+    let token = format!("{text}.{}", BASE64.encode(signature));
+
+    let key = json!({"kty": "RSA", "kid": "a", "n": BASE64.encode(&parts.n), "e": BASE64.encode(&parts.e)});
+    for keys in [
+        vec![with(key.clone(), "n", BASE64_URL_SAFE.encode(&parts.n).into())],
+        vec![with(key.clone(), "n", BASE64.encode([&[0], &parts.n[..]].concat()).into())],
+        vec![with(key.clone(), "key_ops", json!(["verify"]))],
+        ["PS256", "RS256", "RS512"].map(|algorithm| with(key.clone(), "alg", algorithm.into())).into(),
+    ] {
+        assert!(verifier_of(&json!({"keys": keys}).to_string()).1.verify(&token).is_ok(), "{keys:?}");
+    }
+    let signer = Signer::generate();
+    assert!(verifier_of(&keys_of(&signer).replace("EdDSA", "Ed25519")).1.verify(&token_of(&signer)).is_ok());
+}
+
+#[test]
+fn files_of_keys_may_begin_with_a_byte_order_mark() {
+    let signer = Signer::generate();
+    let utf_8 = |text: String| format!("\u{feff}{text}").into_bytes();
+    let utf_16 = |text: String| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for save in [utf_8 as fn(String) -> Vec<u8>, utf_16] {
+        assert_eq!(KeySet::parse(&save(keys_of(&signer))).unwrap().ids(), [signer.id()]);
+        assert_eq!(Signer::from_pem(&save(signer.to_pem())).unwrap().id(), signer.id());
+    }
+}
+
+#[test]
+fn a_realm_requires_its_issuer_and_its_audience() {
+    let key = Signer::generate();
+    let realm = Realm { issuers: vec!["login".into(), "ops".into()], audiences: vec!["production".into()] };
+    let verifier = verifier_of(&keys_of(&key)).1.within(realm);
+    let is_taken = |issuer: Option<&str>, audience: Option<&str>| {
+        let signer = Signer::from_pem(key.to_pem().as_bytes()).unwrap();
+        verifier.verify(&token_of(&signer.naming(issuer.map(Into::into), audience.map(Into::into)))).is_ok()
+    };
+    assert!(is_taken(Some("login"), Some("production")) && is_taken(Some("ops"), Some("production")));
+    assert!(!is_taken(None, Some("production")) && !is_taken(Some("other"), Some("production")));
+    assert!(
+        [None, Some("runnel"), Some("staging")].into_iter().all(|audience| !is_taken(Some("ops"), audience))
+    );
 }

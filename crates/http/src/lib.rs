@@ -23,8 +23,8 @@ use axum::routing::get;
 use axum::{Extension, Router, http::StatusCode};
 use runnel_auth::Verifier;
 use runnel_node::Vitals;
+use runnel_tls::Credentials;
 use rustix::event::{PollFd, PollFlags};
-use tokio_rustls::rustls::ServerConfig;
 
 use listener::{Phase, Roster};
 use problem::Problem;
@@ -52,7 +52,7 @@ pub struct Config {
     /// How streams and the console reach the cluster.
     pub client: runnel_client::Builder,
     /// With this, it speaks only HTTPS.
-    pub tls: Option<Arc<ServerConfig>>,
+    pub tls: Option<Arc<Credentials>>,
     /// With these, streams need a token, and the console and the metrics an admin's.
     pub token_keys: Option<Arc<Verifier>>,
     /// The metrics need none even then.
@@ -82,7 +82,10 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
             std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(threads).thread_name("http").enable_all().build()?.block_on(async {
-            let (listener, tls) = (tokio::net::TcpListener::from_std(listener)?, config.tls.clone());
+            let (listener, tls) = (
+                tokio::net::TcpListener::from_std(listener)?,
+                config.tls.as_ref().map(Credentials::web_server_config),
+            );
             listener::serve(listener, tls, routes(Arc::new(config), roster.clone()), roster).await;
             // The requests that are under way need the runtime.
             std::future::pending::<io::Result<()>>().await

@@ -14,6 +14,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
+use runnel_auth::KeyFile;
 use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::{Cluster, NodeStatus, ReplicaRole, ReplicaStatus};
 use runnel_proto::timing::BOUNDS;
@@ -116,6 +117,8 @@ struct Scrape {
     disk: Option<(f64, f64)>,
     stream_requests: BTreeMap<u16, u64>,
     http: Figures,
+    key_file: KeyFile,
+    has_refused_tls_files: bool,
 }
 
 pub async fn scrape(
@@ -127,6 +130,8 @@ pub async fn scrape(
     config.vitals.probe_shards();
     let (state, status) = probes::look(&config.vitals).await;
     let cluster = config.vitals.cluster();
+    let key_file = config.token_keys.as_ref().map(|keys| keys.key_file()).unwrap_or_default();
+    let has_refused_tls_files = config.tls.as_ref().is_some_and(|tls| tls.has_refused_files());
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
     registry.register_collector(Box::new(Scrape {
@@ -136,6 +141,8 @@ pub async fn scrape(
         disk,
         stream_requests: tally.by_status(),
         http: roster.figures(),
+        key_file,
+        has_refused_tls_files,
     }));
     text::encode(&mut page, &registry).expect("a string takes anything");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
@@ -166,6 +173,18 @@ impl Collector for Scrape {
             unwritten_bytes as f64,
         )?;
         page.counter("http_cuts", "Answers given up because their callers did not read.", cuts)?;
+        let refused = [("token_keys", self.key_file.is_refused), ("tls", self.has_refused_tls_files)];
+        page.gauges(
+            "file_refused",
+            "1 while the node can't use this file, and goes on with what it had read before.",
+            "file",
+            refused.map(|(file, is_refused)| (file, f64::from(is_refused))),
+        )?;
+        page.gauge(
+            "skipped_token_keys",
+            "Signing keys in the file that it can't use.",
+            self.key_file.skipped_keys as f64,
+        )?;
         if let Some((size, free)) = self.disk {
             page.gauge("disk_size_bytes", "The size of the data folder's file system.", size)?;
             page.gauge("disk_free_bytes", "What is free of it.", free)?;

@@ -30,7 +30,7 @@ enum Command {
     /// Start a cluster on this machine, each node its own process
     Dev(dev::Args),
     /// Run one node
-    Serve(serve::Args),
+    Serve(Box<serve::Args>),
     /// Convert a stopped node's data folder from disk format 2
     Migrate(migrate::Args),
     /// Write a portable backup from stopped nodes' folders, or from one node's snapshot
@@ -62,7 +62,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Dev(args) => dev::run(args)?,
-        Command::Serve(args) => serve::run(args)?,
+        Command::Serve(args) => serve::run(*args)?,
         Command::Migrate(args) => migrate::run(args)?,
         Command::Backup(args) => return backup::back_up(args),
         Command::Restore(args) => backup::restore(args)?,

@@ -13,7 +13,7 @@ use std::{env, fs};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
-use runnel_auth::Verifier;
+use runnel_auth::{Realm, Verifier};
 use runnel_client::{Client, Tls};
 use runnel_core::config::PerConnection;
 use runnel_node::Limits;
@@ -126,6 +126,26 @@ pub struct Settings {
     /// Let in only clients with an access token that one of these keys has signed. Read again when it changes
     #[arg(long, env = "RUNNEL_TOKEN_KEYS", value_name = "FILE", value_parser = any_path, help_heading = "Security")]
     pub token_keys: Option<PathBuf>,
+    // These keep out tokens that the same keys have signed for another cluster. They are off because only the operator
+    // knows the names. Turn them on if the keys sign anything else, as an identity provider's do (journal 1363).
+    /// Take only tokens whose `iss` is one of these
+    #[arg(
+        long,
+        env = "RUNNEL_TOKEN_ISSUER",
+        value_name = "A,B",
+        value_delimiter = ',',
+        help_heading = "Security"
+    )]
+    pub token_issuer: Vec<String>,
+    /// Take only tokens whose `aud` includes one of these [default: no `aud`, or `runnel`]
+    #[arg(
+        long,
+        env = "RUNNEL_TOKEN_AUDIENCE",
+        value_name = "A,B",
+        value_delimiter = ',',
+        help_heading = "Security"
+    )]
+    pub token_audience: Vec<String>,
     /// The most clients [default: 50000]
     #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     pub max_connections: Option<usize>,
@@ -220,7 +240,12 @@ impl Settings {
 
     fn verifier(&self) -> Result<Option<Arc<Verifier>>> {
         let file = self.token_keys.as_ref().filter(|path| !path.as_os_str().is_empty());
-        Ok(file.map(Verifier::open).transpose().context("reading --token-keys")?.map(Arc::new))
+        let given = |names: &[String]| names.iter().filter(|name| !name.is_empty()).cloned().collect();
+        let realm = Realm { issuers: given(&self.token_issuer), audiences: given(&self.token_audience) };
+        let is_open = realm.issuers.is_empty() && realm.audiences.is_empty();
+        anyhow::ensure!(file.is_some() || is_open, "--token-issuer and --token-audience need --token-keys");
+        let verifier = file.map(Verifier::open).transpose().context("reading --token-keys")?;
+        Ok(verifier.map(|verifier| Arc::new(verifier.within(realm))))
     }
 
     fn per_connection(&self) -> PerConnection {
@@ -279,6 +304,16 @@ impl Settings {
             tls_ca: self.tls_ca.or(fallback.tls_ca),
             tls_node_name: self.tls_node_name.or(fallback.tls_node_name),
             token_keys: self.token_keys.or(fallback.token_keys),
+            token_issuer: if self.token_issuer.iter().all(String::is_empty) {
+                fallback.token_issuer
+            } else {
+                self.token_issuer
+            },
+            token_audience: if self.token_audience.iter().all(String::is_empty) {
+                fallback.token_audience
+            } else {
+                self.token_audience
+            },
             max_attachments: self.max_attachments.or(fallback.max_attachments),
             max_waiting_calls: self.max_waiting_calls.or(fallback.max_waiting_calls),
             max_session_bytes: self.max_session_bytes.or(fallback.max_session_bytes),
@@ -343,7 +378,7 @@ fn serve_http(
         open_metrics: settings.open_metrics,
         max_connections: settings.max_http_connections.unwrap_or(DEFAULT_HTTP_CONNECTIONS) as usize,
         stop,
-        tls: node.tls.as_ref().map(Credentials::web_server_config),
+        tls: node.tls.clone(),
     };
     let is_guarded = config.tls.is_some() && config.token_keys.is_some();
     if !is_guarded && !listener.local_addr()?.ip().to_canonical().is_loopback() {

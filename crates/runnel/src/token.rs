@@ -6,8 +6,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use runnel_auth::{Action, Grant, KeySet, Names, Signer};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use runnel_auth::{Action, Grant, KeySet, Names, Signer, ends_with_separator};
 use runnel_proto::name::DEFAULT;
 
 use crate::output::say;
@@ -81,15 +81,24 @@ struct Create {
     /// In this topic, or in all with '*'. May be repeated
     #[arg(long, short, default_value = DEFAULT)]
     topic: Vec<String>,
-    /// Only on the channels whose names start so. May be repeated
+    /// Only on the channels whose names start with this, which ends with a separator such as `/`. May be repeated
     #[arg(long)]
     prefix: Vec<String>,
+    /// As --prefix, but it may end anywhere, so `alice` covers `alice2`. May be repeated
+    #[arg(long, value_name = "TEXT")]
+    starts_with: Vec<String>,
     /// Only on this channel. May be repeated
     #[arg(long)]
     channel: Vec<String>,
     /// Let it consume only for this group, instead of all. May be repeated
     #[arg(long, conflicts_with = "admin")]
     group: Vec<String>,
+    /// Its `iss`, for nodes with --token-issuer
+    #[arg(long, value_name = "NAME")]
+    issuer: Option<String>,
+    /// Its `aud`, for nodes with --token-audience
+    #[arg(long, value_name = "NAME")]
+    audience: Option<String>,
     /// How long it is good for
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = crate::units::parse_finite_duration)]
     expires: Duration,
@@ -111,17 +120,31 @@ pub fn run(Args { command }: Args) -> Result<()> {
             ensure!(keys.remove(&id), "there is no key {id}; there are: {}", keys.ids().join(", "));
             public.write(&keys)
         }
-        Command::Keys(public) => public.read()?.ids().into_iter().try_for_each(|id| say!("{id}")),
+        Command::Keys(public) => {
+            let keys = public.read()?;
+            keys.skipped().iter().for_each(|problem| eprintln!("warning: {problem}"));
+            keys.ids().into_iter().try_for_each(|id| say!("{id}"))
+        }
         Command::Create(create) => {
             // An unset variable in a script must not turn one user's token into everyone's.
             ensure!(
                 !create.prefix.contains(&String::new()),
                 "--prefix is empty; leave it out for all channels"
             );
+            ensure!(
+                !create.starts_with.contains(&String::new()),
+                "--starts-with is empty; leave it out for all channels"
+            );
+            if let Some(prefix) = create.prefix.iter().find(|prefix| !ends_with_separator(prefix)) {
+                bail!(
+                    "--prefix {prefix} would also cover {prefix}2; end it with a separator such as `/`, or use --starts-with"
+                );
+            }
             ensure!(create.consume || create.group.is_empty(), "--group limits only --consume");
             let expires_at =
                 SystemTime::now().checked_add(create.expires).context("--expires is too long")?;
-            let token = create.private.read()?.sign(&create.subject, expires_at, &create.grants());
+            let signer = create.private.read()?.naming(create.issuer.clone(), create.audience.clone());
+            let token = signer.sign(&create.subject, expires_at, &create.grants());
             say!("{}", token.context("making the token")?)
         }
     }
@@ -129,7 +152,8 @@ pub fn run(Args { command }: Args) -> Result<()> {
 
 impl Create {
     fn grants(&self) -> Vec<Grant> {
-        let (prefixes, channels) = (self.prefix.iter().cloned(), self.channel.iter().cloned());
+        let (prefixes, channels) =
+            (self.prefix.iter().chain(&self.starts_with).cloned(), self.channel.iter().cloned());
         let mut names: Vec<Names> = prefixes.map(Names::Prefix).chain(channels.map(Names::Channel)).collect();
         names.extend(names.is_empty().then(|| Names::Prefix(String::new())));
         let mut actions = vec![(self.send, Action::Send, None), (self.read, Action::Read, None)];

@@ -22,6 +22,7 @@ use rcgen::{
 };
 use rustls::pki_types::ServerName;
 
+use crate::pem::text;
 use crate::{Error, Files, NODE_NAME, pem};
 
 /// No node's certificate may be made for longer.
@@ -195,10 +196,6 @@ fn parameters(name: &str, life: Duration) -> CertificateParams {
     let now = time::OffsetDateTime::from(SystemTime::now());
     (parameters.not_before, parameters.not_after) = (now - BACKDATED, now + life.min(AUTHORITY_LIFE));
     parameters
-}
-
-fn text(file: &Path) -> Result<String, Error> {
-    fs::read_to_string(file).map_err(|error| Error::new(file, error))
 }
 
 fn write(file: &Path, text: &str, mode: u32) -> Result<(), Error> {

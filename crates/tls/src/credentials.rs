@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -61,6 +62,7 @@ pub struct Credentials {
     files: Files,
     node_name: ServerName<'static>,
     current: RwLock<Arc<Loaded>>,
+    has_refused_files: AtomicBool,
 }
 
 struct Loaded {
@@ -78,7 +80,8 @@ impl Credentials {
         let node_name = ServerName::try_from(files.node_name.clone())
             .map_err(|_| Error::new(files.node_name.as_ref(), "the node name must be a DNS name"))?;
         let current = RwLock::new(Arc::new(Loaded::new(&files, files.read()?, &node_name)?));
-        let credentials = Arc::new(Credentials { files, node_name, current });
+        let credentials =
+            Arc::new(Credentials { files, node_name, current, has_refused_files: false.into() });
         let followed = Arc::downgrade(&credentials);
         let thread = std::thread::Builder::new().name("certificates".into());
         thread
@@ -121,6 +124,11 @@ impl Credentials {
     pub fn is_node(&self, connection: &ServerConnection) -> bool {
         let shown = connection.peer_certificates().and_then(<[_]>::first);
         !connection.is_handshaking() && shown.is_some_and(|shown| has_name(shown, &self.node_name))
+    }
+
+    /// Whether the files can't be used as they are, so that earlier ones are in force.
+    pub fn has_refused_files(&self) -> bool {
+        self.has_refused_files.load(Relaxed)
     }
 
     fn take_up(&self, contents: Contents) -> Result<(), Error> {
@@ -172,6 +180,7 @@ fn watch(credentials: Weak<Credentials>) {
                 complained = problem;
             }
         }
+        credentials.has_refused_files.store(complained.is_some(), Relaxed);
         drop(credentials);
         std::thread::sleep(LOOK_EVERY);
     }

@@ -8,6 +8,7 @@ nodes have had time to accept it.
 from __future__ import annotations
 
 import asyncio
+import functools
 import inspect
 import logging
 import math
@@ -40,7 +41,7 @@ def source_of(option: TokenOption) -> str | Provider:
         file = os.environ.get("RUNNEL_TOKEN_FILE")
         option = Path(file) if file else os.environ.get("RUNNEL_TOKEN", "")
     if isinstance(option, os.PathLike):
-        return Path(option).read_text
+        return functools.partial(Path(option).read_text, encoding="utf-8-sig")
     return option.strip() if isinstance(option, str) else option
 
 

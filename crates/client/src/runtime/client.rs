@@ -97,7 +97,10 @@ impl Builder {
         self.token_provider(move || {
             let path = path.clone();
             async move {
-                tokio::fs::read_to_string(&path).await.map_err(|error| format!("{}: {error}", path.display()))
+                let bytes =
+                    tokio::fs::read(&path).await.map_err(|error| format!("{}: {error}", path.display()));
+                // As its byte-order mark says, if it has one.
+                bytes.map(|bytes| encoding_rs::UTF_8.decode(&bytes).0.into_owned())
             }
         })
     }

@@ -249,3 +249,36 @@ async fn a_subject_that_asks_for_much_and_awaits_none_of_it_keeps_no_other_from_
     expect(200, http, &format!("GET {modest}"), &[], "");
     assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_metrics_show_a_file_of_keys_or_certificates_while_it_is_refused() {
+    let (guarded, http) = guarded();
+    let admin = format!("Bearer {}", guarded.token("ops", &[on_prefix(Action::Admin, "*", "")]));
+    let shows =
+        |line: &str| expect(200, http, "GET /metrics", &[("Authorization", &admin)], "").body.contains(line);
+    let own = guarded.cluster.certificates().join(guarded.cluster.address(NodeId(1)).ip().to_string());
+    for (label, file) in [("token_keys", guarded.keys_file()), ("tls", own.join("node.pem"))] {
+        let sound = std::fs::read(&file).unwrap();
+        for (contents, value) in [(&b"half"[..], 1), (&sound, 0)] {
+            std::fs::write(&file, contents).unwrap();
+            let line = format!("runnel_file_refused{{file=\"{label}\"}} {value}");
+            until(&line, async || shows(&line)).await;
+        }
+    }
+}
+
+#[test]
+fn a_producer_that_is_ahead_of_the_pace_for_arrays_waits_and_is_not_refused() {
+    let (guarded, http) = guarded();
+    let token = format!("Bearer {}", guarded.token("model", &[on_prefix(Action::Send, "streams", "")]));
+    let headers = [("Authorization", &token[..]), ("Content-Type", "application/json")];
+    // With this name, 7,000 digits take almost 2 s of the pace and are one append, and 10,001 are stored in parts.
+    let path = format!("/v1/stream/{}", "n".repeat(255));
+    expect(201, http, &format!("PUT {path}"), &headers, "");
+    for (seq, digits) in [7_000, 7_000, 7_000, 10_001].into_iter().enumerate() {
+        let seq = seq.to_string();
+        let producer = [("Producer-Id", "model"), ("Producer-Epoch", "0"), ("Producer-Seq", &seq)];
+        let array = format!("[{}1]", "1,".repeat(digits - 1));
+        expect(200, http, &format!("POST {path}"), &[&headers[..], &producer].concat(), &array);
+    }
+}

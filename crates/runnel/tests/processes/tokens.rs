@@ -149,6 +149,8 @@ async fn commands_take_a_token_from_a_flag_a_variable_or_a_file() {
     run(&mut of("cluster status --token-file ops")).await.ok();
     assert!(!run(of("send --help").env("RUNNEL_TOKEN", &alice)).await.ok().contains(alice.trim()));
     run(&mut of("token create alice --send --prefix ''")).await.failed(1, "--prefix is empty");
+    run(&mut of("token create alice --send --prefix alice")).await.failed(1, "would also cover alice2");
+    run(&mut of("token create alice --send --starts-with alice")).await.ok();
     run(&mut of("serve --data never --token-keys signing-key.pem")).await.failed(1, "not a JSON Web Key Set");
 }
 
@@ -226,5 +228,31 @@ async fn the_most_verbose_logs_have_no_token_key_or_message() {
         for form in [start, &in_hex, format!("{bytes:?}").trim_matches(['[', ']'])] {
             assert!(!log.contains(form), "{form} is in:\n{log}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_takes_only_its_issuer_s_tokens_for_its_audience() {
+    let guarded = Guarded::start(1, &["--token-issuer=login,ops", "--token-audience=production"]);
+    let send_with = async |flags: &str| {
+        let token = run(&mut command(&guarded, &format!("token create alice --send {flags}"))).await.ok();
+        run(command(&guarded, "send chat hi").env("RUNNEL_TOKEN", token)).await
+    };
+    send_with("--issuer ops --audience production").await.ok();
+    send_with("--audience production").await.failed(3, "--token-issuer");
+    send_with("--issuer ops --audience staging").await.failed(3, "--token-audience");
+    run(&mut runnel("serve --data never --token-issuer ops")).await.failed(1, "need --token-keys");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_file_and_an_authority_may_begin_with_a_byte_order_mark() {
+    let guarded = Guarded::start(1, &[]);
+    let authority = fs::read_to_string(guarded.cluster.certificates().join("ca.pem")).unwrap();
+    let utf_16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for save in [|text: &str| Vec::from(text), utf_16] {
+        for (file, text) in [("token", &guarded.token("alice", &talk(""))), ("authority", &authority)] {
+            fs::write(guarded.folder.path().join(file), save(&format!("\u{feff}{text}\r\n"))).unwrap();
+        }
+        run(&mut command(&guarded, "send chat hi --token-file token --tls-ca authority")).await.ok();
     }
 }
