@@ -5,7 +5,7 @@ import { hostname } from "node:os";
 import { Admin } from "./admin.js";
 import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
-import { Dialer, splitAddress } from "./dialer.js";
+import { Dialer, parseClusterId, splitAddress } from "./dialer.js";
 import { Engine } from "./engine.js";
 import { Refused, attempt, handled, ignore } from "./errors.js";
 import type { History } from "./history.js";
@@ -37,6 +37,7 @@ import type * as wire from "./wire/runnel.js";
 const DEFAULT_SERVERS = "127.0.0.1:7400";
 
 const CLIENT_OPTIONS = [
+  "cluster",
   "name",
   "timeout",
   "window",
@@ -56,6 +57,11 @@ const CHANNEL_FOLLOW_OPTIONS = [...FOLLOW_OPTIONS, "topic"];
 export type Servers = string | readonly string[];
 
 export interface ClientOptions extends TlsOptions, TokenOptions {
+  /**
+   * The id of the only cluster to speak to, as `runnel cluster status` shows it. Default `$RUNNEL_CLUSTER`, or
+   * else the first cluster that answers.
+   */
+  cluster?: string;
   /** What `inspect` shows for the channels that this client holds. The default is `PID@HOST`. */
   name?: string;
   /** How many milliseconds a call may take, unless it is given its own. Default 10,000. */
@@ -147,7 +153,8 @@ export class Client implements AsyncDisposable {
     if (!addresses.length) throw new Refused("BAD_REQUEST", "name at least one server, as host:port");
     addresses.forEach(splitAddress);
     limits.name("a client's name", name, 0);
-    const dialer = new Dialer(name || `${process.pid}@${hostname().slice(0, 60)}`, Tls.of(options));
+    const shownAs = name || `${process.pid}@${hostname().slice(0, 60)}`;
+    const dialer = new Dialer(shownAs, Tls.of(options), parseClusterId(options.cluster));
     this.#engine = new Engine(
       {
         servers: addresses,

@@ -60,6 +60,8 @@ export class Connection {
   isRelayed = false;
   isEstablished = false;
   isWelcomed = false;
+  /** The node has said that a restore has replaced the client's cluster. */
+  isClusterReplaced = false;
   isClosed = false;
   /** Set before each sweep if the node owes an answer. */
   isAwaited = false;
@@ -166,7 +168,10 @@ export class Connection {
       return this.close(new Refused("BAD_FRAME", "the bytes received are not a Runnel frame"));
     }
     for (const { kind } of events) {
-      if (kind?.$case === "fatal") this.close(new Refused(kind.value.code, kind.value.message));
+      if (kind?.$case === "fatal") {
+        this.isClusterReplaced = kind.value.replacedBy !== undefined;
+        this.close(new Refused(kind.value.code, kind.value.message));
+      }
       if (this.isClosed) return;
       if (kind) this.#owner.handleEvent(this, kind);
     }

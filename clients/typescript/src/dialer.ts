@@ -21,6 +21,14 @@ export function splitAddress(address: string): { host: string; port: number } {
   return { host, port: Number(port) };
 }
 
+/** Reads an id as `runnel cluster status` shows it. An empty one gives 0. */
+export function parseClusterId(text: string = process.env.RUNNEL_CLUSTER ?? ""): bigint {
+  if (typeof text !== "string" || !/^((?!0{16})[0-9a-f]{16})?$/i.test(text)) {
+    throw new Refused("BAD_REQUEST", `"${text}" is not a cluster's id, which is 16 hexadecimal digits`);
+  }
+  return BigInt(`0x0${text}`);
+}
+
 /** 16 random bytes. The time is mixed in, since copies of a machine may draw the same random numbers. */
 export function newClientId(): Buffer {
   const time = `${Date.now()} ${process.hrtime.bigint()}`;
@@ -47,6 +55,8 @@ export class Dialer {
   constructor(
     readonly name = "",
     private readonly tls?: Tls,
+    /** The only cluster that the client may speak to, or 0. */
+    private readonly clusterId = 0n,
   ) {}
 
   /** Looks the name up each time. */
@@ -70,7 +80,7 @@ export class Dialer {
     return {
       client,
       name,
-      clusterId: cluster?.id ?? 0n,
+      clusterId: cluster?.id ?? this.clusterId,
       clusterVersion: cluster?.version ?? 0n,
       accessToken,
       relayTo,

@@ -47,6 +47,8 @@ export class Engine implements Owner {
   readonly nodes: Nodes;
   readonly pools = new Set<{ learn(description: Description): void; leave(failure?: Refused): void }>();
   isRunning = true;
+  /** Why calls are refused once the client is no longer running. */
+  closedBy: wire.Code = "CLOSED";
   lastMember = 0n;
   readonly isolation = new Isolation();
   readonly #sessions = new Map<number, Session>();
@@ -65,6 +67,7 @@ export class Engine implements Owner {
   readonly #queued = { calls: 0, follows: 0 };
   #queuedBytes = 0;
   #stuckSweeps = 0;
+  #wrongClusterRefusals = 0;
   /** A node has been asked for a newer description since the last sweep. */
   #hasAsked = false;
 
@@ -96,7 +99,7 @@ export class Engine implements Owner {
     tape?: Tape,
   ): Promise<T> {
     const delay = limits.timeout(timeout);
-    if (!this.isRunning) throw new Refused("CLOSED");
+    if (!this.isRunning) throw new Refused(this.closedBy);
     if (signal?.aborted) throw abortedUnsent(signal);
     const key = call.kind.$case === "send" || call.kind.$case === "append" ? keyOf(call.wire) : undefined;
     const refused = key && this.#pipelines.refuseIfBlocked(key);
@@ -159,7 +162,7 @@ export class Engine implements Owner {
       clearTimeout(timer);
     }
     if (signal?.aborted) throw abortedUnsent(signal);
-    if (!this.isRunning) throw new Refused("CLOSED");
+    if (!this.isRunning) throw new Refused(this.closedBy);
     if (!this.nodes.description) throw this.#shutOut ?? this.nodes.unavailable();
     return this.nodes.description;
   }
@@ -227,7 +230,15 @@ export class Engine implements Owner {
 
   handleDisconnected(connection: Connection, cause: Refused): void {
     if (this.#isClosed) return;
+    if (connection.isClusterReplaced) {
+      this.closedBy = "WRONG_CLUSTER";
+      this.#endEverything(cause);
+      return this.abort();
+    }
     this.nodes.forget(connection, cause);
+    // One node of another cluster proves little, since it may have been replaced itself.
+    const isWrongId = cause.code === "WRONG_CLUSTER" && !this.nodes.description;
+    if (isWrongId && ++this.#wrongClusterRefusals % this.settings.servers.length === 0) this.#endEverything(cause);
     if (cause.code === "CLIENT_COPIED") this.#startAfresh();
     for (const session of this.#sessions.values()) if (session.connection === connection) session.seek();
     if (cause.code !== "UNAUTHENTICATED" && cause.code !== "TOKEN_EXPIRED") return;

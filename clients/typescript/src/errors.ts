@@ -10,6 +10,7 @@ const EXPLANATIONS: Partial<Record<Code, string>> = {
   SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
   CLOSED: "the client has been closed",
   CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
+  WRONG_CLUSTER: "a restore has replaced the client's cluster; make a new client",
   HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
   LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
   OVERLOADED: "the node has more work than it can take; try again shortly",

@@ -343,7 +343,7 @@ export class Attach extends Call<{ $case: "attach"; value: wire.Attach }> {
     const convert = (held: wire.Held) => {
       const holding = new Holding(engine, this, held);
       holding.tape = tape;
-      if (!engine.isRunning) holding.giveUp(new HoldLost("CLOSED"));
+      if (!engine.isRunning) holding.giveUp(new HoldLost(engine.closedBy));
       return wrap(holding);
     };
     return engine.ask(this, convert, options, tape);

@@ -53,7 +53,7 @@ export class Member implements SessionMember {
   #first: Session | undefined;
 
   constructor(engine: Engine, terms: Terms) {
-    if (!engine.isRunning) throw new Refused("CLOSED");
+    if (!engine.isRunning) throw new Refused(engine.closedBy);
     this.#engine = engine;
     this.#terms = terms;
     this.#free = terms.room;

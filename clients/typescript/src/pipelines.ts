@@ -20,6 +20,7 @@ const UNSEEN_SWEEPS = 4;
 /** These end all of the client's calls, so they are as true of the sends behind a refused one. */
 const SHARED_CAUSES = new Set<wire.Code>([
   "CLOSED",
+  "WRONG_CLUSTER",
   "UNAUTHENTICATED",
   "TOKEN_EXPIRED",
   "EARLIER_SEND_REFUSED",

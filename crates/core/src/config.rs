@@ -124,6 +124,9 @@ pub struct Config {
     /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
     /// A shorter time would let more brief outages leave the node dependent on the other half.
     pub excuse_after: Duration,
+    /// A disk that knows of no other member serves only once an operator has vouched for it. It is off on a node that has
+    /// `--alone`, whose comment in `serve.rs` says when to give that (journal 1330).
+    pub waits_when_alone: bool,
     /// Clients must show an access token, or a node's certificate.
     /// It is on when the node has `--token-keys`, whose comment in `serve.rs` says when to give that (journal
     /// 123).
@@ -162,6 +165,7 @@ impl Default for Config {
             resume_interval: Duration::from_micros(25),
             calm: Duration::from_secs(3),
             excuse_after: Duration::from_secs(7),
+            waits_when_alone: false,
             needs_tokens: false,
             per_connection: PerConnection::default(),
             shared_floor: PerConnection::default(),

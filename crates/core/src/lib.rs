@@ -29,7 +29,7 @@ pub mod counters;
 mod driver;
 mod excuse;
 pub mod fingerprint;
-pub mod history;
+pub mod identity;
 pub mod ids;
 mod leader;
 pub mod message;

@@ -7,7 +7,6 @@
 use prost::Message;
 use runnel_proto::wire::Cluster;
 
-use crate::history::Run;
 use crate::ids::SpaceId;
 use crate::message::Address;
 use crate::peer::Reckoning;
@@ -42,9 +41,7 @@ pub struct Note {
     /// In the note that ends a checkpoint, the address from which recovery must read the log.
     #[prost(uint64, optional, tag = "121")]
     pub replay_from: Option<u64>,
-    /// Runs of this node and of others, which add to those of earlier notes.
-    #[prost(message, repeated, tag = "830")]
-    pub runs: Vec<Run>,
+    // Format 5 used tag 830, which is skipped.
 }
 
 /// The durable part of a node's excuse for its absent disk witnesses.

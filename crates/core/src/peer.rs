@@ -9,7 +9,6 @@ use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_proto::wire::Cluster;
 
-use crate::history::Run;
 use crate::notes::{LogEnd, Witnessed};
 use crate::storage::Mark;
 
@@ -184,9 +183,6 @@ pub struct Beat {
     /// For the control group: the topics that have too many eras in a shard that the sender leads.
     #[prost(uint32, repeated, tag = "919")]
     pub topics_with_excess_eras: Vec<u32>,
-    /// The runs that the sender has learnt of since its last beat on this link.
-    #[prost(message, repeated, tag = "830")]
-    pub runs: Vec<Run>,
 }
 
 /// What a replica knows of its shard's voters. It tells a node with an empty disk whether they can do without its former one.

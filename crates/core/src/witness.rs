@@ -15,7 +15,7 @@
 //!
 //! A node whose witnesses are half down [excuses](crate::excuse) that half, so that it can restart without them.
 //!
-//! A machine that has missed the restore of a backup is kept out by its [history](crate::history), before any of this applies.
+//! A machine that has missed a restore or a salvage is kept out by its [identity](crate::identity), before any of this applies.
 //!
 //! All of this compares marks, so a copy of a disk must never get ahead of a later one without being noticed.
 //! Hence a mark stands still until its run has been recorded, and leaps only on a disk without replicas.
@@ -336,12 +336,6 @@ impl Witnessing {
     /// Whether this run has begun and been recorded.
     pub fn is_established(&self) -> bool {
         self.has_begun() && self.witnessed.run == self.mark.run
-    }
-
-    /// Whether witnesses or a salvage have ruled out that a copy of this disk has served in a run of the same number.
-    /// A blank disk may have asked the wrong witnesses, and then begins again.
-    pub fn is_run_unique(&self, is_salvage_source: bool) -> bool {
-        self.is_established() && !self.blank && (is_salvage_source || !self.sets[0].is_empty())
     }
 
     pub fn hear(&mut self, from: NodeId, mark: Mark) {

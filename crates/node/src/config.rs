@@ -28,6 +28,11 @@ pub struct Config {
     pub peers: Vec<String>,
     /// Nodes of a cluster that it is to be a member of. With any of these it never founds one.
     pub join: Vec<String>,
+    /// It is its cluster's only node, serves at once, and admits no other. Without `peers` and `join` that is implied.
+    /// The comment on `--alone` in `serve.rs` says what that gains, and when it is safe.
+    pub alone: bool,
+    /// The id of the only cluster that it may be a member of. With this it never founds one.
+    pub cluster_id: Option<u64>,
     /// What it may fail together with. Empty leaves its zone as the cluster has it.
     pub zone: String,
     /// How many shards a new cluster gets.
@@ -62,6 +67,11 @@ impl Config {
     /// The other nodes that it has been told of.
     pub(crate) fn named(&self) -> impl Iterator<Item = &String> {
         self.join.iter().chain(&self.peers).filter(|&other| other != self.address())
+    }
+
+    /// Whether it has been told to run alone, or could be nothing but a cluster of one.
+    pub(crate) fn runs_alone(&self) -> bool {
+        self.alone || self.join.is_empty() && self.named().next().is_none()
     }
 
     /// Whether other machines can reach it, and need not prove who they are.

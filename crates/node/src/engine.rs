@@ -129,6 +129,7 @@ pub fn run(
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
+    limits.waits_when_alone = membership.waits_when_alone;
     let start = Start {
         config: limits,
         cluster,
@@ -142,7 +143,6 @@ pub fn run(
         StartError::Unreadable(what) => runnel_store::Error::Unreadable(what).into(),
         StartError::Distrusted(why) => Error::Distrusted(why),
     })?;
-    broker.inherit(&membership.runs);
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }
@@ -178,8 +178,7 @@ pub fn run(
         let mut engine =
             Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, may_have_set_aside };
         let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
-        membership.proven_mark = engine.broker.proven_mark();
-        membership.runs = engine.broker.history().runs;
+        membership.broker_ended(&engine.broker);
         ended
     })
 }
@@ -233,7 +232,7 @@ impl Engine<'_> {
         let why = self.broker.distrust().unwrap_or_default().to_owned();
         match self.broker.unreadable() {
             Some(what) => runnel_store::Error::Unreadable(what).into(),
-            None if self.broker.is_undone() => Error::Undone(why),
+            None if self.broker.superseded().is_some() => Error::Superseded(why),
             None => Error::Distrusted(why),
         }
     }

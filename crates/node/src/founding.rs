@@ -5,6 +5,8 @@
 //! The description names each founder's disk. So a node that is wiped later is told of the cluster by
 //! any other, sees that its disk is not the one named, and can never found it a second time.
 //!
+//! A node never takes a description that `--cluster` rules out, or one that it knows to have been replaced.
+//!
 //! A cluster also calls on its members. So a wiped node is found even if all that it names have gone.
 //! [`growth`] sees to it that the founders are not all wiped and able to found while the cluster lives on.
 
@@ -19,7 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use runnel_core::control;
-use runnel_core::history::Run;
+use runnel_core::identity::ClusterIdentity;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
 
@@ -91,13 +93,14 @@ struct Search<'a> {
     own: &'a Greeting,
     own_ip: IpAddr,
     aim: Aim,
+    may_found: bool,
     started: Instant,
     /// The newest description of the cluster that it is joining.
     newest: Option<Cluster>,
     /// From a member that has called this node.
     offered: &'a Mutex<Option<Greeting>>,
-    /// Those of the node whose description it has taken last.
-    runs: Vec<Run>,
+    /// An identity that is known to have replaced others.
+    successor: Option<ClusterIdentity>,
     /// Some member has passed its request to join on to the control group.
     is_heeded: bool,
     /// What it waits for, in words.
@@ -106,24 +109,25 @@ struct Search<'a> {
 
 pub struct Found {
     pub cluster: Cluster,
-    /// Those of the description's sender, since it may be from a future that a restore has undone.
-    pub runs: Vec<Run>,
     /// An earlier description had no node at this address, so the one in `cluster` is no predecessor.
     pub was_admitted: bool,
 }
 
 /// `newest` is what the node knows already of a cluster that it is not a member of, or wants an update of. The answer
-/// is nothing if the node was stopped first, has nobody to ask what it can't remember, or hears of no update.
+/// is nothing if the node was stopped first, has nobody to ask what it can't remember, or hears of no update. It is
+/// never a description that `successor` replaces.
 pub fn find_cluster(
     config: &Config,
     aim: Aim,
     newest: Option<Cluster>,
+    successor: Option<ClusterIdentity>,
     disk: u64,
     listener: &TcpListener,
     stop: &AtomicBool,
 ) -> Result<Option<Found>, Error> {
     let is_founder = aim == Aim::Belong && config.join.is_empty();
-    let peers = if is_founder { config.peers.clone() } else { Vec::new() };
+    let may_found = is_founder && config.cluster_id.is_none() && successor.is_none();
+    let peers = if may_found { config.peers.clone() } else { Vec::new() };
     let own = &Greeting {
         disk,
         peers,
@@ -131,6 +135,7 @@ pub fn find_cluster(
         zone: config.zone.clone(),
         join: config.join.clone(),
         shards: config.shards,
+        wanted_id: config.cluster_id.unwrap_or(0),
         ..Greeting::default()
     };
     let own_ip = listener.local_addr()?.ip();
@@ -141,10 +146,11 @@ pub fn find_cluster(
             own,
             own_ip,
             aim,
+            may_found,
             started,
             newest,
             offered,
-            runs: Vec::new(),
+            successor,
             is_heeded: false,
             trouble,
         }
@@ -228,7 +234,7 @@ impl Search<'_> {
     fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<Found>, Error> {
         let mut reminded = self.started;
         for round in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
-            let found = match self.take_offer() {
+            let found = match self.take_offer()? {
                 None if is_founder => self.found(round)?,
                 None => self.join(round)?,
                 offer => offer,
@@ -240,12 +246,12 @@ impl Search<'_> {
                     if self.config.named().next().is_some() { NAMED_FIRST } else { LISTEN_FOR_UPDATE };
                 let later = found.filter(is_later);
                 if later.is_some() || self.started.elapsed() >= patience {
-                    return Ok(later.map(|cluster| Found { cluster, runs: self.runs, was_admitted: false }));
+                    return Ok(later.map(|cluster| Found { cluster, was_admitted: false }));
                 }
             } else if let Some(cluster) = found {
                 self.refuse_twin(&cluster)?;
                 let was_admitted = self.newest.as_ref().is_some_and(|it| self.own_member(it).is_none());
-                return Ok(Some(Found { cluster, runs: self.runs, was_admitted }));
+                return Ok(Some(Found { cluster, was_admitted }));
             }
             let is_alone = self.aim == Aim::Remember && self.config.named().next().is_none();
             if is_alone && self.started.elapsed() >= NAMED_FIRST {
@@ -260,18 +266,45 @@ impl Search<'_> {
         Ok(None)
     }
 
-    fn take_offer(&mut self) -> Option<Cluster> {
-        let Greeting { cluster, history, .. } = self.offered.lock().take()?;
-        let offer = cluster.filter(|offer| self.own_member(offer).is_some())?;
-        self.runs = history.unwrap_or_default().runs;
+    /// Whether a description may be this node's. Fails if it has replaced the one of which the node wants an update.
+    fn is_wanted(&mut self, cluster: &Cluster) -> Result<bool, Error> {
+        let theirs = ClusterIdentity::from(cluster);
+        if let Some(ours) = self.newest.as_ref().map(ClusterIdentity::from).filter(|it| theirs.replaces(it)) {
+            if self.aim == Aim::Update {
+                return Err(Error::Superseded(theirs.how_it_replaced(&ours)));
+            }
+            (self.newest, self.is_heeded) = (None, false);
+        }
+        let is_replaced = self.successor.as_ref().is_some_and(|successor| successor.replaces(&theirs));
+        if is_replaced || self.config.cluster_id.is_some_and(|id| id != cluster.id) {
+            let why = if is_replaced { "which has been replaced" } else { "which is not its --cluster" };
+            self.trouble =
+                format!("waiting to hear of its cluster, and has heard of {:016x}, {why}", cluster.id);
+            return Ok(false);
+        }
+        let is_known_epoch = self.newest.as_ref().is_none_or(|newest| newest.epoch == cluster.epoch);
+        if self.successor.as_ref().is_none_or(|successor| theirs.replaces(successor)) {
+            self.successor = Some(theirs);
+        }
+        Ok(is_known_epoch)
+    }
+
+    fn take_offer(&mut self) -> Result<Option<Cluster>, Error> {
+        let Some(offer) = self.offered.lock().take().and_then(|greeting| greeting.cluster) else {
+            return Ok(None);
+        };
+        if !self.is_wanted(&offer)? {
+            return Ok(None);
+        }
+        let Some(own) = self.own_member(&offer) else { return Ok(None) };
         let names_one = !self.config.join.is_empty() && self.config.named().next().is_some();
         // Only the founding of a new cluster can have named this disk.
-        let names_this_disk = self.own.disk != 0 && self.own_member(&offer)?.founding_disk == self.own.disk;
+        let names_this_disk = self.own.disk != 0 && own.founding_disk == self.own.disk;
         let is_welcome = match &self.newest {
             Some(newest) => offer.id == newest.id && offer.recency() >= newest.recency(),
             None => names_this_disk || !names_one || self.started.elapsed() >= NAMED_FIRST,
         };
-        is_welcome.then_some(offer)
+        Ok(is_welcome.then_some(offer))
     }
 
     fn own_member<'c>(&self, cluster: &'c Cluster) -> Option<&'c Member> {
@@ -293,10 +326,11 @@ impl Search<'_> {
         let (mut founders, mut silent) = (vec![founder(address, self.own)], Vec::new());
         for peer in asked {
             match self.ask(peer, self.own)? {
-                Ok(Greeting { cluster: Some(cluster), history, .. })
-                    if self.own_member(&cluster).is_some() =>
-                {
-                    self.runs = history.unwrap_or_default().runs;
+                Ok(Greeting { cluster: Some(cluster), .. }) if !self.is_wanted(&cluster)? => {
+                    silent
+                        .push(format!("{peer} is in cluster {:016x}, which is not this node's", cluster.id));
+                }
+                Ok(Greeting { cluster: Some(cluster), .. }) if self.own_member(&cluster).is_some() => {
                     return Ok(Some(cluster));
                 }
                 Ok(Greeting { cluster: Some(_), .. }) => {
@@ -318,6 +352,10 @@ impl Search<'_> {
                 Err(error) => silent.push(format!("{peer}: {error}")),
             }
         }
+        if !self.may_found {
+            self.trouble = format!("waiting to hear of its cluster; {}", silent.join("; "));
+            return Ok(None);
+        }
         self.trouble =
             format!("waiting for all of --peers to be up, to found a cluster; {}", silent.join("; "));
         let has_listened = self.started.elapsed() >= LISTEN_FIRST && self.offered.lock().is_none();
@@ -326,7 +364,6 @@ impl Search<'_> {
         }
         let shards = config.shards.unwrap_or(control::default_shards(founders.len() as u32));
         tracing::info!(nodes = founders.len(), shards, "founding a cluster");
-        self.runs.clear();
         Ok(Some(control::found(rand::random::<u64>().max(1), founders, shards)))
     }
 
@@ -345,8 +382,10 @@ impl Search<'_> {
         let resolved: Vec<_> = lead.to_socket_addrs().into_iter().flatten().collect();
         let pick = resolved.get(rand::random_range(0..resolved.len().max(1)));
         let why = match self.ask(&pick.map_or(lead.clone(), ToString::to_string), &request)? {
-            Ok(Greeting { cluster: Some(cluster), admits, history, .. }) => {
-                self.runs = history.unwrap_or_default().runs;
+            Ok(Greeting { cluster: Some(cluster), admits, .. }) => {
+                if !self.is_wanted(&cluster)? {
+                    return Ok(None);
+                }
                 self.is_heeded |= admits;
                 return self.consider(cluster);
             }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use runnel_core::history::History;
+use runnel_core::identity::ClusterIdentity;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::versions::{NODE_PROTOCOL, Versions};
 use runnel_proto::wire::{Cluster, Event, event};
@@ -71,9 +71,12 @@ pub struct Greeting {
     /// From a member: it passes every request to join on to the control group.
     #[prost(bool, tag = "82")]
     pub admits: bool,
-    /// From a member. Nothing else that it says counts if this has forked from the receiver's.
-    #[prost(message, optional, tag = "830")]
-    pub history: Option<History>,
+    /// From a node that is still looking: its `--cluster`, or 0.
+    #[prost(fixed64, tag = "83")]
+    pub wanted_id: u64,
+    /// From a member. Nothing else that it says counts unless the receiver has the same. Version 6 used tag 830.
+    #[prost(message, optional, tag = "831")]
+    pub identity: Option<ClusterIdentity>,
     /// From a member that dials: the connection is the [clock's lane](runnel_core::peer::Lane::Clock).
     #[prost(bool, tag = "990")]
     pub is_for_clock: bool,

@@ -7,6 +7,8 @@
 //! every one of them to found, and one with `--join` takes no part. So until one has that flag, the cluster stays so
 //! small that each shard has most of its replicas on founders, and to lose them all is to lose the shards too.
 //!
+//! A node that runs `--alone` admits nobody, so one command line never means both a single node and a grown cluster.
+//!
 //! A node that has had `--join` is never again started without it, since others may have been admitted on its word.
 
 use runnel_core::control::REPLICAS;
@@ -49,6 +51,13 @@ pub fn is_founder(cluster: &Cluster, node: NodeId) -> bool {
 
 /// What the operator must do before the node at `applicant` can be admitted, unless that has been done.
 pub fn remedy(cluster: &Cluster, applicant: &str) -> Option<String> {
+    if let [Member { address, .. }] = &cluster.members[..] {
+        return Some(format!(
+            "A single node does not grow while it runs alone. Unless that has been done, restart the node at {address} \
+             with `--join {applicant}` added to its command line for good and without --alone, and run \
+             `runnel node vouch {address}`"
+        ));
+    }
     let founder = founders(cluster).next().filter(|_| Admission::of(cluster) == Admission::None)?;
     let whom = match founders(cluster).count() {
         1 => format!("the node at {}", founder.address),
@@ -72,6 +81,9 @@ pub fn check_command_line(
     node: NodeId,
     had_join: bool,
 ) -> Result<(), Error> {
+    if config.alone && cluster.members.len() > 1 {
+        return Err(Error::Config(format!("node {node} is one of several, so it can't run --alone")));
+    }
     let (own, named) = (config.address(), config.named().collect::<Vec<_>>());
     let names_the_founders = !named.is_empty()
         && is_founder(cluster, node)

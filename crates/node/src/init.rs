@@ -118,6 +118,8 @@ fn check_founder(name: &str, greeting: &Greeting) -> Result<(), InitError> {
         format!("belongs to cluster {:016x} already", greeting.cluster_id)
     } else if greeting.disk == 0 {
         "has the damaged disk of a cluster's member".into()
+    } else if greeting.wanted_id != 0 {
+        format!("was started with --cluster {:016x}, and joins no other cluster", greeting.wanted_id)
     } else if greeting.join.is_empty() {
         "was started without --join, and founds a cluster by itself".into()
     } else {

@@ -37,7 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use runnel_core::Proof;
-use runnel_core::history::Run;
+use runnel_core::identity::{ClusterIdentity, Superseded};
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
@@ -70,7 +70,7 @@ pub enum Error {
     },
     /// The folder is another node's.
     #[error(
-        "the data folder belongs to another cluster or node: {0}; check --data, --listen and --advertise"
+        "the data folder belongs to another cluster or node: {0}; check --data, --cluster, --listen and --advertise"
     )]
     Foreign(String),
     /// It is a cluster of one, at the address of another cluster's member.
@@ -91,19 +91,17 @@ pub enum Error {
          Keep this one stopped. To use it as a new node, empty the folder and start it with --join and another address"
     )]
     Replaced(String),
-    /// The cluster has been restored from a backup, and this disk has what came after that.
+    /// The cluster has gone on without what this disk has, and that may be nowhere else.
     #[error(
-        "this data folder is from after a backup that the cluster has been restored from: {0}. Its data has been kept. \
-         If another machine has taken this one's place, keep this one stopped. Otherwise move the folder away, and start \
-         the node on an empty one"
+        "this data folder has been superseded: {0}. Its data has been kept, and no node starts on it again. If the machine \
+         is still needed, move the folder away and start the node on an empty one, with --join"
     )]
-    Undone(String),
+    Superseded(String),
     /// The disk can't be trusted, and there are no two other nodes to rebuild it from.
     #[error(
         "{0}. With fewer than three nodes holding its shards it can't be rebuilt, and its data has been kept. \
          If another node has a sound disk, keep that disk, leave this node stopped, and see `runnel cluster salvage --lost`. \
-         Otherwise restore the folder from a backup. Only to give up everything since a backup, stop and empty any other \
-         node, and put the backup back afresh"
+         Otherwise give up everything since a backup, with `runnel restore`"
     )]
     NoRebuild(String),
     /// The broker has found that the disk is an old one, or contradicts itself, so none of it may be kept.
@@ -120,6 +118,7 @@ pub enum Error {
 /// Runs a node until `stop` is set, or it can't go on.
 pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     config.check()?;
+    config.vitals.set_cluster_id(config.cluster_id);
     if config.is_exposed() {
         tracing::warn!("--insecure: whoever reaches {} can read and change everything", config.listen);
     }
@@ -130,14 +129,22 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     {
         return Err(Error::Removed(node));
     }
-    if let Some(why) = folder.why_undone()? {
-        return Err(Error::Undone(why));
+    if let Some(why) = folder.why_superseded()? {
+        return Err(Error::Superseded(why));
     }
     let listener = TcpListener::bind(&config.listen)
         .map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
     // The standard library's queue is too short for every agent server connecting at once.
     socket2::SockRef::from(&listener).listen(4_096)?;
     listener.set_nonblocking(true)?;
+    // The successor may be down by now. But a stale name can make the successor itself seem replaced, so the folder
+    // forgets the mark when the address is seen to lead here.
+    if folder.is_marked_replaced()? {
+        if !founding::address_leads_here(&config, &listener, &stop)? {
+            return Err(Error::Replaced(config.address().clone()));
+        }
+        folder.unmark_replaced()?;
+    }
 
     let mut process = Process {
         config: &config,
@@ -145,12 +152,25 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         folder,
         stop: &stop,
         known: None,
-        runs: Vec::new(),
+        successor: None,
         is_new: false,
         was_admitted: false,
         was_alone: false,
         proven_mark: None,
     };
+    let ended = run_brokers(&mut process);
+    // A later start could meet only other machines that have been replaced, and serve with them.
+    if let Err(Error::Superseded(why)) = &ended
+        && let Err(error) = process.folder.mark_superseded(why)
+    {
+        tracing::warn!(%error, "can't note in the data folder that it must not be started again");
+    }
+    ended
+}
+
+/// Runs one broker after another, for as long as each ends with a disk that can be rebuilt.
+fn run_brokers(process: &mut Process) -> Result<(), Error> {
+    let config = process.config;
     loop {
         let ended = process.serve();
         config.vitals.start();
@@ -174,18 +194,19 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
             {
                 tracing::info!("node {node}, which had this address, has been removed; joining as a new one");
             }
-            // A later start could meet only machines that have missed the restore too, and serve with them.
-            Err(Error::Undone(why)) => {
-                if let Err(error) = process.folder.mark_undone(&why) {
-                    tracing::warn!(%error, "can't note in the data folder that it must not be started again");
-                }
-                return Err(Error::Undone(why));
+            Err(Error::Superseded(_)) if process.successor.is_some() && process.known.is_none() => {
+                tracing::info!(
+                    "this empty node had heard of a cluster that has been replaced; looking again"
+                );
+                process.folder.erase()?;
+                process.proven_mark = None;
+                continue;
             }
             ended => return ended,
         }
         process.proven_mark = None;
         let is_own = process.known.as_ref().is_some_and(|known| process.folder.belongs_to(known));
-        // A disk that has served alone may have acknowledged messages that no other has, as after the restore of its backup.
+        // A disk that has served alone may have acknowledged messages that no other has, if an operator was wrong about it.
         if process.was_alone {
             process.folder.mark_irreplaceable()?;
         }
@@ -204,8 +225,8 @@ struct Process<'a> {
     stop: &'a AtomicBool,
     /// The newest description of the cluster.
     known: Option<Cluster>,
-    /// The runs that show which history that description is of.
-    runs: Vec<Run>,
+    /// The identity that has replaced one which this node took while it had no data. `known` was forgotten then.
+    successor: Option<ClusterIdentity>,
     /// This process found the node's id, and has not served under it.
     is_new: bool,
     /// That id was made for this process, and not for an earlier node at its address.
@@ -224,87 +245,63 @@ impl Process<'_> {
         let node = member_at(&cluster, self.config.address())
             .filter(|_| identity.address == *self.config.address())
             .ok_or_else(|| Error::Foreign(format!("it was made for the node at {}", identity.address)))?;
-        let mut latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
+        let latest = identity.latest.clone().unwrap_or_else(|| cluster.clone());
+        if let Some(wanted) = self.config.cluster_id.filter(|&id| id != cluster.id) {
+            let why = format!("it is of cluster {:016x}, and --cluster is {wanted:016x}", cluster.id);
+            return Err(Error::Foreign(why));
+        }
+        self.config.vitals.set_cluster_id(Some(cluster.id));
         growth::check_command_line(self.config, &cluster, &latest, node, identity.had_join)?;
         if !identity.had_join && !self.config.join.is_empty() {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;
         }
         self.was_alone = latest.members.len() == 1;
-        // A node that is alone has no witness, and serves at once. But its disk may be a copy from before the cluster
-        // grew, which takes --join or --peers.
-        let may_have_grown = !(self.config.join.is_empty() && self.config.peers.is_empty());
-        if latest.members.len() == 1 && may_have_grown && !self.is_new && self.known.is_none() {
-            if let Some(later) = self.find_update(&latest, node)? {
-                if membership::can_rebuild(&later, node) {
-                    self.known = Some(later);
-                    let why = "it is from when its node was alone, and the cluster has grown since";
-                    return Err(Error::Distrusted(why.into()));
-                }
-                // The disk may be sound, if the node crashed just as it let the second one in. Its witnesses will know.
-                self.folder.mark_irreplaceable()?;
-                (identity.latest, identity.runs) = (Some(later.clone()), self.runs.clone());
-                self.folder.save_identity(&identity)?;
-                latest = later;
-            }
-            if self.stop.load(std::sync::atomic::Ordering::Relaxed) {
-                return Ok(());
-            }
-        }
-        if latest.members.len() == 1 {
+        if self.was_alone {
             tracing::warn!(
                 "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
             );
         }
-        // The log of a node that was founded alone, or that a salvage left alone, may name no witness, although the node
-        // has heard of some.
-        let is_marked = self.folder.is_marked_irreplaceable()?;
-        let has_been_alone = cluster.members.len() == 1 || is_marked;
-        let cluster = if has_been_alone { latest.clone() } else { cluster };
         let (listener, folder) = (self.listener.try_clone()?, &self.folder);
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
-        (membership.proven_mark, membership.runs) =
-            (self.proven_mark, [&identity.runs[..], &self.runs].concat());
+        membership.proven_mark = self.proven_mark;
+        // A cluster that has only just been founded cannot have grown.
+        membership.waits_when_alone = !self.config.runs_alone() && !self.is_new;
         let remember = || {
             for change in &changes {
-                let (latest, runs) = changes.try_iter().last().unwrap_or(change);
-                if let Err(error) =
-                    folder.save_identity(&Identity { latest: Some(latest), runs, ..identity.clone() })
-                {
+                let latest = Some(changes.try_iter().last().unwrap_or(change));
+                if let Err(error) = folder.save_identity(&Identity { latest, ..identity.clone() }) {
                     tracing::warn!(%error, "can't note the cluster's new members beside the log");
                 }
             }
         };
-        // A sound disk gets the mark if it crashes as it grows. If that stayed, no repair could ever free its room.
-        let (to_unmark, is_sound) = crossbeam_channel::bounded(1);
-        membership.to_unmark = is_marked.then_some(to_unmark);
-        let unmark = || {
-            if let Ok(Err(error)) = is_sound.recv().map(|()| folder.unmark_irreplaceable()) {
-                tracing::warn!(%error, "can't delete the file `irreplaceable` in the data folder");
-            }
-        };
-        std::thread::scope(|scope| {
+        let (ended, superseded, has_replicas) = std::thread::scope(|scope| {
             std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
-            if is_marked {
-                std::thread::Builder::new().name("unmark".into()).spawn_scoped(scope, unmark)?;
-            }
-            let ended = engine::run(
-                self.config,
-                cluster,
-                identity.disk,
-                listener,
-                folder,
-                &mut membership,
-                self.stop,
-            );
+            let (config, cluster) = (self.config, cluster.clone());
+            let ended =
+                engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
             self.is_new &= !membership.has_served;
             self.proven_mark = membership.proven_mark;
-            self.runs = std::mem::take(&mut membership.runs);
+            let outcome = (ended, membership.superseded.take(), membership.has_replicas);
             self.known = Some(membership.end());
-            ended
-        })
+            io::Result::Ok(outcome)
+        })?;
+        match superseded {
+            Some(Superseded::Contradicted) if self.is_replaced(&cluster, node)? => {
+                return Err(Error::Replaced(self.config.address().clone()));
+            }
+            // A disk without data may change its identity on a peer's word.
+            Some(Superseded::ReplacedBy(successor)) if !has_replicas => {
+                let is_still_a_member = successor.id == cluster.id && successor.members.contains(&node.0);
+                if self.is_new || is_still_a_member {
+                    (self.successor, self.known) = (Some(successor), None);
+                }
+            }
+            _ => {}
+        }
+        ended
     }
 
     /// The folder's identity, with a cluster. Nothing if the node was stopped first.
@@ -318,7 +315,6 @@ impl Process<'_> {
                     disk: rand::random(),
                     secret: rand::random(),
                     address: address.clone(),
-                    runs: if cluster.is_some() { self.runs.clone() } else { Vec::new() },
                     cluster,
                     ..Identity::default()
                 };
@@ -327,9 +323,14 @@ impl Process<'_> {
             }
         };
         if identity.cluster.is_none() {
+            if let Some(id) = self.config.cluster_id.filter(|_| self.config.runs_alone()) {
+                return Err(Error::Config(format!(
+                    "the data folder is empty, and a node that runs alone can get cluster {id:016x} from no other. See that \
+                     its volume is mounted, or use `runnel restore`. To found a new cluster, leave out --cluster"
+                )));
+            }
             let Some(cluster) = self.find_cluster(Aim::Belong, identity.disk)? else { return Ok(None) };
             (identity.address, identity.cluster, self.is_new) = (address.clone(), Some(cluster), true);
-            identity.runs = self.runs.clone();
             self.folder.save_identity(&identity)?;
         }
         Ok(Some(identity))
@@ -351,7 +352,7 @@ impl Process<'_> {
         let node = member_at(cluster, address)
             .ok_or_else(|| Error::Foreign(format!("{why}, and the cluster has no node at {address}")))?;
         // A rebuilt disk would prove the replacement's disk old, and the two would discard their data in turns.
-        if self.config.advertise.is_some() && self.is_replaced(cluster, node)? {
+        if self.is_replaced(cluster, node)? {
             return Err(Error::Replaced(address.clone()));
         }
         // An old disk's description is old too, and may be from before the other copies were made.
@@ -369,40 +370,31 @@ impl Process<'_> {
     /// Asks around briefly for a later description than `known`. Fails if that description has removed this node.
     fn find_update(&mut self, known: &Cluster, node: NodeId) -> Result<Option<Cluster>, Error> {
         let known = Some(known.clone());
-        let later = founding::find_cluster(self.config, Aim::Update, known, 0, &self.listener, self.stop)?;
+        let later =
+            founding::find_cluster(self.config, Aim::Update, known, None, 0, &self.listener, self.stop)?;
+        let later = later.map(|found| found.cluster);
         // Nobody calls a removed node, so nothing else would ever stop it.
-        if let Some(later) = later.as_ref().map(|it| &it.cluster).filter(|later| later.has_removed(node)) {
+        if let Some(later) = later.as_ref().filter(|later| later.has_removed(node)) {
             // At its next start the others may be out of reach.
             if let Some(identity) = self.folder.identity()? {
                 self.folder.save_identity(&Identity { latest: Some(later.clone()), ..identity })?;
             }
             return Err(Error::Removed(node));
         }
-        let later = later.filter(|later| member_at(&later.cluster, self.config.address()) == Some(node));
-        Ok(self.keep_runs(later))
+        Ok(later.filter(|later| member_at(later, self.config.address()) == Some(node)))
     }
 
     /// Whether the node's address leads to another process that is this node. Call only while this one accepts no
-    /// connections, so that any answer is another's.
-    ///
-    /// A later start may come while the successor is down, so the folder remembers the answer. But a stale name gives the
-    /// successor the same answer, so the folder forgets it when the address is seen to lead here.
+    /// connections, so that any answer is another's. The folder remembers a yes.
     fn is_replaced(&self, cluster: &Cluster, node: NodeId) -> Result<bool, Error> {
+        let Some(address) = &self.config.advertise else { return Ok(false) };
         let (own_ip, tls) = (self.listener.local_addr()?.ip(), self.config.tls.as_deref());
-        let answer = greeting::Greeting::default().ask(own_ip, self.config.address(), tls);
-        if answer.is_ok_and(|answer| (answer.cluster_id, answer.node) == (cluster.id, node.0)) {
-            if let Err(error) = self.folder.mark_replaced() {
-                tracing::warn!(%error, "can't note in the data folder that this machine has been replaced");
-            }
-            return Ok(true);
+        let answer = greeting::Greeting::default().ask(own_ip, address, tls);
+        let is_replaced = answer.is_ok_and(|answer| (answer.cluster_id, answer.node) == (cluster.id, node.0));
+        if is_replaced && let Err(error) = self.folder.mark_replaced() {
+            tracing::warn!(%error, "can't note in the data folder that this machine has been replaced");
         }
-        if self.folder.is_marked_replaced()? {
-            if !founding::address_leads_here(self.config, &self.listener, self.stop)? {
-                return Ok(true);
-            }
-            self.folder.unmark_replaced()?;
-        }
-        Ok(false)
+        Ok(is_replaced)
     }
 
     /// Sets aside all but the recent log, which has the replicas' votes and newest entries. False if that is damaged too.
@@ -430,16 +422,11 @@ impl Process<'_> {
     }
 
     fn find_cluster(&mut self, aim: Aim, disk: u64) -> Result<Option<Cluster>, Error> {
+        let (known, successor) = (self.known.clone(), self.successor.clone());
         let found =
-            founding::find_cluster(self.config, aim, self.known.clone(), disk, &self.listener, self.stop)?;
+            founding::find_cluster(self.config, aim, known, successor, disk, &self.listener, self.stop)?;
         self.was_admitted |= found.as_ref().is_some_and(|found| found.was_admitted);
-        Ok(self.keep_runs(found))
-    }
-
-    fn keep_runs(&mut self, found: Option<founding::Found>) -> Option<Cluster> {
-        let founding::Found { cluster, runs, .. } = found?;
-        self.runs = runs;
-        Some(cluster)
+        Ok(found.map(|found| found.cluster))
     }
 }
 

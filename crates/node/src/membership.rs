@@ -10,7 +10,7 @@ use crossbeam_channel::{Receiver, Sender};
 use runnel_core::Node;
 use runnel_core::Proof;
 use runnel_core::control::REPLICAS;
-use runnel_core::history::Run;
+use runnel_core::identity::{Relation, Superseded};
 use runnel_core::peer::{Item, Kind};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Shard};
@@ -29,14 +29,15 @@ pub struct Membership<'a> {
     /// The newest description that the broker has had.
     latest: Cluster,
     /// To the thread that writes the identity.
-    to_remember: Sender<(Cluster, Vec<Run>)>,
+    to_remember: Sender<Cluster>,
     pub has_served: bool,
-    /// To the thread that takes back the folder's mark `irreplaceable`, while it has that mark.
-    pub to_unmark: Option<Sender<()>>,
+    /// If the disk knows of no other member, it serves only once an operator has vouched for it.
+    pub waits_when_alone: bool,
     /// The [`Node::proven_mark`] of the broker that ended last, for the one that starts next.
     pub proven_mark: Option<Proof>,
-    /// Likewise its runs, or those that came with the description.
-    pub runs: Vec<Run>,
+    /// Why that broker had to stop for good, if it had, and whether it had any replica.
+    pub superseded: Option<Superseded>,
+    pub has_replicas: bool,
     in_touch_at: Instant,
     zone_asked_at: Instant,
     /// The answer to the question that is under way, and how many there have been.
@@ -50,7 +51,7 @@ impl<'a> Membership<'a> {
         node: NodeId,
         own_ip: IpAddr,
         latest: Cluster,
-        to_remember: Sender<(Cluster, Vec<Run>)>,
+        to_remember: Sender<Cluster>,
     ) -> Membership<'a> {
         let (in_touch_at, zone_asked_at) = (Instant::now(), Instant::now());
         let (has_served, asking, asked) = (false, None, 0);
@@ -61,9 +62,10 @@ impl<'a> Membership<'a> {
             latest,
             to_remember,
             has_served,
-            to_unmark: None,
+            waits_when_alone: true,
             proven_mark: None,
-            runs: Vec::new(),
+            superseded: None,
+            has_replicas: true,
             in_touch_at,
             zone_asked_at,
             asking,
@@ -79,9 +81,6 @@ impl<'a> Membership<'a> {
         }
         self.ask_around(broker, now);
         self.remember(broker);
-        if let Some(to_unmark) = self.to_unmark.take_if(|_| broker.serves_with_others()) {
-            to_unmark.send(()).expect("the thread outlasts this");
-        }
         if broker.is_removed() {
             return Err(Error::Removed(self.node));
         }
@@ -95,7 +94,15 @@ impl<'a> Membership<'a> {
         Ok(())
     }
 
-    /// Lets the threads that write to the folder end, and gives the newest description.
+    /// Takes from a broker that has ended what the next one, or the process, must know.
+    pub fn broker_ended(&mut self, broker: &Node) {
+        self.remember(broker);
+        self.has_served |= broker.serves();
+        (self.proven_mark, self.superseded) = (broker.proven_mark(), broker.superseded().cloned());
+        self.has_replicas = broker.has_replicas();
+    }
+
+    /// Lets the thread that writes to the folder end, and gives the newest description.
     pub fn end(self) -> Cluster {
         self.latest
     }
@@ -109,9 +116,7 @@ impl<'a> Membership<'a> {
         let gist =
             |cluster: &Cluster| (cluster.last_node, cluster.members.len(), can_rebuild(cluster, self.node));
         if gist(cluster) != gist(&self.latest) {
-            self.to_remember
-                .send((cluster.clone(), broker.history().runs))
-                .expect("the thread outlasts this");
+            self.to_remember.send(cluster.clone()).expect("the thread outlasts this");
         }
         self.latest = cluster.clone();
     }
@@ -120,9 +125,8 @@ impl<'a> Membership<'a> {
     fn ask_around(&mut self, broker: &mut Node, now: Instant) {
         match self.asking.as_ref().map(Receiver::try_recv) {
             Some(Err(error)) if error.is_empty() => return,
-            Some(Ok(Greeting { node, cluster: Some(cluster), ref history, .. }))
-                if cluster.id == broker.cluster().id
-                    && broker.meet(NodeId(node), history.as_ref().unwrap_or(&Default::default())).is_ok() =>
+            Some(Ok(Greeting { node, cluster: Some(cluster), .. }))
+                if broker.meet(NodeId(node), &(&cluster).into()) == Relation::Peer =>
             {
                 broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Cluster(cluster)) });
             }

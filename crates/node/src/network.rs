@@ -142,6 +142,11 @@ pub struct Network {
     node: NodeId,
     /// It has been started with `--join`.
     never_founds: bool,
+    runs_alone: bool,
+    /// It has been told which cluster it belongs to, so no number of strangers makes it doubt that.
+    knows_cluster: bool,
+    /// The [`Node::link_epoch`] under which the present links to other nodes were made.
+    link_epoch: Option<u64>,
     connections: Slab<Connection>,
     /// Connections that may have bytes to read: those yet to prove who they are, clients, and nodes.
     strangers_to_read: VecDeque<usize>,
@@ -195,6 +200,9 @@ impl Network {
             own_ip,
             node,
             never_founds: !config.join.is_empty(),
+            runs_alone: config.runs_alone(),
+            knows_cluster: config.cluster_id.is_some(),
+            link_epoch: None,
             connections: Slab::new(),
             strangers_to_read: VecDeque::new(),
             clients_to_read: VecDeque::new(),
@@ -308,6 +316,7 @@ impl Network {
 
     /// Passes to the broker what has arrived.
     pub fn read(&mut self, broker: &mut Node) {
+        self.close_outdated_links(broker);
         for key in std::mem::take(&mut self.others_to_read) {
             self.read_from(key, TURN_BYTES.1, broker);
         }
@@ -331,6 +340,7 @@ impl Network {
         if self.is_knocked_at {
             self.accept(broker);
         }
+        self.close_outdated_links(broker);
     }
 
     fn read_from(&mut self, key: usize, budget: usize, broker: &mut Node) -> usize {

@@ -25,7 +25,7 @@ pub enum Phase {
 
 /// Shared between a node and whoever watches it.
 #[derive(Debug, Default)]
-pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>);
+pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>, Mutex<Option<u64>>);
 
 struct Drain(Box<dyn Fn() -> bool + Send + Sync>);
 
@@ -67,6 +67,15 @@ impl Vitals {
     /// The cluster's description, as of the last status.
     pub fn cluster(&self) -> Arc<Cluster> {
         self.0.lock().cluster.clone()
+    }
+
+    /// The id of its cluster, once the node has been given it or has found it.
+    pub fn cluster_id(&self) -> Option<u64> {
+        *self.3.lock()
+    }
+
+    pub(crate) fn set_cluster_id(&self, id: Option<u64>) {
+        *self.3.lock() = id;
     }
 
     /// Has the node's idle shards show that they still work. A later status has the result.

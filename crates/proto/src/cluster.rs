@@ -1,7 +1,18 @@
 //! Questions that nodes and clients ask of the cluster's description.
 
 use crate::wire::{Cluster, Group, Member, NodeStatus, ReplicaStatus, Shard, Topic};
-use crate::{NodeId, ShardId, name};
+use crate::{Code, Error, NodeId, ShardId, name};
+
+/// Reads a cluster's id as `runnel cluster status` shows it.
+pub fn parse_cluster_id(text: &str) -> Result<u64, Error> {
+    let is_well_formed = text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+    u64::from_str_radix(text, 16).ok().filter(|&id| is_well_formed && id != 0).ok_or_else(|| {
+        let why = format!(
+            "{text:?} is not a cluster's id, which is 16 hexadecimal digits; see `runnel cluster status`"
+        );
+        Error::new(Code::BadRequest, why)
+    })
+}
 
 impl Cluster {
     /// The shard that owns a channel. `None` only if the description is malformed.

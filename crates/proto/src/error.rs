@@ -71,7 +71,9 @@ impl Code {
             Code::Damaged => "no replica has an intact copy of the data; see docs/operations.md",
             Code::WrongShard => "the channel belongs to another shard; check the client's hash",
             Code::WrongVersion => "the two ends speak different protocol versions; upgrade the older",
-            Code::WrongCluster => "the node belongs to another cluster; check the addresses",
+            Code::WrongCluster => {
+                "the node belongs to another cluster, or a restore has replaced the client's; check the addresses and the id"
+            }
             Code::BadFrame => "the bytes received are not a Runnel frame; see docs/protocol.md",
             Code::Unavailable => "no leader was reached by the deadline; check `runnel cluster status`",
             Code::Deadline => "no answer came by the deadline; the call may or may not have taken effect",

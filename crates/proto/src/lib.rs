@@ -19,6 +19,7 @@ pub mod wire {
     include!(concat!(env!("OUT_DIR"), "/runnel.v1.rs"));
 }
 
+pub use cluster::parse_cluster_id;
 pub use ids::{NodeId, ShardId, Token};
 pub use position::ParsePositionError;
 pub use wire::{Code, Error, Position};

@@ -45,6 +45,8 @@ pub const LOAN_HEADROOM_MESSAGES: u64 = 4_096;
 pub const LOAN_HEADROOM_BYTES: u64 = 64 << 20;
 /// The highest epoch or seq of a producer, which is the highest whole number that JavaScript can count to.
 pub const MAX_PRODUCER_NUMBER: u64 = (1 << 53) - 1;
+/// As the `cluster_version` of a `Hello`, this says that the client wants no description. No description has it.
+pub const NO_DESCRIPTION: u64 = (1 << 53) - 1;
 /// The longest that a follow waits, in milliseconds.
 pub const MAX_WAIT: u32 = 30_000;
 /// How long a lease lasts unused, in milliseconds, unless its holder says otherwise.

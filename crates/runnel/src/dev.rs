@@ -80,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
         http: http_addresses(&args)?,
         data: args.data.as_deref().map(path::absolute).transpose()?,
         uses_init: true,
+        serve_args: Vec::from_iter((addresses.len() == 1).then(|| "--alone".into())),
         ..Options::at(&broker, addresses)
     })?;
     if !wait_until_whole(&mut cluster, &stop, &args)? {
@@ -252,6 +253,7 @@ fn write_settings(cluster: &LocalCluster, node: NodeId) -> Result<()> {
         listen: Some(cluster.address(node).to_string()),
         data: Some(cluster.folder(node)),
         join: cluster.addresses().iter().map(SocketAddr::to_string).collect(),
+        alone: cluster.addresses().len() == 1,
         http: cluster.http(node).map(|address| address.to_string()),
         ..Settings::default()
     };

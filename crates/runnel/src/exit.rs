@@ -13,7 +13,7 @@ pub const HELP: &str = "Exit status:
   2  wrong usage
   3  refused: the call certainly had no effect
   4  unknown: the call may or may not have taken effect
-  5  `serve`: the node has been removed from its cluster, or another machine has replaced it";
+  5  `serve`: the node has been removed from its cluster, or has been replaced by another machine, a restore or a salvage";
 
 const REFUSED: u8 = 3;
 const UNKNOWN: u8 = 4;
@@ -63,7 +63,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
             match error.downcast_ref() {
                 Some(
                     runnel_node::Error::Removed(_)
-                    | runnel_node::Error::Undone(_)
+                    | runnel_node::Error::Superseded(_)
                     | runnel_node::Error::Replaced(_),
                 ) => ExitCode::from(REMOVED),
                 _ => ExitCode::FAILURE,

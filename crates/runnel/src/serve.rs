@@ -60,6 +60,16 @@ pub struct Settings {
     /// first nodes, and then run `runnel cluster init` once
     #[arg(long, env = "RUNNEL_JOIN", value_name = "A,B", value_delimiter = ',')]
     pub join: Vec<String>,
+    // This lets a single node serve after a restart without an operator. It is off beside --join and --peers, because a
+    // disk that knows of no other node may be a copy from before the cluster grew, and would acknowledge what is then lost.
+    // Turn it on for a node that is to stay the only one (journal 1330).
+    /// This is the cluster's only node: it serves at once, and admits no other. Implied without --join and --peers
+    #[arg(long, env = "RUNNEL_ALONE", value_parser = FalseyValueParser::new())]
+    pub alone: bool,
+    /// The cluster's id, as `runnel cluster status` shows it. The node then starts on no other cluster's folder, and joins
+    /// or founds no other
+    #[arg(long, env = "RUNNEL_CLUSTER", value_name = "ID")]
+    pub cluster: Option<String>,
     /// The rack or availability zone. A shard's replicas are kept in different ones
     #[arg(long, env = "RUNNEL_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
@@ -273,9 +283,11 @@ impl Settings {
     /// `has_variable` says whether an environment variable has a value, since a switch that is off does not show why.
     fn or(mut self, mut fallback: Settings, has_variable: impl Fn(&str) -> bool) -> Settings {
         fallback.insecure &= !has_variable("RUNNEL_INSECURE");
+        fallback.alone &= !has_variable("RUNNEL_ALONE");
         fallback.open_metrics &= !has_variable("RUNNEL_OPEN_METRICS");
         // An empty variable must not hide the file's addresses, or an empty folder would found a cluster of its own.
         self.advertise.take_if(|address| address.is_empty());
+        self.cluster.take_if(|id| id.is_empty());
         self.peers.retain(|address| !address.is_empty());
         self.join.retain(|address| !address.is_empty());
         Settings {
@@ -284,6 +296,8 @@ impl Settings {
             data: self.data.or(fallback.data),
             peers: if self.peers.is_empty() { fallback.peers } else { self.peers },
             join: if self.join.is_empty() { fallback.join } else { self.join },
+            alone: self.alone || fallback.alone,
+            cluster: self.cluster.or(fallback.cluster),
             zone: self.zone.or(fallback.zone),
             move_rate: self.move_rate.or(fallback.move_rate),
             http: self.http.or(fallback.http),
@@ -365,6 +379,7 @@ fn serve_http(
     let hosts = own.filter_map(|address| Some(address.rsplit_once(':')?.0.to_owned()));
     let own = node.advertise.as_ref().unwrap_or(&node.listen);
     let mut client = Client::builder().servers([own].into_iter().chain(&node.peers).chain(&node.join));
+    client = client.cluster_id(node.cluster_id);
     if let Some(credentials) = &node.tls {
         client = client.tls(Tls::of_node(credentials.clone()));
     }
@@ -416,6 +431,8 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         advertise: settings.advertise.filter(is_given),
         peers: settings.peers.into_iter().filter(is_given).collect(),
         join: settings.join.into_iter().filter(is_given).collect(),
+        alone: settings.alone,
+        cluster_id: crate::units::parse_cluster_id(settings.cluster.as_deref())?,
         zone: settings.zone.unwrap_or_default(),
         move_rate: settings.move_rate.map(|size| size.as_u64()),
         shards: settings.shards,

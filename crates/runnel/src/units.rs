@@ -50,6 +50,11 @@ pub fn finite_duration_in_file<'de, D: serde::Deserializer<'de>>(
     parse_finite_duration(&text).map(Some).map_err(serde::de::Error::custom)
 }
 
+/// A cluster's id as status shows it, if one is given. An empty one is none.
+pub fn parse_cluster_id(text: Option<&str>) -> Result<Option<u64>, runnel_client::Error> {
+    text.filter(|text| !text.is_empty()).map(runnel_proto::parse_cluster_id).transpose()
+}
+
 /// Such as `2031-05-04T12:00:00Z`.
 pub fn parse_time(text: &str) -> Result<SystemTime> {
     const EXPECTED: &str = "expected a time in UTC, such as 2031-05-04T12:00:00Z";

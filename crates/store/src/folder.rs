@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use prost::Message;
-use runnel_core::history::Run;
 use runnel_proto::versions::{DISK_FORMAT, Misfit, Versions};
 use runnel_proto::wire::Cluster;
 
@@ -32,7 +31,9 @@ const NEW_IDENTITY: &str = "identity.new";
 pub(crate) const LOG: &str = "log";
 pub(crate) const INDEX: &str = "index";
 /// While this file exists, no node starts on the folder. It says why.
-const UNDONE: &str = "undone";
+const SUPERSEDED: &str = "superseded";
+/// The name that format 5 gave to [`SUPERSEDED`].
+const SUPERSEDED_IN_FORMAT_5: &str = "undone";
 /// An empty file, which says that another machine has answered at this node's address. It is apart from the identity,
 /// since that may be what is damaged.
 const REPLACED: &str = "replaced";
@@ -70,10 +71,7 @@ pub struct Identity {
     /// messages from passing for the log's own structure.
     #[prost(fixed64, tag = "6")]
     pub secret: u64,
-    /// The runs that were known when the later of the two descriptions was saved. They show which history it is of, even
-    /// if the log is lost.
-    #[prost(message, repeated, tag = "7")]
-    pub runs: Vec<Run>,
+    // Format 5 used tag 7, which is skipped.
 }
 
 impl Identity {
@@ -170,21 +168,22 @@ impl Folder {
         Ok(if_present(fs::read_dir(self.path.join(name)))?.is_some_and(|mut files| files.next().is_some()))
     }
 
-    /// Notes that a restore of the cluster has undone what this folder has.
-    pub fn mark_undone(&self, why: &str) -> Result<(), Error> {
-        let mut file = fs::File::create(self.path.join(UNDONE))?;
+    /// Notes that the cluster has gone on without what this folder has, so that no node may start on it again.
+    pub fn mark_superseded(&self, why: &str) -> Result<(), Error> {
+        let mut file = self.reserve.retry(|| fs::File::create(self.path.join(SUPERSEDED)))?;
         // The name alone is enough, and needs less room.
         let _ = file.write_all(why.as_bytes()).and_then(|()| file.sync_all());
         Ok(sync_directory(&self.path)?)
     }
 
-    /// What [`Folder::mark_undone`] has noted, if anything.
-    pub fn why_undone(&self) -> Result<Option<String>, Error> {
-        match fs::read(self.path.join(UNDONE)) {
-            Ok(why) => Ok(Some(String::from_utf8_lossy(&why).into())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error.into()),
+    /// What [`Folder::mark_superseded`] has noted, if anything.
+    pub fn why_superseded(&self) -> Result<Option<String>, Error> {
+        for name in [SUPERSEDED, SUPERSEDED_IN_FORMAT_5] {
+            if let Some(why) = if_present(fs::read(self.path.join(name)))? {
+                return Ok(Some(String::from_utf8_lossy(&why).into()));
+            }
         }
+        Ok(None)
     }
 
     /// Notes that another machine has answered in the place of this folder's node.
@@ -211,12 +210,6 @@ impl Folder {
     /// Whether [`Folder::mark_irreplaceable`] has been called for the data that the folder has now.
     pub fn is_marked_irreplaceable(&self) -> Result<bool, Error> {
         Ok(self.path.join(IRREPLACEABLE).try_exists()?)
-    }
-
-    /// Takes back [`Folder::mark_irreplaceable`] for the data that the folder has now.
-    pub fn unmark_irreplaceable(&self) -> Result<(), Error> {
-        if_present(fs::remove_file(self.path.join(IRREPLACEABLE)))?;
-        Ok(sync_directory(&self.path)?)
     }
 
     fn create_mark(&self, name: &str) -> Result<(), Error> {
@@ -285,6 +278,14 @@ impl Folder {
         fs::rename(moving, &place)?;
         sync_directory(&aside)?;
         Ok(place)
+    }
+
+    /// Leaves the folder blank, and deletes what it held. Every part of the store must have been dropped first.
+    pub fn erase(&self) -> Result<(), Error> {
+        fs::remove_dir_all(self.set_aside()?)?;
+        // It stays if it has older places.
+        let _ = fs::remove_dir(self.path.join(SET_ASIDE));
+        Ok(())
     }
 
     /// Moves the index and the older segments to `set-aside/N`, which it names, and keeps the identity and the recent log. It fails as

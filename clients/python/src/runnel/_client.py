@@ -17,7 +17,7 @@ from . import _streams as streams
 from ._admin import Admin
 from ._bearer import TokenOption, source_of
 from ._calls import CHANNEL, DONE, LISTING, PAGE, PAUSED, SENT, Budget, Call, Reply
-from ._connection import Dialer, split_address
+from ._connection import Dialer, parse_cluster_id, split_address
 from ._engine import Engine, Settings
 from ._errors import Refused
 from ._hold import Attaching
@@ -61,6 +61,8 @@ class Client:
     Args:
         servers: `host:port` of one or more nodes, as a list or with commas. The client learns the rest
             from the first that answers. The default is `$RUNNEL_SERVERS`, or else 127.0.0.1:7400.
+        cluster: The id of the only cluster to speak to, as `runnel cluster status` shows it. The default is
+            `$RUNNEL_CLUSTER`, or else the first cluster that answers.
         name: What `inspect` shows for the channels that this client holds. The default is `PID@HOST`.
         tls: The file of the authorities to trust, whose changes new connections follow. `True` trusts the
             system's, and `False` connects without TLS. The default is `$RUNNEL_TLS_CA`, or else no TLS.
@@ -80,6 +82,7 @@ class Client:
         self,
         servers: str | Iterable[str] | None = None,
         *,
+        cluster: str | None = None,
         name: str = "",
         tls: TlsOption = None,
         tls_name: str | None = None,
@@ -102,7 +105,8 @@ class Client:
         limits.integer("window", window, 1, limits.MAX_WINDOW)
         limits.integer("max_queued_calls", max_queued_calls, 1)
         limits.integer("max_queued_bytes", max_queued_bytes, 1)
-        dialer = Dialer(name or f"{os.getpid()}@{socket.gethostname()[:60]}", Tls.of(tls, tls_name))
+        shown_as = name or f"{os.getpid()}@{socket.gethostname()[:60]}"
+        dialer = Dialer(shown_as, Tls.of(tls, tls_name), parse_cluster_id(cluster))
         budget = Budget(max_queued_calls, max_queued_bytes)
         recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
         follows = Budget(max_queued_calls, max_queued_bytes)

@@ -12,6 +12,7 @@ import contextlib
 import hashlib
 import ipaddress
 import os
+import re
 import socket
 import ssl
 import threading
@@ -61,6 +62,14 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
+def parse_cluster_id(text: str | None) -> int:
+    """Reads an id as `runnel cluster status` shows it. `None` means `$RUNNEL_CLUSTER`, and empty gives 0."""
+    text = os.environ.get("RUNNEL_CLUSTER", "") if text is None else text
+    if not (isinstance(text, str) and re.fullmatch("(?!0{16})[0-9a-fA-F]{16}|", text)):
+        raise Refused(Code.BAD_REQUEST, f"{text!r} is not a cluster's id, which is 16 hexadecimal digits")
+    return int(text or "0", 16)
+
+
 def new_client_id() -> bytes:
     """16 random bytes. The time is mixed in, since copies of a machine may draw the same random numbers."""
     return hashlib.sha256(os.urandom(16) + time.time_ns().to_bytes(16, "big")).digest()[:16]
@@ -80,6 +89,8 @@ class Dialer:
 
     name: str = ""
     tls: Tls | None = None
+    # The only cluster that the client may speak to, or 0.
+    cluster_id: int = 0
     # Shards recognise retries by this.
     client: bytes = field(default_factory=new_client_id)
     # The names that are being looked up. Attempts share a lookup, so a slow resolver gets one thread a name.
@@ -109,6 +120,7 @@ class Dialer:
 
     def hello(self, cluster: Cluster | None, token: str, relay_to: int | None = None) -> pb.Hello:
         hello = pb.Hello(client=self.client, name=self.name, access_token=token, relay_to=relay_to)
+        hello.cluster_id = self.cluster_id
         if cluster is not None:
             hello.cluster_id, hello.cluster_version = cluster.id, cluster.version
         return hello
@@ -141,6 +153,8 @@ class Connection(asyncio.BufferedProtocol):
         self.first_token: str | None = None
         self.token: str | None = None
         self.is_welcomed = False
+        # The node has said that a restore has replaced the client's cluster.
+        self.is_cluster_replaced = False
         self.is_closed = False
         # Set before each sweep if the node owes an answer.
         self.is_awaited = False
@@ -271,6 +285,7 @@ class Connection(asyncio.BufferedProtocol):
         for event in events:
             kind = event.WhichOneof("kind")
             if kind == "fatal":
+                self.is_cluster_replaced = event.fatal.HasField("replaced_by")
                 self.close(refusal(event.fatal))
             if self.is_closed:
                 return

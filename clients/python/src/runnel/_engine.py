@@ -79,6 +79,7 @@ class Engine:
         self._unrouted: dict[AnyCall, None] = {}
         self._pipelines = Pipelines(self.loop, lambda call: self._unrouted.pop(call, None))
         self._stuck_sweeps = 0
+        self._wrong_cluster_refusals = 0
         # A node has been asked for a newer description since the last sweep.
         self._has_asked = False
         self._sweeper = self.loop.call_later(SWEEP, self._sweep)
@@ -229,7 +230,16 @@ class Engine:
     def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
         if self._is_closed:
             return
+        if connection.is_cluster_replaced:
+            self.closed_by = Code.WRONG_CLUSTER
+            self._end_everything(cause)
+            return self.abort()
         self.nodes.forget(connection, cause)
+        if cause.code == Code.WRONG_CLUSTER and self.nodes.description is None:
+            # One node of another cluster proves little, since it may have been replaced itself.
+            self._wrong_cluster_refusals += 1
+            if self._wrong_cluster_refusals % len(self.settings.servers) == 0:
+                self._end_everything(cause)
         if cause.code == Code.CLIENT_COPIED:
             self._start_afresh()
         for session in [session for session in self._sessions.values() if session.connection is connection]:

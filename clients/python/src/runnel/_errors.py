@@ -16,6 +16,7 @@ _EXPLANATIONS = {
     Code.DEADLINE: "no answer came by the deadline; the call may or may not have taken effect",
     Code.SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
     Code.CLOSED: "the client has been closed",
+    Code.WRONG_CLUSTER: "a restore has replaced the client's cluster; make a new client",
     Code.CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
     Code.HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
     Code.LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",

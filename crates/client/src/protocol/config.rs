@@ -27,6 +27,8 @@ pub enum Access {
 pub struct Config {
     /// `host:port` of one or more nodes. The client learns the rest from the first that answers.
     pub servers: Vec<String>,
+    /// The id of the only cluster that the client may speak to. Without it, that is the first that answers.
+    pub cluster_id: Option<u64>,
     /// Shown by `inspect` as the holder's name.
     pub name: String,
     /// Its access token.
@@ -46,6 +48,7 @@ impl Default for Config {
     fn default() -> Config {
         Config {
             servers: Vec::new(),
+            cluster_id: None,
             name: String::new(),
             access: Access::Token(Secret::default()),
             window: DEFAULT_WINDOW,

@@ -255,6 +255,7 @@ fn error_behind(cause: &Error) -> Error {
         // These end all of the client's calls, so they are as true of the later sends.
         Code::Closed
         | Code::ClientCopied
+        | Code::WrongCluster
         | Code::Unauthenticated
         | Code::TokenExpired
         | Code::EarlierSendRefused => cause.clone(),

@@ -120,6 +120,13 @@ impl Builder {
         self
     }
 
+    /// The id of the only cluster that the client may speak to, such as `0xa756387c5b4fa5ba`. Without it, the client keeps to
+    /// the first cluster that answers, which may be a machine that a restore has replaced.
+    pub fn cluster_id(mut self, id: impl Into<Option<u64>>) -> Builder {
+        self.config.cluster_id = id.into();
+        self
+    }
+
     /// How long each call may take. The default is 10 s.
     pub fn deadline(mut self, deadline: Duration) -> Builder {
         self.deadline = deadline;

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use runnel_proto::limits::NO_DESCRIPTION;
 use runnel_proto::wire::{
     Empty, Event, Hello, NodeStatus, Request, Salvage, StatusRequest, Welcome, event, request,
 };
@@ -171,8 +172,9 @@ async fn reach(settings: &Builder, address: &str, limit: &Limit) -> Result<Line,
         .await
         .map_err(|why| Error::new(Code::Unauthenticated, format!("no access token was provided: {why}")))?;
     let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-    // It claims the newest description, so as not to be sent one: at 200 nodes that is far longer than the answer.
-    let hello = Hello { client, access_token, cluster_version: (1 << 53) - 1, ..Hello::default() };
+    // At 200 nodes a description is far longer than the answer.
+    let (cluster_id, cluster_version) = (settings.config.cluster_id.unwrap_or(0), NO_DESCRIPTION);
+    let hello = Hello { client, access_token, cluster_id, cluster_version, ..Hello::default() };
     let mut direct = pin!(Line::open(settings.tls.as_ref(), address, hello.clone(), limit));
     let mut relayed = pin!(reach_by_relay(settings, address, &hello, limit));
     let direct = match timeout(RELAY_STAGGER, &mut direct).await {

@@ -4,6 +4,8 @@
 //! from one replica on one disk. So no shard gets two groups, however often and late the news comes. The
 //! control group always begins anew, since its whole state is that description.
 //!
+//! The description has a new [epoch](crate::identity), so no disk that has missed the salvage is heeded again.
+//!
 //! The lost nodes may have given out numbers that nobody else has seen. Each salvage therefore begins a
 //! generation, whose versions, terms, lives, tokens and sessions lie above all earlier ones. They all start from the time
 //! of the salvage in microseconds, since a snapshot that is restored twice has no memory of the first time.
@@ -126,8 +128,13 @@ fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)
     is_lost.then_some((shard.id, Some(source)))
 }
 
-/// The description that follows from a salvage.
-pub(crate) fn describe(before: &Cluster, salvage: &Salvage, now: LogTime) -> Result<Cluster, Error> {
+/// The description that follows from a salvage. `epoch` must be random.
+pub(crate) fn describe(
+    before: &Cluster,
+    salvage: &Salvage,
+    now: LogTime,
+    epoch: u64,
+) -> Result<Cluster, Error> {
     let refuse = |why: &str| Err(Error::new(Code::Unsafe, format!("nothing has been salvaged: {why}")));
     if (salvage.cluster_id, salvage.cluster_version) != (before.id, before.version) {
         return refuse("the cluster has changed since it was looked at; try again");
@@ -135,6 +142,9 @@ pub(crate) fn describe(before: &Cluster, salvage: &Salvage, now: LogTime) -> Res
     let version = first_version(before, now);
     let mut cluster = Cluster {
         version,
+        epoch,
+        replaced_epochs: [&before.replaced_epochs[..], &[before.epoch]].concat(),
+        surviving_disks: salvage.surviving_disks.clone(),
         // A shard may have logged a change of topics that was lost with the control group.
         topics_version: version,
         last_node: (before.last_node + IDS / 2).next_multiple_of(IDS),
@@ -147,6 +157,9 @@ pub(crate) fn describe(before: &Cluster, salvage: &Salvage, now: LogTime) -> Res
         || cluster.last_node > members::MAX_NODE_ID
     {
         return refuse("each source must be a surviving member, and the control group needs one");
+    }
+    if cluster.surviving_disks.len() != cluster.members.len() {
+        return refuse("the order must name the disk of each surviving member");
     }
     for shard in &mut cluster.shards {
         if let Some(source) = salvage.sources.iter().find(|source| source.shard == shard.id) {
@@ -199,9 +212,10 @@ mod tests {
             cluster_version: before.version,
             lost: vec![1, 2],
             sources,
+            surviving_disks: vec![7],
             ..Salvage::default()
         };
-        describe(before, &order, now).unwrap()
+        describe(before, &order, now, before.epoch + 1).unwrap()
     }
 
     #[test]
@@ -210,6 +224,12 @@ mod tests {
         let again = salvaged(&snapshot(), NOW + 20_000);
         assert!(again.version >= lost.version + 10_000_000);
         assert_eq!(again.shards[1].salvaged_version, again.version);
+    }
+
+    #[test]
+    fn a_salvage_keeps_the_id_and_replaces_every_earlier_epoch() {
+        let twice = salvaged(&salvaged(&snapshot(), NOW), NOW + 10_000);
+        assert_eq!((twice.id, twice.epoch, twice.replaced_epochs), (snapshot().id, 2, vec![0, 1]));
     }
 
     #[test]
@@ -295,9 +315,10 @@ mod tests {
             cluster_version: before.version,
             lost: vec![1, 2],
             sources,
+            surviving_disks: vec![7, 8],
             ..Salvage::default()
         };
-        assert_eq!(describe(&before, &order, NOW).unwrap().member(NodeId(3)).unwrap().witnesses, [4]);
+        assert_eq!(describe(&before, &order, NOW, 1).unwrap().member(NodeId(3)).unwrap().witnesses, [4]);
     }
 
     #[test]

@@ -25,7 +25,7 @@ impl Node {
     /// Takes one thing that another node has said.
     pub fn handle_peer(&mut self, from: NodeId, item: Item) {
         let cluster = &self.view.cluster;
-        if from == self.view.node || from.0 == 0 {
+        if from == self.view.node || from.0 == 0 || self.awaits_epoch {
             return;
         }
         if cluster.has_removed(from) {
@@ -68,8 +68,7 @@ impl Node {
             // A node without witnesses begins a run at each start, so its mark may have overtaken all that the others
             // know. That one which it has never admitted knows any mark of it is proof enough.
             Some(Kind::Beat(beat)) if beat.heard != Mark::default() => {
-                let why = format!("it is from before node {from} joined, when its node was alone");
-                self.distrust = Some(why);
+                self.contradict(format!("it is from before node {from} joined, when its node was alone"));
             }
             // Nobody sends beats to a removed node, so nothing else would stop it.
             Some(Kind::Cluster(cluster)) if cluster.has_removed(self.view.node) => {
@@ -81,7 +80,6 @@ impl Node {
 
     /// A connection to a node has been made, and what was polled for it before may have been lost.
     pub fn handle_peer_connected(&mut self, node: NodeId) {
-        self.runs.tell_again(node);
         self.view.peers.beat_soon(node);
     }
 
@@ -111,8 +109,6 @@ impl Node {
             self.must_drop_replicas = true;
             self.start_afresh();
         }
-        self.inherit(&beat.runs);
-        self.is_cold_start |= !beat.health.serving && !self.witnessing.has_begun();
         // One that has a newer description may no longer be a witness.
         let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
         let answer = (is_answer && !self.view.health.serving).then(|| self.weigh(from, &beat));
@@ -125,7 +121,7 @@ impl Node {
             false => beat.recorded,
         };
         if let Err(why) = self.witnessing.testimony(from, beat.heard, recorded, answer) {
-            return self.distrust = Some(why);
+            return self.contradict(why);
         }
         self.must_note_start |= self.witnessing.entrust();
         if let Some(moment) = moment {
@@ -223,7 +219,7 @@ impl Node {
     /// Takes the next step towards serving, if the witnesses now allow it.
     pub(super) fn witnesses_changed(&mut self) {
         if !self.view.health.serving {
-            if self.witnessing.awaited().is_empty() && self.unled_shards().is_empty() && !self.is_removed() {
+            if !self.awaits_proof() && !self.is_removed() {
                 match self.witnessing.has_unrecorded_run() {
                     // The next tick tells them of it.
                     true => self.view.peers.mark = self.witnessing.mark,
@@ -237,6 +233,11 @@ impl Node {
             }
         }
         self.release_synced();
+    }
+
+    /// Whether the disk may not begin a run yet, unless an operator vouches for it.
+    pub(super) fn awaits_proof(&self) -> bool {
+        !self.witnessing.awaited().is_empty() || !self.unled_shards().is_empty() || self.awaits_vouch()
     }
 
     pub(super) fn trust_disk(&mut self) {
@@ -258,7 +259,6 @@ impl Node {
     fn begin_serving(&mut self) {
         tracing::info!(node = self.view.node.0, run = self.witnessing.mark.run, "serving");
         self.view.health.serving = true;
-        self.name_run();
         self.make_replicas();
         self.with_shards(|replica, cx| replica.begin(cx));
         self.spread_cluster();
@@ -279,16 +279,10 @@ impl Node {
         });
         let witnessed: Vec<Witnessed> = witnessed.collect();
         let excuse = take(&mut self.witnessing.must_note_excuse).then(|| self.witnessing.excuse().to_note());
-        let runs = self.runs.take_unnoted();
-        if take(&mut self.must_note_start) || !witnessed.is_empty() || excuse.is_some() || !runs.is_empty() {
+        if take(&mut self.must_note_start) || !witnessed.is_empty() || excuse.is_some() {
             self.checkpoints.has_garbage = true;
-            let note = Note {
-                witnessed: witnessed.clone(),
-                entrusted: self.entrusted(),
-                excuse,
-                runs,
-                ..Note::default()
-            };
+            let note =
+                Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), excuse, ..Note::default() };
             let address = note.append(self.worker.quotas.next_space(), log);
             self.recording
                 .extend(witnessed.into_iter().map(|Witnessed { node, mark }| (address, NodeId(node), mark)));
@@ -319,7 +313,6 @@ impl Node {
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
             let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
             self.usages.told(node, &beat.usage);
-            self.runs.mark_told(node);
             let peer = self.view.peers.all.get_mut(&node).expect("it was due");
             peer.must_probe = false;
             let is_there = peer.heard_within(now, FORGOTTEN);
@@ -364,7 +357,6 @@ impl Node {
         Beat {
             usage,
             sums,
-            runs: self.runs.untold(node),
             needed: peer.is_needed(self.now),
             witnessed_version: self.witnessing.witnessed_version(),
             durable_version: self.witnessing.durable_version,

@@ -96,7 +96,6 @@ impl Node {
             replicas: self.worker.shards.iter().map(Shard::identity).collect(),
             witnessed: witnessed.collect(),
             entrusted: self.entrusted(),
-            runs: self.runs.all(),
             excuse: Some(self.witnessing.excuse().to_note()),
             cluster: Some(self.followed.clone()),
             has_served: true,

@@ -17,7 +17,6 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::Node;
 use crate::config::{Instant, SILENCE};
-use crate::history::Run;
 use crate::peer::{Beat, Membership, Report};
 use crate::placement::REPLICAS;
 use crate::shard::Shard;
@@ -116,8 +115,7 @@ impl Node {
 
     /// Whether the node's former disk may yet take this one's place. One that has missed a salvage would be refused.
     pub(super) fn is_provisional(&self) -> bool {
-        let is_own_salvage = |run: &Run| run.disk == self.disk && run.empty_in_salvage != 0;
-        self.awaits_first_run() && !self.runs.all().iter().any(is_own_salvage)
+        self.awaits_first_run() && !self.cluster().surviving_disks.contains(&self.disk)
     }
 
     /// The shards for whose sake an empty disk does not begin a run. The control group holds no messages, so it is not one.

@@ -84,6 +84,7 @@ impl Node {
             (!replica.is_rebuilt() || replica.waited_for_room(self.now).is_some()) && !is_moving && !is_stuck
         };
         self.view.health.serving
+            && !self.awaits_epoch
             && self.unknown_nodes().next().is_none()
             && !self.worker.shards.iter().any(is_catching_up)
     }

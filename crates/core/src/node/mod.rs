@@ -10,10 +10,10 @@ mod checkpoint;
 mod description;
 mod disk;
 mod first_run;
-mod forks;
 mod guard;
 mod health;
 mod hearsay;
+mod identity;
 mod quiet;
 mod recovery;
 mod relay;
@@ -31,7 +31,7 @@ mod usage;
 mod witness_model;
 mod workers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use runnel_proto::wire::Cluster;
@@ -45,7 +45,7 @@ use crate::config::Instant;
 use crate::context::{Load, NodeView, SyncTimes};
 use crate::counters::Counters;
 use crate::driver::{Distrusted, Driver};
-use crate::history::Runs;
+use crate::identity::Superseded;
 use crate::ids::ConnectionId;
 use crate::message::Address;
 use crate::peer::Lane;
@@ -107,14 +107,11 @@ pub struct Node {
     is_checkpoint_wanted: bool,
     sync_times: SyncTimes,
     witnessing: Witnessing,
-    runs: Runs,
     /// A salvage has gone on from this disk since the start.
     is_salvage_source: bool,
-    /// Another node was waiting too, before this one began its run.
-    is_cold_start: bool,
-    /// The nodes that have shown a history in which a restore has undone this one's.
-    restored_peers: BTreeSet<NodeId>,
-    is_undone: bool,
+    /// A salvage that this disk has survived has begun a new epoch, and no operator has handed it to this node yet.
+    awaits_epoch: bool,
+    superseded: Option<Superseded>,
     hearsay: Hearsay,
     first_run: FirstRun,
     steward: Steward,
@@ -343,12 +340,6 @@ impl Node {
     /// and the driver must set the data aside and start again with an empty disk.
     pub fn distrust(&self) -> Option<&str> {
         self.distrust.as_deref()
-    }
-
-    /// Whether the reason for [`Node::distrust`] is that a restore has undone what this disk has. The driver must then
-    /// stop the node and leave the disk as it is, because only an operator knows which of the two histories is wanted.
-    pub fn is_undone(&self) -> bool {
-        self.is_undone
     }
 
     /// How far its disk has got, if it is serving and so knows that this disk is the node's latest.

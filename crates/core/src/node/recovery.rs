@@ -10,7 +10,6 @@ use super::{FirstRun, Node, Timekeeping};
 use crate::config::{Boot, Config, Instant};
 use crate::context::{Clock, NodeView};
 use crate::excuse::Excuse;
-use crate::history::Runs;
 use crate::ids::SpaceId;
 use crate::notes::Note;
 use crate::offline::{StoppedNode, StoppedReplica};
@@ -55,7 +54,7 @@ impl Node {
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
         let (mut has_served, mut noted_version, mut entrusted) = (false, 0, Vec::new());
-        let (mut saved_clock, mut runs) = (None, Vec::new());
+        let mut saved_clock = None;
         let mut excuse = Excuse::default();
         for logged in recovered.log {
             match logged {
@@ -79,7 +78,6 @@ impl Node {
                     for noted in note.checkpoints {
                         replays.entry(SpaceId(noted.space)).or_default().note_checkpoint(noted);
                     }
-                    runs.extend(note.runs);
                     saved_clock = note.clock.or(saved_clock);
                     excuse = note.excuse.map_or(excuse, Excuse::from_note);
                     if let Some(cluster) = &note.cluster {
@@ -120,11 +118,9 @@ impl Node {
         let has_replicas = replicas.iter().next().is_some();
         let mut broker = Node {
             witnessing: Witnessing::new(recovered.mark, has_replicas, excuse, marks),
-            runs: Runs::recover(runs),
             is_salvage_source: false,
-            is_cold_start: false,
-            restored_peers: Default::default(),
-            is_undone: false,
+            awaits_epoch: false,
+            superseded: None,
             hearsay: Default::default(),
             first_run: FirstRun::new(start.now),
             steward: Default::default(),

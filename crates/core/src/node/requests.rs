@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use runnel_proto::grants::Grants;
-use runnel_proto::limits::MAX_FRAME_BYTES;
+use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
-    Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, TopicCensus, Welcome, event, node_status,
-    request,
+    Cluster, Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, TopicCensus, Welcome, event,
+    node_status, request,
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
@@ -17,6 +17,7 @@ use crate::channel::Evidence;
 use crate::command::ClientId;
 use crate::config::CLIENT_SILENCE;
 use crate::context::Connection;
+use crate::control::salvage::GENERATION_LEAP;
 use crate::ids::{ConnectionId, SubjectId};
 use crate::shard::Shard;
 use crate::storage::Job;
@@ -27,6 +28,9 @@ const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 2;
 const HEAVY_QUESTION: u32 = 10;
 /// A connection with holds is probed this long before it would be closed for its silence.
 const PROBE_BEFORE_CLOSING: Duration = Duration::from_secs(3);
+/// The detail of a survivor that the salvage's command has not reached.
+const AWAITS_EPOCH: &str =
+    "waiting, since a salvage has begun and has not reached this node; run `runnel cluster salvage` again";
 
 impl Node {
     /// A client has connected, and sent its preamble.
@@ -212,7 +216,7 @@ impl Node {
                 self.send_status(id);
             }
             Some(request::Kind::Vouch(_)) => {
-                if !self.witnessing.awaited().is_empty() || !self.unled_shards().is_empty() {
+                if self.awaits_proof() {
                     tracing::warn!("an operator has vouched for this node's disk");
                     self.trust_disk();
                 }
@@ -268,9 +272,7 @@ impl Node {
         let client = client.unwrap_or(sent_client);
         let expires_in = grants.as_ref().map_or(0, |grants| self.watch_expiry(grants.expires_at));
         let cluster = &self.view.cluster;
-        if hello.cluster_id != 0 && hello.cluster_id != cluster.id {
-            return Err(Code::WrongCluster.into());
-        }
+        check_cluster(&hello, cluster)?;
         let welcome = Welcome {
             expires_in,
             node: self.view.node.0,
@@ -367,7 +369,12 @@ impl Node {
                 format!("{behind} replicas are being rebuilt from other nodes"),
             ),
         };
+        let (state, detail) = match self.awaits_epoch {
+            true => (node_status::State::Waiting, AWAITS_EPOCH.into()),
+            false => (state, detail),
+        };
         let detail = match state {
+            _ if self.awaits_epoch => detail,
             node_status::State::Waiting if !self.witnessing.is_stranded(self.now) => detail,
             _ if lacking.is_empty() || unled.is_some() => detail,
             _ => self.why_unwitnessed(&lacking),
@@ -458,6 +465,13 @@ impl Node {
 
     fn why_waiting(&self) -> String {
         let address = |node| self.view.cluster.member(node).map_or("?", |member| &member.address);
+        if self.awaits_vouch() {
+            return format!(
+                "waiting, since this disk knows of no other node, and may be from before the cluster grew. If it has not \
+                 grown, run `runnel node vouch {}`. If it is to stay a single node, start it with --alone",
+                address(self.view.node),
+            );
+        }
         let awaited = self.witnessing.awaited();
         if awaited.is_empty() && self.witnessing.is_established() {
             return "waiting for another node's clock to agree with this one's; set the clocks, or start a third node".into();
@@ -493,6 +507,27 @@ impl Node {
             "{lead}, and shard {shard} has no leader to rebuild it from. If the node's former disk can be had back, \
              start it on that. Otherwise bring back that shard's other nodes, or see `runnel cluster salvage`"
         )
+    }
+}
+
+/// Refuses a client of another cluster, and one that has seen a salvage which this node has missed.
+fn check_cluster(hello: &Hello, cluster: &Cluster) -> Result<(), Error> {
+    let (theirs, ours) = (hello.cluster_id, cluster.id);
+    if cluster.replaced_ids.contains(&theirs) {
+        let message = format!(
+            "a restore has replaced cluster {theirs:016x} with {ours:016x}, and has undone what came after its backup; \
+             start the client again, with the new id if it was given one"
+        );
+        Err(Error { replaced_by: Some(ours), ..Error::new(Code::WrongCluster, message) })
+    } else if theirs != 0 && theirs != ours {
+        let message = format!(
+            "the node belongs to another cluster, {ours:016x} and not {theirs:016x}; check the addresses and the id"
+        );
+        Err(Error::new(Code::WrongCluster, message))
+    } else if (cluster.version + GENERATION_LEAP..NO_DESCRIPTION).contains(&hello.cluster_version) {
+        Err(Error::new(Code::Unavailable, "the node has missed a salvage that the client has seen"))
+    } else {
+        Ok(())
     }
 }
 

@@ -60,6 +60,9 @@ impl Node {
     /// Takes a description from a peer. Each is written to the log whole, and every change of a topic and every step of a
     /// move makes one. So a node without headroom skips most of them, and its peers send the newest again.
     pub(super) fn description_arrived(&mut self, cluster: &Cluster) {
+        if cluster.epoch != self.view.cluster.epoch {
+            return;
+        }
         let keeper = &mut self.room_keeper;
         if cluster.version > self.view.cluster.version
             && self.worker.quotas.room.headroom() < cluster.encoded_len() as u64

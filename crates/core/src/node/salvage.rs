@@ -1,11 +1,12 @@
 //! A node's part in a [`salvage`]: taking the operator's word, and acting on the
 //! description that comes of it.
 //!
-//! A node acts in the very batch of its log that notes the description, so it does so just once.
+//! One survivor takes the order, and describes the cluster in a new epoch. The operator's command hands that description to
+//! each of the others. A node acts in the very batch of its log that notes the description, so it does so just once.
 
 use std::time::Duration;
 
-use runnel_proto::wire::Salvage;
+use runnel_proto::wire::{Cluster, Salvage};
 use runnel_proto::{Code, Error, NodeId, ShardId};
 
 use super::Node;
@@ -21,6 +22,38 @@ const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(10);
 
 impl Node {
     pub(super) fn salvage(&mut self, order: &Salvage) -> Result<(), Error> {
+        match &order.salvaged {
+            Some(salvaged) => self.take_epoch(salvaged),
+            None => self.begin_epoch(order),
+        }
+    }
+
+    fn take_epoch(&mut self, salvaged: &Cluster) -> Result<(), Error> {
+        let own = self.cluster();
+        if (salvaged.id, salvaged.epoch) == (own.id, own.epoch) {
+            return Ok(());
+        }
+        let is_survivor = salvaged.id == own.id
+            && salvaged.replaced_epochs.contains(&own.epoch)
+            && salvaged.surviving_disks.contains(&self.disk)
+            && salvaged.member(self.view.node).is_some();
+        if !is_survivor {
+            return Err(Error::new(
+                Code::Unsafe,
+                "this node's disk is not among the survivors of that salvage",
+            ));
+        }
+        tracing::error!("an operator has handed this node a salvage: acknowledged data may be lost");
+        self.enter_epoch(salvaged);
+        Ok(())
+    }
+
+    fn enter_epoch(&mut self, salvaged: &Cluster) {
+        self.view.adopt(salvaged);
+        self.awaits_epoch &= self.cluster().epoch != salvaged.epoch;
+    }
+
+    fn begin_epoch(&mut self, order: &Salvage) -> Result<(), Error> {
         let is_heard = |node: &NodeId| {
             let peer = self.view.peers.all.get(node);
             *node == self.view.node || peer.is_some_and(|peer| peer.heard_within(self.now, SILENT_FOR))
@@ -30,10 +63,11 @@ impl Node {
             return Err(Error::new(Code::Unsafe, message));
         }
         let now = self.time_of_salvage()?;
-        let cluster = salvage::describe(&self.view.cluster, order, now)?;
+        let epoch = self.worker.local.random().max(1);
+        let cluster = salvage::describe(&self.view.cluster, order, now, epoch)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
         let awaits_only_leaders = !self.unled_shards().is_empty() && self.witnessing.awaited().is_empty();
-        self.view.adopt(&cluster);
+        self.enter_epoch(&cluster);
         // The control group begins anew here. An empty disk that got it before its first run would pass for an old one.
         if awaits_only_leaders {
             self.trust_disk();
@@ -82,10 +116,6 @@ impl Node {
     /// Acts on each salvage that the log does not know of. The description has just been appended.
     pub(super) fn follow_salvages(&mut self, log: &mut impl Log) {
         let noted = std::mem::replace(&mut self.noted_version, self.view.cluster.version);
-        // A disk whose first description has the salvage came after it.
-        if noted != 0 && self.view.cluster.salvaged_version() > noted {
-            self.note_if_empty_in_salvage();
-        }
         let salvaged = self.view.cluster.shards.iter().filter(|shard| shard.salvaged_version > noted);
         let salvaged = salvaged.map(|shard| (ShardId(shard.id), shard.salvaged_version, shard.salvaged_disk));
         for (shard, version, disk) in salvaged.collect::<Vec<_>>() {
@@ -110,9 +140,6 @@ impl Node {
                 // The operator has chosen this disk, knowing that the others have lost theirs.
                 self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
                 (self.must_note_start, self.is_salvage_source) = (true, true);
-                if self.view.health.serving {
-                    self.name_run();
-                }
             }
         }
     }
@@ -151,6 +178,7 @@ mod tests {
             cluster_version: cluster.version,
             lost: vec![1, 2],
             sources: (0..2).map(|shard| Source { shard, node: 3, disk: DISK }).collect(),
+            surviving_disks: vec![DISK],
             ..Salvage::default()
         };
         let (config, node) = (Config::default(), NodeId(3));

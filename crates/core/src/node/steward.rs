@@ -181,9 +181,6 @@ impl Node {
         let Some(next) = control::review(&self.view.cluster, &heard.1) else {
             return self.steward.reviewed = heard;
         };
-        if self.view.cluster.members.len() == 1 && next.members.len() > 1 {
-            self.name_growth();
-        }
         for member in &next.members {
             match self.view.cluster.member(NodeId(member.id)).map(|before| (before.dead, member.dead)) {
                 None => tracing::info!(node = member.id, address = member.address, "admitting a node"),

@@ -63,7 +63,9 @@ impl Streams {
         }
         // One user's refused request must not fail another's, and an overloaded node must answer 503 at once.
         let builder = || self.config.client.clone().name("http").independent_sends();
-        let build = || builder().build().map_err(Failure::Refused);
+        // The other servers that it knows may be machines that a restore has replaced.
+        let build =
+            || builder().cluster_id(self.config.vitals.cluster_id()).build().map_err(Failure::Refused);
         self.client.get_or_init(build).as_ref().map_err(|failure| failure.clone().into())
     }
 }

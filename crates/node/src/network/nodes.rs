@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::net::TcpStream;
 use runnel_core::Node;
+use runnel_core::identity::Relation;
 use runnel_core::peer::Lane;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::{Error, NodeId};
@@ -38,7 +39,7 @@ impl Network {
         self.connections[key].party = Party::Leaving;
         if dialled.is_none() {
             // So that the other end can say what is wrong, too.
-            self.send(key, Greeting { history: None, ..self.greeting(broker) }.to_frame(), broker);
+            self.send(key, self.greeting(broker).to_frame(), broker);
         }
         true
     }
@@ -53,19 +54,25 @@ impl Network {
         if self.refuse_version(key, &greeting, broker) {
             return Ok(());
         }
-        let (cluster, node, dialled) =
-            (broker.cluster(), NodeId(greeting.node), self.connections[key].dialled);
+        let (node, dialled) = (NodeId(greeting.node), self.connections[key].dialled);
+        let relation = greeting.identity.as_ref().map_or(Relation::Stranger, |it| broker.meet(node, it));
+        let foreign = Some(greeting.cluster_id).filter(|&id| relation == Relation::Stranger && id != 0);
         // Member or not: that is how a node that has been away hears of newcomers, or that it was removed.
-        let is_ours = greeting.cluster_id == cluster.id && node != self.node;
+        let is_ours = relation == Relation::Peer && node != self.node;
         let is_meant = dialled.map_or([0, self.node.0].contains(&greeting.called), |dialled| dialled == node);
         if let Some(dialled) = dialled {
-            self.peers.entry((dialled, Lane::Main)).or_default().foreign =
-                Some(greeting.cluster_id).filter(|&id| id != cluster.id && id != 0);
-        } else if greeting.joins == cluster.id {
+            self.peers.entry((dialled, Lane::Main)).or_default().foreign = foreign;
+        } else if greeting.joins == broker.cluster().id {
             self.asked_to_admit(greeting.address, greeting.zone, broker);
-        } else if cluster.last_node == 1 && greeting.called != 0 && greeting.cluster_id != cluster.id {
+        } else if broker.cluster().last_node == 1 && greeting.called != 0 && foreign.is_some() {
             // A node that is alone calls nobody, so only this can show that it has founded a cluster in error.
-            self.peers.entry((node, Lane::Main)).or_default().foreign = Some(greeting.cluster_id);
+            self.peers.entry((node, Lane::Main)).or_default().foreign = foreign;
+        }
+        if relation == Relation::Predecessor {
+            let why = format!("node {node} has missed a restore or a salvage, and is ignored");
+            if self.complaints.is_due(&why, self.now) {
+                tracing::warn!("{why}");
+            }
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
@@ -78,13 +85,6 @@ impl Network {
         let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
         if !is_ours || !is_meant {
             connection.party = Party::Leaving;
-            return Ok(());
-        }
-        if let Err(why) = broker.meet(node, &greeting.history.unwrap_or_default()) {
-            connection.party = Party::Leaving;
-            if self.complaints.is_due(&why, self.now) {
-                tracing::error!("{why}");
-            }
             return Ok(());
         }
         let lane = if greeting.is_for_clock { Lane::Clock } else { connection.lane };
@@ -100,6 +100,19 @@ impl Network {
         Ok(())
     }
 
+    /// Closes all connections with other nodes if the broker has entered another epoch, or has begun to wait for one.
+    pub(super) fn close_outdated_links(&mut self, broker: &mut Node) {
+        if std::mem::replace(&mut self.link_epoch, broker.link_epoch()) == self.link_epoch {
+            return;
+        }
+        // A node that has been refused would not dial again until its connection had timed out.
+        let outdated =
+            self.connections.iter().filter(|(_, it)| !matches!(it.party, Party::Client(_) | Party::Unknown));
+        for key in outdated.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(key, broker);
+        }
+    }
+
     /// A joiner asks every member in turn, so it comes to the one that can let it in.
     fn asked_to_admit(&mut self, address: String, zone: String, broker: &mut Node) {
         let cluster = broker.cluster();
@@ -108,7 +121,9 @@ impl Network {
         } else if Admission::of(cluster) == Admission::One {
             broker.handle_first_join(address, zone);
         } else if let Some(remedy) = growth::remedy(cluster, &address) {
-            if !self.never_founds && self.complaints.is_due("a node asks to join", self.now) {
+            if (self.runs_alone || !self.never_founds)
+                && self.complaints.is_due("a node asks to join", self.now)
+            {
                 tracing::warn!("{address} asks to join. {remedy}");
             }
             broker.note_joiner(&address, remedy);
@@ -117,15 +132,16 @@ impl Network {
 
     fn admits_any(&self, broker: &Node) -> bool {
         let cluster = broker.cluster();
-        Admission::of(cluster) == Admission::Any
-            || self.never_founds && growth::is_founder(cluster, self.node)
+        let may_grow = Admission::of(cluster) == Admission::Any
+            || self.never_founds && growth::is_founder(cluster, self.node);
+        may_grow && !self.runs_alone
     }
 
     fn greeting(&self, broker: &Node) -> Greeting {
         Greeting {
             cluster_id: broker.cluster().id,
             node: self.node.0,
-            history: Some(broker.history()),
+            identity: Some(broker.identity()),
             ..Greeting::default()
         }
     }
@@ -189,7 +205,8 @@ impl Network {
     /// Whether two of this node's peers agree on being in another cluster, and none is in this one.
     pub fn is_among_strangers(&self) -> bool {
         let foreign: Vec<u64> = self.peers.values().filter_map(|peer| peer.foreign).collect();
-        foreign.len() >= 2 && foreign.iter().all(|&id| id == foreign[0]) && !self.has_links()
+        let do_two_agree = foreign.len() >= 2 && foreign.iter().all(|&id| id == foreign[0]);
+        do_two_agree && !self.has_links() && !self.knows_cluster
     }
 
     /// Whether any other node of the cluster is connected.

@@ -23,6 +23,9 @@ pub struct Connection {
     #[arg(long, short, global = true, env = "RUNNEL_SERVERS", value_name = "A,B,C")]
     #[arg(value_delimiter = ',', default_value = DEFAULT_SERVERS)]
     pub servers: Vec<String>,
+    /// The cluster's id. A node of any other cluster is then refused
+    #[arg(long, global = true, env = "RUNNEL_CLUSTER", value_name = "ID")]
+    cluster: Option<String>,
     /// How long each call may take
     #[arg(long, global = true, value_name = "DURATION", default_value = "10s")]
     #[arg(value_parser = crate::units::parse_finite_duration)]
@@ -98,6 +101,8 @@ impl Connection {
         let read = || self.read_tls().map_err(|error| Error::new(Code::BadRequest, error.to_string()));
         let tls = self.trust.get_or_init(read).clone().map_err(Failure::Refused)?;
         let builder = Client::builder().servers(&self.servers).name(name).deadline(self.deadline).tls(tls);
+        let builder = builder
+            .cluster_id(crate::units::parse_cluster_id(self.cluster.as_deref()).map_err(Failure::Refused)?);
         Ok(match (self.token_file.as_ref().filter(|file| !file.is_empty()), &self.token) {
             (Some(file), _) => builder.token_file(file),
             (None, Some(token)) => builder.token(&token.0),

@@ -2,13 +2,17 @@
 //!
 //! It changes nothing unless every member either answers or is named as lost, something is beyond the
 //! cluster's own mending, and the operator has repeated the cluster's id.
+//!
+//! One survivor takes the order and begins a new epoch, which no node takes on a peer's word. So the command hands it to each
+//! of the others. If it is interrupted, running it again finishes that.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use runnel_client::{Cluster, Code, Error, Failure, Member, NodeState, NodeStatus, ReplicaRole};
+use runnel_client::{Cluster, Code, Error, Failure, Member, NodeId, NodeState, NodeStatus, ReplicaRole};
 use runnel_core::control::salvage::{self, FORGOTTEN, Losses};
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
@@ -22,6 +26,8 @@ const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a survivor's witnesses are given to learn of it again from each other.
 const RELEARNING_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(250);
+const DONE: &str =
+    "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -39,6 +45,9 @@ fn refusal(code: Code, message: String) -> anyhow::Error {
 
 pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let (cluster, survivors) = survey(connection).await?;
+    if survivors.iter().any(|status| awaits_epoch(status, &cluster)) {
+        return finish(&args, connection, &cluster, &survivors).await;
+    }
     let lost = lost_nodes(&args.lost, &cluster, &survivors)?;
     let losses = Losses::find(&cluster, &survivors);
     if losses == Losses::default() {
@@ -47,11 +56,7 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
     let seat = salvage::seat(&survivors).expect("one has given the description");
     let doubted = salvage::doubted(&cluster, &survivors);
     explain(&cluster, &lost, &losses, &doubted, &survivors);
-    let id = format!("{:016x}", cluster.id);
-    if args.accept_data_loss.as_ref() != Some(&id) {
-        let message = format!("nothing has been changed. To go ahead, add --accept-data-loss {id}");
-        return Err(refusal(Code::Unsafe, message));
-    }
+    check_consent(&args, &cluster)?;
 
     let from_nothing = |shard| Source { shard, node: seat.node, disk: seat.disk };
     let channels = losses.shards.iter().filter(|(shard, _)| *shard != 0);
@@ -62,14 +67,57 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
         lost: lost.clone(),
         sources: sources.chain([from_nothing(0)]).collect(),
         doubted,
-        ..Salvage::default()
+        surviving_disks: survivors.iter().map(|status| status.disk).collect(),
+        salvaged: None,
     };
-    let members: Vec<&Member> = cluster.members.iter().filter(|member| !lost.contains(&member.id)).collect();
-    let address = &members.iter().find(|member| member.id == seat.node).expect("it has survived").address;
-    let version = connection.builder()?.salvage(address, order).await?.cluster_version;
-    until_led(connection, &cluster, &members, &survivors, version).await?;
-    let text = "Salvaged: every shard has a leader. `runnel cluster status` shows which have too few copies.";
-    connection.answer(text, json!({ "outcome": "ok", "lost": lost }))
+    let address = &cluster.member(NodeId(seat.node)).expect("it has survived").address;
+    connection.builder()?.salvage(address, order).await?;
+    let salvaged = describe(connection, address).await.ok().filter(|it| it.epoch != cluster.epoch);
+    let Some(salvaged) = salvaged else {
+        bail!(
+            "the salvage has been ordered, but the node at {address} has failed; start it, and run this command again"
+        )
+    };
+    until_led(connection, &salvaged, &survivors).await?;
+    connection.answer(DONE, json!({ "outcome": "ok", "lost": lost }))
+}
+
+/// Hands an earlier salvage to the survivors that it has not reached.
+async fn finish(
+    args: &Args,
+    connection: &Connection,
+    cluster: &Cluster,
+    survivors: &[NodeStatus],
+) -> Result<()> {
+    for NodeStatus { node, .. } in survivors.iter().filter(|status| awaits_epoch(status, cluster)) {
+        note!(
+            "Node {node} has survived a salvage that has not reached it yet, and will be handed that one. It gives up its \
+             copies of the shards that have gone on from another node's."
+        );
+    }
+    check_consent(args, cluster)?;
+    // Nobody has been told in this run which disks may be old, so it vouches for none.
+    until_led(connection, cluster, &[]).await?;
+    connection.answer(DONE, json!({ "outcome": "ok", "lost": [] }))
+}
+
+/// Whether a node's disk has survived the last salvage of `cluster`, and is still in the epoch before it.
+fn awaits_epoch(status: &NodeStatus, cluster: &Cluster) -> bool {
+    status.cluster_version < cluster.salvaged_version() && cluster.surviving_disks.contains(&status.disk)
+}
+
+fn check_consent(args: &Args, cluster: &Cluster) -> Result<()> {
+    let id = format!("{:016x}", cluster.id);
+    if args.accept_data_loss.as_ref() != Some(&id) {
+        let message = format!("nothing has been changed. To go ahead, add --accept-data-loss {id}");
+        return Err(refusal(Code::Unsafe, message));
+    }
+    Ok(())
+}
+
+/// The description that the node at `address` has.
+async fn describe(connection: &Connection, address: &str) -> Result<Arc<Cluster>, Failure> {
+    connection.builder()?.servers([address]).build().map_err(Failure::Refused)?.ready().await
 }
 
 /// Why a cluster that has lost nothing needs no salvage, and what it needs instead.
@@ -104,8 +152,7 @@ async fn survey(connection: &Connection) -> Result<(Cluster, Vec<NodeStatus>)> {
         else {
             return Ok(((*cluster).clone(), statuses.into_iter().map(|(_, status)| status).collect()));
         };
-        let client = connection.builder()?.servers([ahead]).build();
-        cluster = client.map_err(Failure::Refused)?.ready().await?;
+        cluster = describe(connection, ahead).await?;
     }
 }
 
@@ -187,22 +234,28 @@ fn has_consent(status: &NodeStatus, surveyed: &[NodeStatus]) -> bool {
     surveyed.iter().any(|it| (it.node, it.disk, it.state()) == (status.node, status.disk, NodeState::Waiting))
 }
 
-/// Waits until every shard has a leader. It vouches for a survivor that a shard needs, if its witnesses have forgotten it.
-async fn until_led(
-    connection: &Connection,
-    cluster: &Cluster,
-    members: &[&Member],
-    surveyed: &[NodeStatus],
-    version: u64,
-) -> Result<()> {
+/// Hands the salvaged `cluster` to each survivor, again if one crashes, and waits until every shard has a leader. It vouches
+/// for a survivor that a shard needs, if its witnesses have forgotten it.
+async fn until_led(connection: &Connection, cluster: &Cluster, surveyed: &[NodeStatus]) -> Result<()> {
+    let (members, version) = (&cluster.members.iter().collect::<Vec<_>>(), cluster.salvaged_version());
+    let builder = connection.builder()?.deadline(NODE_PATIENCE);
+    let hand_over = async |address: &str| {
+        // The next look shows whether it has to be repeated.
+        let _ =
+            builder.salvage(address, Salvage { salvaged: Some(cluster.clone()), ..Salvage::default() }).await;
+    };
+    // All at once, since shards that have kept their majority stand still until their nodes have the same epoch.
+    join_all(members.iter().map(|member| hand_over(&member.address))).await;
     let began = Instant::now();
     let mut forgotten_since = BTreeMap::new();
     loop {
         let statuses = ask(connection, members).await;
+        let unreached = statuses.iter().filter(|(_, status)| awaits_epoch(status, cluster));
+        let are_all_reached = join_all(unreached.map(|(address, _)| hand_over(address))).await.is_empty();
         let informed =
             || statuses.iter().map(|(_, status)| status).filter(|of| of.cluster_version >= version);
         let has_leader = |shard: u32| informed().any(|status| leads(status, shard));
-        let is_led = cluster.shards.iter().all(|shard| has_leader(shard.id));
+        let is_led = are_all_reached && cluster.shards.iter().all(|shard| has_leader(shard.id));
         for (address, status) in statuses.iter().filter(|(_, of)| of.cluster_version >= version) {
             // A survivor that is silent or cut off may be the one that knows of a later disk.
             let hears_all = statuses.len() == members.len() && status.peers.iter().all(|peer| peer.is_heard);
@@ -217,7 +270,7 @@ async fn until_led(
                 >= RELEARNING_PATIENCE
             {
                 // The next look shows whether it has to be repeated.
-                let _ = connection.builder()?.deadline(NODE_PATIENCE).vouch(address).await;
+                let _ = builder.vouch(address).await;
             }
         }
         if is_led || began.elapsed() >= RECOVERY_PATIENCE {
@@ -227,6 +280,13 @@ async fn until_led(
                     "Node {} is still waiting. If that lasts, and you are sure that its disk was not restored from a \
                      copy and is mounted, run `runnel node vouch {address}`.",
                     status.node
+                );
+            }
+            for Member { id, address, .. } in
+                members.iter().filter(|it| informed().all(|of| of.node != it.id))
+            {
+                note!(
+                    "Node {id} at {address} may not have the salvage yet. If it waits once it is up, run this command again."
                 );
             }
             if is_led {

@@ -1,219 +1,15 @@
-//! The disasters of `docs/operations.md` that are beyond the promises, mended as that page says.
+//! The salvages of `docs/disasters.md`, done as that page says.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::{Client, Code, Failure, NodeId, ShardId, Token};
+use runnel_proto::wire::{Salvage, Source};
 
-use crate::harness::program::{Ended, Running, run, runnel};
+use crate::harness::disasters::*;
+use crate::harness::program::Running;
+use crate::harness::program::runnel;
 use crate::harness::*;
-
-const A: NodeId = NodeId(1);
-const B: NodeId = NodeId(2);
-const C: NodeId = NodeId(3);
-const REFUSED: i32 = 3;
-const REMOVED: i32 = 5;
-
-async fn set(nodes: usize, shards: u32) -> (Cluster, Client, Ledger) {
-    let cluster = Cluster::start_with(nodes, |options| {
-        options.serve_args = vec!["--shards".into(), shards.to_string().into()]
-    });
-    let client = cluster.client().await;
-    let mut ledger = Ledger::new(&client, "chat").await;
-    ledger.write(&client).await;
-    // Every replica has it now, so any one will do.
-    operate(&cluster, "cluster wait --allow-small").await.ok();
-    (cluster, client, ledger)
-}
-
-async fn operate(cluster: &Cluster, words: &str) -> Ended {
-    run(&mut runnel(&format!("{words} --servers {}", cluster.servers()))).await
-}
-
-/// Asks what a salvage would do, and then orders it. Gives what the operator was told.
-async fn salvage(cluster: &Cluster, lost: &[NodeId]) -> String {
-    let lost: String = lost.iter().map(|node| format!(" --lost {node}")).collect();
-    let asked = async || {
-        let told = operate(cluster, &format!("cluster salvage{lost}")).await;
-        told.stderr.contains("--accept-data-loss").then_some(told)
-    };
-    let told = until_some("a salvage is offered", asked).await.failed(REFUSED, "nothing has been changed");
-    let id = told.stderr.split_whitespace().nth_back(1).unwrap();
-    let ordered = async || {
-        let ended = operate(cluster, &format!("cluster salvage{lost} --accept-data-loss {id}")).await;
-        (!ended.stderr.contains("was running a moment ago")).then_some(ended)
-    };
-    until_some("the lost nodes have been silent", ordered).await.ok();
-    told.stderr
-}
-
-async fn until_healthy(cluster: &Cluster, members: usize) {
-    let is_healthy = async || {
-        let status = operate(cluster, "cluster status --json").await.json();
-        let has_copies = |shard: &serde_json::Value| shard["serving"].as_array().unwrap().len() >= 3;
-        status["healthy"] == true
-            && status["nodes"].as_array().unwrap().len() == members
-            && status["shards"].as_array().unwrap().iter().all(has_copies)
-    };
-    until("every shard has three copies", is_healthy).await;
-}
-
-fn back_up(cluster: &Cluster, node: NodeId) -> PathBuf {
-    let backup = cluster.root().join(format!("backup-{node}"));
-    disk::copy(&cluster.folder(node), &backup).unwrap();
-    backup
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_is_restored_from_a_backup_of_its_stopped_nodes_with_one_machine_missing() {
-    let (mut cluster, client, mut ledger) = set(3, 4).await;
-    cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
-    let backups = [A, B, C].map(|node| back_up(&cluster, node));
-    cluster.start_all();
-    client.send("later", "than the backup").await.unwrap();
-    cluster.kill_all();
-    drop(client);
-
-    for node in [A, B] {
-        disk::copy(&backups[node.0 as usize - 1], &cluster.folder(node)).unwrap();
-        cluster.start_node(node).unwrap();
-    }
-    for node in [A, B] {
-        assert!(cluster.until_waiting(node).await.contains("runnel node vouch"));
-        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
-    }
-    let client = cluster.client().await;
-    ledger.verify(&client).await;
-    assert!(!exists(&client, "later").await);
-
-    disk::wipe(&cluster.folder(C)).unwrap();
-    cluster.start_node(C).unwrap();
-    cluster.until_whole();
-    ledger.write(&client).await;
-    cluster.led_by(C, async || ledger.verify(&client).await).await;
-}
-
-/// Restores A and B from a backup, and writes to them. C is away as `lose` leaves it, three runs after the backup.
-async fn restore_without_c<E: std::fmt::Debug>(
-    lose: impl Fn(&mut Cluster, NodeId) -> Result<(), E>,
-) -> (Cluster, Client, Ledger) {
-    let (mut cluster, client, mut ledger) = set(3, 2).await;
-    drop(client);
-    cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
-    let backups = [A, B].map(|node| back_up(&cluster, node));
-    for run in 0..3 {
-        cluster.kill_all();
-        cluster.start_all();
-        operate(&cluster, &format!("topic create later-{run}")).await.ok();
-    }
-    lose(&mut cluster, C).unwrap();
-    [A, B].into_iter().for_each(|node| cluster.kill(node).unwrap());
-    for (node, backup) in [A, B].into_iter().zip(&backups) {
-        disk::copy(backup, &cluster.folder(node)).unwrap();
-        cluster.start_node(node).unwrap();
-    }
-    for node in [A, B] {
-        cluster.until_waiting(node).await;
-        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
-    }
-    let client = cluster.client().await;
-    ledger.write(&client).await;
-    (cluster, client, ledger)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_machine_that_missed_a_restore_stops_and_harms_no_restored_disk() {
-    let (mut cluster, client, mut ledger) = restore_without_c(|cluster, node| cluster.kill(node)).await;
-    Running::start(&mut cluster.command(C)).end().await.failed(REMOVED, "from after a backup");
-    ledger.verify(&client).await;
-    assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
-
-    // It stays stopped when there is nobody to show it why.
-    cluster.kill_all();
-    Running::start(&mut cluster.command(C)).end().await.failed(REMOVED, "from after a backup");
-    disk::wipe(&cluster.folder(C)).unwrap();
-    cluster.start_all();
-    ledger.write(&client).await;
-    ledger.verify(&client).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_machine_that_missed_a_restore_harms_no_restored_node_that_is_starting() {
-    let (mut cluster, client, ledger) = restore_without_c(|cluster, node| cluster.kill(node)).await;
-    cluster.kill_all();
-    let returned = Running::start(&mut cluster.command(C));
-    cluster.start_node(A).unwrap();
-    let has_refused_c = async || {
-        assert!(!cluster.folder(A).join("set-aside").exists(), "a restored disk has been set aside");
-        std::fs::read_to_string(cluster.log(A)).unwrap().contains("has missed the restore")
-    };
-    until("A has refused C", has_refused_c).await;
-
-    // A vouch does not let it in either.
-    operate(&cluster, &format!("node vouch {}", cluster.address(C))).await.ok();
-    cluster.start_node(B).unwrap();
-    returned.end().await.failed(REMOVED, "from after a backup");
-    for node in [A, B] {
-        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
-    }
-    ledger.verify(&client).await;
-    assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
-    assert!([A, B].iter().all(|&node| !cluster.folder(node).join("set-aside").exists()));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_machine_that_was_frozen_during_a_restore_stops_when_it_wakes() {
-    let (mut cluster, client, mut ledger) = restore_without_c(|cluster, node| cluster.pause(node)).await;
-    cluster.resume(C).unwrap();
-    until("it has stopped for good", async || cluster.folder(C).join("undone").exists()).await;
-    cluster.kill(C).unwrap();
-    ledger.write(&client).await;
-    ledger.verify(&client).await;
-    assert!(!operate(&cluster, "topic list").await.ok().contains("later"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_machine_that_missed_a_restore_and_has_lost_its_log_deletes_no_restored_topic() {
-    let (mut cluster, client, ledger) = set(3, 2).await;
-    client.create_topic(topic("restored")).await.unwrap();
-    operate(&cluster, "send order precious --topic restored").await.ok();
-    drop(client);
-    cluster.nodes().for_each(|node| assert!(cluster.stop(node, PATIENCE).unwrap().success()));
-    let backups = [A, B].map(|node| back_up(&cluster, node));
-    cluster.start_all();
-    operate(&cluster, "cluster wait").await.ok();
-    cluster.client().await.delete_topic("restored").await.unwrap();
-    // A change of members puts the description into the identity file, beside the log.
-    let identity = cluster.folder(C).join("identity");
-    let before = std::fs::read(&identity).unwrap();
-    cluster.add_node().unwrap();
-    until("C has noted the new member", async || std::fs::read(&identity).unwrap() != before).await;
-    cluster.kill_all();
-
-    for (node, backup) in [A, B].into_iter().zip(&backups) {
-        disk::copy(backup, &cluster.folder(node)).unwrap();
-        cluster.start_node(node).unwrap();
-    }
-    for node in [A, B] {
-        cluster.until_waiting(node).await;
-        operate(&cluster, &format!("node vouch {}", cluster.address(node))).await.ok();
-    }
-    let client = cluster.client().await;
-    ledger.verify(&client).await;
-
-    for segment in std::fs::read_dir(cluster.folder(C).join("log")).unwrap() {
-        std::fs::write(segment.unwrap().path(), "damaged").unwrap();
-    }
-    let returned = Running::start(&mut cluster.command(C));
-    let has_stopped = async || {
-        assert!(operate(&cluster, "read order --topic restored").await.ok().contains("precious"));
-        cluster.folder(C).join("undone").exists()
-    };
-    until("it has stopped for good", has_stopped).await;
-    returned.end().await.failed(REMOVED, "from after a backup");
-    ledger.verify(&client).await;
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_revives_no_lease_whose_displacement_was_lost() {
@@ -236,39 +32,13 @@ async fn a_salvage_revives_no_lease_whose_displacement_was_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn three_nodes_are_restored_from_a_snapshot_of_one_that_was_running() {
-    let (mut cluster, client, mut ledger) = set(3, 4).await;
-    let traffic = Traffic::start(&cluster).await;
-    cluster.pause(B).unwrap();
-    let snapshot = back_up(&cluster, B);
-    cluster.resume(B).unwrap();
-    traffic.finish().await;
-    let later = client.send("later", "than the snapshot").await.unwrap();
-
-    cluster.kill_all();
-    cluster.nodes().for_each(|node| disk::wipe(&cluster.folder(node)).unwrap());
-    disk::copy(&snapshot, &cluster.folder(B)).unwrap();
-    [B, A, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    assert!(salvage(&cluster, &[]).await.contains("the one copy on node 2: 1, 2, 3, 4."));
-
-    // This client has seen terms and lives that the snapshot has not.
-    ledger.verify(&client).await;
-    assert!(!exists(&client, "later").await);
-    assert!(client.send("later", "again").await.unwrap() > later);
-    until_healthy(&cluster, 3).await;
-    ledger.write(&client).await;
-    cluster.kill(B).unwrap();
-    ledger.verify(&client).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_machine_that_missed_the_restore_of_a_node_that_was_down_for_good_is_recognised() {
+async fn a_disk_that_an_empty_one_stood_in_for_in_a_salvage_stops_and_keeps_its_data() {
     let (mut cluster, client, mut ledger) = set(3, 2).await;
     // Nobody hears of this disk beyond its end.
     cluster.kill(A).unwrap();
     client.send("later", "than the snapshot").await.unwrap();
     cluster.kill_all();
-    let old_disk = back_up(&cluster, C);
+    let old_disk = copy_folder(&cluster, C);
 
     [B, C].into_iter().for_each(|node| disk::wipe(&cluster.folder(node)).unwrap());
     [A, B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
@@ -277,14 +47,7 @@ async fn a_machine_that_missed_the_restore_of_a_node_that_was_down_for_good_is_r
     ledger.write(&client).await;
 
     cluster.kill(C).unwrap();
-    let words = format!("serve --listen {} --join {}", cluster.address(C), cluster.address(A));
-    let returned = Running::start(runnel(&words).arg("--data").arg(&old_disk));
-    let has_stopped = async || {
-        assert!(!old_disk.join("set-aside").exists(), "the only copy of a message is about to be deleted");
-        old_disk.join("undone").exists()
-    };
-    until("it has stopped for good", has_stopped).await;
-    returned.end().await.failed(REMOVED, "from after a backup");
+    assert_superseded(&cluster, C, &old_disk).await;
     ledger.verify(&client).await;
 }
 
@@ -326,14 +89,19 @@ async fn one_of_three_goes_on_with_what_it_had_and_grows_again_and_the_lost_are_
     assert!(client.send("missed", "again").await.unwrap() > missed, "a life has been given twice");
     assert_eq!(in_time("the hold ends", hold.next()).await.unwrap_err().code(), Code::SessionForgotten);
     ledger.write(&client).await;
-    cluster.restart(A).unwrap();
+    cluster.kill(A).unwrap();
+    let alone = Running::start(cluster.command(A).arg("--alone"));
     ledger.verify(&client).await;
 
     // Together they are a majority of every shard as it was.
     for returned in [B, C].map(|node| Running::start(&mut cluster.command(node))) {
-        returned.end().await.failed(REMOVED, "has been removed");
+        returned.end().await.failed(REMOVED, "has been salvaged without this disk");
     }
+    drop(alone);
+    cluster.start_node(A).unwrap();
+    assert!(cluster.until_waiting(A).await.contains("--alone"));
     cluster.switch_to_join(A, PATIENCE).unwrap();
+    cluster.vouch(A);
     let join = |(at, address)| {
         let mut serve = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
         Running::start(serve.arg("--data").arg(cluster.root().join(format!("new-{at}"))))
@@ -427,26 +195,6 @@ async fn cluster_wait_ends_well_only_if_any_one_node_could_be_stopped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_from_when_its_node_was_alone_stops_if_it_hears_that_the_node_has_been_removed() {
-    let (mut cluster, client, _) = set(1, 2).await;
-    cluster.kill(A).unwrap();
-    let copy = back_up(&cluster, A);
-    cluster.start_node(A).unwrap();
-    cluster.switch_to_join(A, PATIENCE).unwrap();
-    (0..3).for_each(|_| _ = cluster.add_node().unwrap());
-    until("three have joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 4)).await;
-    operate(&cluster, "cluster wait").await.ok();
-    operate(&cluster, "node remove 1").await.ok();
-    cluster.until_stopped_as_removed(A).await;
-    operate(&cluster, "cluster wait").await.ok();
-
-    let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
-    run(runnel(&words).arg("--data").arg(&copy)).await.failed(REMOVED, "has been removed");
-    cluster.kill_all();
-    run(runnel(&words).arg("--data").arg(&copy)).await.failed(REMOVED, "has been removed");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_salvage_deletes_nothing_that_was_set_aside() {
     let (mut cluster, client, _) = set(3, 1).await;
     drop(client);
@@ -502,7 +250,7 @@ async fn a_salvage_names_a_shard_with_a_rolled_back_survivor_and_gives_out_none_
 
     cluster.kill(C).unwrap();
     cluster.pause(A).unwrap();
-    let copy = back_up(&cluster, A);
+    let copy = copy_folder(&cluster, A);
     cluster.resume(A).unwrap();
     let lost_position = client.send(missed, "by both survivors").await.unwrap();
     let lost_token = lease().await;
@@ -524,321 +272,75 @@ async fn a_salvage_names_a_shard_with_a_rolled_back_survivor_and_gives_out_none_
     assert_eq!(shard.salvaged_version, 0, "a copy has been deleted");
 }
 
-/// Grows a single node to three, kills it, and rolls its disk back to when the cluster had `members`.
-async fn grow_and_roll_back(members: usize) -> (Cluster, Client, Ledger) {
-    let (mut cluster, client, mut ledger) = set(1, 2).await;
-    cluster.switch_to_join(A, PATIENCE).unwrap();
-    let mut copy = None;
-    for count in 1..3 {
-        if count == members {
-            cluster.kill(A).unwrap();
-            copy = Some(back_up(&cluster, A));
-            cluster.start_node(A).unwrap();
-        }
-        cluster.add_node().unwrap();
-        let has_joined = async || client.describe().await.is_ok_and(|it| it.members.len() > count);
-        until("the new node has joined", has_joined).await;
-        operate(&cluster, "cluster wait --allow-small").await.ok();
+/// Has A begin a salvage without D and E, as a command would that died before it reached B and C.
+async fn interrupt_a_salvage() -> (Cluster, Client, Ledger) {
+    let (mut cluster, client, ledger) = set(5, 4).await;
+    let lost = [NodeId(4), NodeId(5)];
+    lost.iter().for_each(|&node| cluster.kill(node).unwrap());
+    let mut surviving_disks = Vec::new();
+    for node in [A, B, C] {
+        surviving_disks.push(cluster.status(node).await.disk);
     }
-    ledger.write(&client).await;
-
-    cluster.kill(A).unwrap();
-    disk::copy(&copy.unwrap(), &cluster.folder(A)).unwrap();
+    let ordered = async || {
+        let (before, mut survivors) = (cluster.description().await, Vec::new());
+        for node in [A, B, C] {
+            survivors.push(cluster.status(node).await);
+        }
+        let losses = runnel_core::control::salvage::Losses::find(&before, &survivors).shards;
+        let channels = losses.into_iter().filter(|(shard, _)| *shard != 0).filter_map(|(_, source)| source);
+        let order = Salvage {
+            cluster_id: before.id,
+            cluster_version: before.version,
+            lost: lost.map(|node| node.0).into(),
+            sources: channels.chain([Source { shard: 0, node: A.0, disk: surviving_disks[0] }]).collect(),
+            surviving_disks: surviving_disks.clone(),
+            ..Salvage::default()
+        };
+        cluster.builder().salvage(&cluster.address(A).to_string(), order).await.is_ok()
+    };
+    until("A has taken the order", ordered).await;
     (cluster, client, ledger)
 }
 
-/// Starts such a disk beside the other two nodes, and gives its node's log.
-async fn roll_back_to_before_growth(members: usize) -> String {
-    let (mut cluster, client, ledger) = grow_and_roll_back(members).await;
-    cluster.start_node(A).unwrap();
-    until("the old disk is set aside", async || cluster.folder(A).join("set-aside/1").exists()).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn survivors_that_a_salvage_has_not_reached_wait_until_the_command_is_run_again() {
+    let (mut cluster, client, mut ledger) = interrupt_a_salvage().await;
+    let version = cluster.status(A).await.cluster_version;
+    cluster.restart(C).unwrap();
+    for node in [B, C] {
+        let says_so =
+            async || cluster.status(node).await.detail.contains("run `runnel cluster salvage` again");
+        until("it waits for the command", says_so).await;
+        assert!(cluster.status(node).await.cluster_version < version, "it has taken a peer's word");
+    }
+    assert_superseded(&cluster, NodeId(4), &cluster.folder(NodeId(4))).await;
+
+    assert!(salvage(&cluster, &[]).await.contains("Node 3 has survived a salvage that has not reached it"));
     until_healthy(&cluster, 3).await;
     ledger.verify(&client).await;
-    std::fs::read_to_string(cluster.log(A)).unwrap()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disk_from_when_its_node_was_alone_is_rebuilt_before_it_serves() {
-    assert!(roll_back_to_before_growth(1).await.contains("it is from when its node was alone"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disk_from_when_there_were_two_nodes_is_rebuilt() {
-    roll_back_to_before_growth(2).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disk_from_when_its_node_was_alone_never_serves_once_it_has_heard_of_a_second_node() {
-    let (mut cluster, client, mut ledger) = set(1, 2).await;
-    cluster.switch_to_join(A, PATIENCE).unwrap();
-    cluster.kill(A).unwrap();
-    let copy = back_up(&cluster, A);
-    cluster.start_node(A).unwrap();
-    cluster.add_node().unwrap();
-    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
-        .await;
-    operate(&cluster, "cluster wait --allow-small").await.ok();
-    ledger.write(&client).await;
-
-    // A sound disk may have such an identity too, since that file is saved after the log.
-    cluster.kill(A).unwrap();
-    std::fs::copy(copy.join("identity"), cluster.folder(A).join("identity")).unwrap();
-    cluster.start_node(A).unwrap();
-    ledger.write(&client).await;
-    ledger.verify(&client).await;
-
-    cluster.kill(A).unwrap();
-    disk::copy(&copy, &cluster.folder(A)).unwrap();
-    let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
-    let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
-    assert!(!ended.stderr.contains("serving"), "the old disk has served: {}", ended.stderr);
-
-    cluster.kill(B).unwrap();
-    cluster.start_node(A).unwrap();
-    assert!(cluster.until_waiting(A).await.contains("waiting to hear from"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_a_salvage_left_alone_never_serves_once_it_has_heard_of_a_second_node() {
-    let (mut cluster, client, mut ledger) = set(3, 2).await;
-    cluster.switch_to_join(A, PATIENCE).unwrap();
-    operate(&cluster, "cluster wait").await.ok();
-    let identity = cluster.folder(A).join("identity");
-    let before = std::fs::read(&identity).unwrap();
-    [B, C].into_iter().for_each(|node| cluster.kill(node).unwrap());
-    salvage(&cluster, &[B, C]).await;
-    until("A has noted that it is alone", async || std::fs::read(&identity).unwrap() != before).await;
-    cluster.kill(A).unwrap();
-    let copy = back_up(&cluster, A);
-    cluster.start_node(A).unwrap();
-    let address = free_addresses(1).unwrap()[0];
-    let mut join = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
-    let second = Running::start(join.arg("--data").arg(cluster.root().join("second")));
-    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
-        .await;
-    operate(&cluster, "cluster wait --allow-small").await.ok();
-    ledger.write(&client).await;
-
-    // A sound disk may have such an identity too, since that file is saved after the log.
-    cluster.kill(A).unwrap();
-    std::fs::copy(copy.join("identity"), &identity).unwrap();
-    cluster.start_node(A).unwrap();
-    ledger.write(&client).await;
-    ledger.verify(&client).await;
-
-    cluster.kill(A).unwrap();
-    disk::copy(&copy, &cluster.folder(A)).unwrap();
-    let words = format!("serve --listen {} --join {address}", cluster.address(A));
-    let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
-    assert!(!ended.stderr.contains("serving"), "the old disk has served: {}", ended.stderr);
-
-    drop(second);
-    cluster.start_node(A).unwrap();
-    assert!(cluster.until_waiting(A).await.contains("waiting to hear from"));
-}
-
-/// Grows a single node to two, and kills the first. Gives its backup from before that, and what the backup has.
-async fn grow_to_two() -> (Cluster, std::path::PathBuf, Ledger) {
-    let (mut cluster, client, ledger) = set(1, 2).await;
-    cluster.switch_to_join(A, PATIENCE).unwrap();
-    cluster.kill(A).unwrap();
-    let backup = back_up(&cluster, A);
-    cluster.start_node(A).unwrap();
-    cluster.add_node().unwrap();
-    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
-        .await;
-    operate(&cluster, "cluster wait --allow-small").await.ok();
-    cluster.kill(A).unwrap();
-    (cluster, backup, ledger)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_sound_disk_that_crashed_as_it_grew_does_not_stay_irreplaceable() {
-    let (mut cluster, backup, ledger) = grow_to_two().await;
-    std::fs::copy(backup.join("identity"), cluster.folder(A).join("identity")).unwrap();
-    cluster.start_node(A).unwrap();
-    ledger.verify(&cluster.client().await).await;
-    until("the mark has gone", async || !cluster.folder(A).join("irreplaceable").exists()).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_single_nodes_backup_that_has_heard_of_a_second_node_serves_once_it_is_put_back_afresh() {
-    let (mut cluster, backup, mut ledger) = grow_to_two().await;
-    disk::copy(&backup, &cluster.folder(A)).unwrap();
-    let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
-    let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await.failed(1, "can't be rebuilt");
-    // The other node has everything, so the advice that keeps it must come before the one that empties it.
-    let advice = ["cluster salvage --lost", "give up everything", "afresh"].map(|it| ended.stderr.find(it));
-    assert!(advice[0].is_some() && advice.is_sorted(), "{}", ended.stderr);
-
-    cluster.kill(B).unwrap();
-    [A, B].into_iter().for_each(|node| std::fs::remove_dir_all(cluster.folder(node)).unwrap());
-    disk::copy(&backup, &cluster.folder(A)).unwrap();
-    [B, A].into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    let client = cluster.client().await;
-    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
-        .await;
-    operate(&cluster, "cluster wait --allow-small").await.ok();
     ledger.write(&client).await;
     ledger.verify(&client).await;
 }
 
-/// Restores a single node's backup and writes to it. Then the two nodes that had joined after the backup return.
-async fn restore_a_single_node() -> (Cluster, Client) {
-    let (mut cluster, _, _) = grow_and_roll_back(1).await;
-    cluster.kill_all();
-    cluster.start_node(A).unwrap();
-    let client =
-        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
-    client.send("restored", "precious").await.unwrap();
-    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    (cluster, client)
-}
-
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_has_served_alone_is_never_deleted() {
-    let (cluster, _client) = restore_a_single_node().await;
-    let says_so = async || std::fs::read_to_string(cluster.log(A)).unwrap().contains("only copy");
-    until("the node says that it keeps the data", says_so).await;
-    assert!(cluster.folder(A).join("set-aside/1/index").exists());
-}
-
-/// Restores the backup that A had when it was alone in a cluster that has grown to `members`. It then starts more often and
-/// changes its description more often than the cluster has done. The ledger has what the cluster had acknowledged.
-async fn overtake_alone(members: usize) -> (Cluster, Ledger) {
-    let (mut cluster, client, mut ledger) = set(1, 2).await;
-    cluster.switch_to_join(A, PATIENCE).unwrap();
-    cluster.kill(A).unwrap();
-    let backup = back_up(&cluster, A);
-    cluster.start_node(A).unwrap();
-    (1..members).for_each(|_| _ = cluster.add_node().unwrap());
-    until("all have joined", async || client.describe().await.is_ok_and(|it| it.members.len() == members))
-        .await;
-    operate(&cluster, "cluster wait --allow-small").await.ok();
-    ledger.write(&client).await;
-    let version = client.describe().await.unwrap().version;
-    drop(client);
-
-    cluster.kill_all();
-    disk::copy(&backup, &cluster.folder(A)).unwrap();
-    for start in 0..3 {
-        cluster.kill_all();
-        cluster.start_node(A).unwrap();
-        let client =
-            cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
-        for number in 0..version {
-            client.create_topic(topic(&format!("restored-{start}-{number}"))).await.unwrap();
-        }
-    }
-    (cluster, ledger)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lone_disk_that_has_overtaken_its_cluster_gives_way_and_is_kept() {
-    let (mut cluster, ledger) = overtake_alone(3).await;
-    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    let is_kept = async || cluster.folder(A).join("set-aside/1/irreplaceable").exists();
-    until("the lone disk is set aside for good", is_kept).await;
-    until_healthy(&cluster, 3).await;
-    ledger.verify(&cluster.client().await).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lone_disk_that_has_overtaken_its_cluster_of_two_never_serves_beside_the_second_node() {
-    let (mut cluster, _) = overtake_alone(2).await;
-    cluster.kill(A).unwrap();
-    cluster.start_node(B).unwrap();
-    // The second start has the later description in its log.
-    for _ in 0..2 {
-        let words = format!("serve --listen {} --join {}", cluster.address(A), cluster.address(B));
-        cluster.until_waiting(B).await;
-        let ended = run(runnel(&words).arg("--data").arg(cluster.folder(A))).await;
-        let ended = ended.failed(1, "it is from before node 2 joined");
-        assert!(!ended.stderr.contains("serving"), "the old disk has served: {}", ended.stderr);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restored_single_node_that_has_grown_again_refuses_the_machines_of_its_first_growth() {
-    let (mut cluster, _, _) = grow_and_roll_back(1).await;
-    cluster.kill_all();
-    cluster.start_node(A).unwrap();
-    let client =
-        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
-    let mut ledger = Ledger::new(&client, "restored").await;
-    let address = free_addresses(1).unwrap()[0];
-    let mut join = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
-    let _second = Running::start(join.arg("--data").arg(cluster.root().join("second")));
-    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
-        .await;
-    ledger.write(&client).await;
-
-    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    let has_refused = async || {
-        let log = std::fs::read_to_string(cluster.log(A)).unwrap();
-        assert!(!log.contains("can't be trusted"), "an old machine has been heeded");
-        [B, C].iter().all(|node| log.contains(&format!("node {node} has missed the restore")))
-    };
-    until("both have been refused", has_refused).await;
+async fn the_only_node_that_had_a_salvage_stops_if_the_next_has_given_it_up() {
+    let (mut cluster, client, _) = interrupt_a_salvage().await;
+    cluster.until_waiting(B).await;
+    cluster.stop(A, PATIENCE).unwrap();
+    salvage(&cluster, &[A, NodeId(4), NodeId(5)]).await;
+    assert_superseded(&cluster, A, &cluster.folder(A)).await;
+    let mut ledger = Ledger::new(&client, "afterwards").await;
     ledger.write(&client).await;
     ledger.verify(&client).await;
 }
 
-/// This bug is among the known issues. Journal 1037 says why one peer is not enough to stop them.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an old machine leads a shard")]
-async fn machines_of_a_first_growth_stop_although_they_reach_only_the_restored_node() {
-    let (mut cluster, _, _) = grow_and_roll_back(1).await;
-    [B, C].into_iter().for_each(|node| cluster.pause(node).unwrap());
-    cluster.start_node(A).unwrap();
-    let client =
-        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
-    let address = free_addresses(1).unwrap()[0];
-    let mut join = runnel(&format!("serve --listen {address} --join {}", cluster.address(A)));
-    let _second = Running::start(join.arg("--data").arg(cluster.root().join("second")));
-    until("the second has joined", async || client.describe().await.is_ok_and(|it| it.members.len() == 2))
-        .await;
-
-    [B, C].into_iter().for_each(|node| cluster.resume(node).unwrap());
-    let has_refused = async || {
-        let log = std::fs::read_to_string(cluster.log(A)).unwrap();
-        [B, C].iter().all(|node| log.contains(&format!("node {node} has missed the restore")))
-    };
-    until("both have been refused", has_refused).await;
-    tokio::time::sleep(QUIET).await;
-    let have_stopped = async || {
-        let running = [B, C].into_iter().filter(|&node| !cluster.folder(node).join("undone").exists());
-        for node in running.clone() {
-            let replicas = cluster.status(node).await.replicas;
-            let leads =
-                replicas.iter().any(|it| it.role() == runnel_proto::wire::replica_status::Role::Leader);
-            assert!(!leads, "an old machine leads a shard");
-        }
-        running.count() == 0
-    };
-    until("both have stopped", have_stopped).await;
-}
-
-/// This bug is among the known issues. Journal 908 shows that it cannot be fixed.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored disk has been set aside")]
-async fn machines_that_missed_the_restore_of_a_single_node_are_recognised() {
-    let (cluster, _client) = restore_a_single_node().await;
-    let is_decided = async || {
-        assert!(!cluster.folder(A).join("set-aside").exists(), "the restored disk has been set aside");
-        cluster.folder(B).join("undone").exists()
-    };
-    until("one side has given way", is_decided).await;
-}
-
-/// This bug is among the known issues. Journal 850 shows that it cannot be fixed.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the old disk has acknowledged a send")]
-async fn a_disk_from_when_its_node_was_alone_acknowledges_nothing_while_the_others_are_away() {
-    let (mut cluster, _, _) = grow_and_roll_back(1).await;
-    cluster.kill_all();
-    cluster.start_node(A).unwrap();
-    let client =
-        cluster.builder().servers([cluster.address(A).to_string()]).deadline(PATIENCE).build().unwrap();
-    assert!(client.send("chat", "lost").await.is_err(), "the old disk has acknowledged a send");
+async fn a_node_refuses_a_client_that_has_seen_a_later_generation() {
+    let (cluster, client, _) = set(1, 1).await;
+    let own = client.describe().await.unwrap();
+    let hello =
+        |cluster_version| runnel_proto::wire::Hello { cluster_id: own.id, cluster_version, ..wire::hello() };
+    wire::Socket::greet(cluster.address(A), hello(own.version + (1 << 40))).expect_fatal(Code::Unavailable);
+    let is_welcome = |event: &_| matches!(event, runnel_proto::wire::event::Kind::Welcome(_)).then_some(());
+    wire::Socket::greet(cluster.address(A), hello(own.version + 5)).expect(is_welcome);
 }

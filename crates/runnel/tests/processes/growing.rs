@@ -130,6 +130,10 @@ async fn a_node_that_is_to_join_founds_nothing_and_waits_for_its_cluster() {
     until_serving(founder).await;
     drop(alone);
     let _founder = serve(founder, &all);
+    until("it takes a vouch", async || {
+        run(&mut runnel(&format!("node vouch {founder}"))).await.status == Some(0)
+    })
+    .await;
     assert_eq!(until_serving(joiner).await + until_serving(other).await, 2 + 3);
 }
 

@@ -4,6 +4,7 @@
 
 mod harness;
 
+mod alone;
 mod appends;
 mod backups;
 mod bad_input;
@@ -59,6 +60,7 @@ mod refounding;
 #[cfg(target_os = "linux")]
 mod relays;
 #[cfg(target_os = "linux")]
+mod replaced;
 mod reserve;
 mod rights;
 mod scenarios;

@@ -79,13 +79,17 @@ async fn operate(addresses: &[SocketAddr], words: &str) {
 
 /// Starts the joiners one by one. If one asks, the last founder gets the flag that it names.
 async fn grow(founders: &mut [Unit], joiners: &[SocketAddr]) -> Vec<Unit> {
-    let mut joined = vec![];
+    let (mut joined, is_single) = (vec![], founders.len() == 1);
     for &address in joiners {
         let mut joiner = Unit::start(address, &format!("--join {}", founders[0].address));
         if let Some(flag) = joiner.asks_for() {
             let founder = founders.last_mut().unwrap();
             founder.flags += &format!(" {flag}");
             founder.restart();
+            if is_single {
+                let vouch = format!("node vouch {}", founder.address);
+                until("it takes a vouch", async || run(&mut runnel(&vouch)).await.status == Some(0)).await;
+            }
         }
         until_serving(address).await;
         joined.push(joiner);

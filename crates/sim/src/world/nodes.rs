@@ -278,13 +278,6 @@ impl World {
                 return self.set_aside(id, &why);
             }
         };
-        // No fault here restores a backup, so real nodes would accept each other's greetings.
-        let ours = broker.history();
-        for peer in self.node_ids() {
-            let Some(theirs) = self.process(peer).map(|process| process.broker.history()) else { continue };
-            let restore = ours.run_undoing(&theirs).or(theirs.run_undoing(&ours));
-            assert_eq!(restore, None, "nodes {id} and {peer} take their histories for forked");
-        }
         let process = ProcessId(self.chance.number());
         let (heard, inbox, turn_at) = Default::default();
         self.node(id).process = Some(Box::new(Process {

@@ -161,7 +161,7 @@ impl Machine {
         }
     }
 
-    fn end_everything(&mut self, now: Instant, why: &Error) {
+    pub(super) fn end_everything(&mut self, now: Instant, why: &Error) {
         for member in self.live_members() {
             self.dismiss(now, member, why.clone());
         }

@@ -80,7 +80,7 @@ impl Machine {
     /// Counts a call against the bounds on what is queued. It must then be seen to its [`end`](Self::end).
     pub(super) fn admit(&mut self, call: Box<Call>) -> Result<Box<Call>, Error> {
         if self.phase != Phase::Running {
-            return Err(self.closed_by.into());
+            return Err(self.closed_by.clone());
         }
         let is_full = *self.queued.count_of(&call) >= self.config.max_queued_calls
             || (call.bytes() > 0 && self.queued.bytes >= self.config.max_queued_bytes);
@@ -229,10 +229,16 @@ impl Machine {
         }
     }
 
-    pub(super) fn give_up_where(&mut self, shard: ShardId, cause: Code, wanted: impl Fn(&Call) -> bool) {
+    pub(super) fn give_up_where(
+        &mut self,
+        shard: ShardId,
+        cause: impl Into<Error>,
+        wanted: impl Fn(&Call) -> bool,
+    ) {
+        let cause = cause.into();
         for number in self.session(shard).numbers_where(wanted) {
             if let Some(call) = self.withdraw(shard, number) {
-                self.give_up(&call, cause.into());
+                self.give_up(&call, cause.clone());
             }
         }
     }

@@ -95,13 +95,15 @@ pub struct Machine {
     client: [u8; 16],
     salt: Salt,
     /// Why calls are refused once the machine is no longer running.
-    closed_by: Code,
+    closed_by: Error,
     bearer: Bearer,
     phase: Phase,
     agenda: Agenda,
     connections: Connections,
     /// Why the latest connection ended, to explain calls that find no node.
     trouble: Option<String>,
+    /// How often nodes of another cluster have refused the client. That counts only until it has been welcomed.
+    wrong_cluster_refusals: usize,
     /// How many sweeps in a row have found a shard that is needed and not open.
     stuck_sweeps: u32,
     sweeps: Sweeps,
@@ -140,10 +142,11 @@ impl Machine {
             config,
             client,
             salt: Salt::new(now),
-            closed_by: Code::Closed,
+            closed_by: Code::Closed.into(),
             phase: Phase::Running,
             agenda: Agenda::default(),
             trouble: None,
+            wrong_cluster_refusals: 0,
             stuck_sweeps: 0,
             sweeps: Sweeps::new(now, Duration::ZERO),
             cluster: None,
@@ -244,11 +247,11 @@ impl Machine {
         self.connections.disconnect_all(&mut self.agenda);
         self.abort_members();
         for hold in self.live_holds() {
-            self.lose(hold, self.closed_by.into());
+            self.lose(hold, self.closed_by.clone());
         }
-        self.give_up_unnumbered(&self.closed_by.into());
+        self.give_up_unnumbered(&self.closed_by.clone());
         for shard in self.shards_where(Session::has_calls) {
-            self.give_up_where(shard, self.closed_by, |_| true);
+            self.give_up_where(shard, self.closed_by.clone(), |_| true);
         }
         self.retries_before_closing = self.stats().retries;
         self.sessions.clear();
@@ -259,7 +262,7 @@ impl Machine {
     /// Closes the copy of the machine that a child process has inherited, whose sockets belong to the parent.
     /// Its holds, its calls and all later calls end with `CLIENT_COPIED`.
     pub fn abort_after_fork(&mut self) {
-        self.closed_by = Code::ClientCopied;
+        self.closed_by = Code::ClientCopied.into();
         self.abort();
     }
 

@@ -26,7 +26,7 @@ impl Machine {
     pub fn join(&mut self, now: Instant, pool: Pool) -> Result<MemberId, Error> {
         pool.check()?;
         if self.phase != Phase::Running {
-            return Err(Code::Closed.into());
+            return Err(self.closed_by.clone());
         }
         self.last_member += 1;
         let id = MemberId(self.last_member);
@@ -304,7 +304,7 @@ impl Machine {
     /// Ends every membership of a machine that sends nothing more.
     pub(super) fn abort_members(&mut self) {
         for id in self.live_members() {
-            self.member(id).ended = Some(self.closed_by.into());
+            self.member(id).ended = Some(self.closed_by.clone());
             self.announce_member(id);
         }
     }

@@ -31,7 +31,12 @@ impl Machine {
         let hello = wire::Hello {
             client: Bytes::copy_from_slice(&self.client),
             name: self.config.name.clone(),
-            cluster_id: self.cluster.as_ref().map_or(0, |cluster| cluster.id),
+            cluster_id: self
+                .cluster
+                .as_ref()
+                .map(|cluster| cluster.id)
+                .or(self.config.cluster_id)
+                .unwrap_or(0),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
             access_token: token.0.clone(),
             relay_to: match connection.target {
@@ -50,6 +55,21 @@ impl Machine {
         self.trouble = Some(format!("{whom}: {cause}"));
         self.connections.disconnect(now, id, self.cluster.as_deref(), &mut self.agenda);
         self.move_sessions_from(now, id);
+    }
+
+    /// One node of another cluster proves little, since it may have taken over an address, or have been replaced itself.
+    fn handle_wrong_cluster(&mut self, now: Instant, id: ConnectionId, error: Error) {
+        if error.replaced_by.is_some() {
+            tracing::error!("{error}");
+            self.closed_by = error;
+            return self.abort();
+        }
+        self.handle_disconnected(now, id, &error.to_string());
+        self.wrong_cluster_refusals += 1;
+        if self.cluster.is_none() && self.wrong_cluster_refusals >= self.config.servers.len() {
+            self.wrong_cluster_refusals = 0;
+            self.end_everything(now, &error);
+        }
     }
 
     fn move_sessions_from(&mut self, now: Instant, id: ConnectionId) {
@@ -82,6 +102,9 @@ impl Machine {
         let Some(event) = event.kind else { return };
         match (connection.node(), event) {
             (_, event::Kind::Fatal(error)) if error.code() == Code::ClientCopied => self.start_afresh(now),
+            (_, event::Kind::Fatal(error)) if error.code() == Code::WrongCluster => {
+                self.handle_wrong_cluster(now, id, error)
+            }
             (_, event::Kind::Fatal(error)) => self.handle_fatal(now, id, error),
             (None, event::Kind::Welcome(welcome)) => self.handle_welcome(now, id, welcome),
             (Some(node), event) => self.handle_node_event(now, id, node, event),

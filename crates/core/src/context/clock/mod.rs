@@ -255,13 +255,6 @@ impl Clock {
         self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).most, micros(now)))
     }
 
-    /// The likeliest time of day: the wall clock's, as far as the bounds allow it. This is for what must have a time even
-    /// on a node that hears no other, and is later compared with the times of other nodes.
-    pub fn estimate(&self, now: Instant) -> LogTime {
-        let latest = if self.is_set { self.latest(now) } else { LogTime::MAX };
-        self.wall().min(latest).max(self.earliest(now))
-    }
-
     /// What this node's wall clock last showed, right or wrong.
     pub fn wall(&self) -> LogTime {
         time(self.wall_offset(), self.own.at)

@@ -241,19 +241,6 @@ fn old_readings_do_not_carry_a_starting_node_ahead_of_the_time() {
 }
 
 #[test]
-fn the_estimate_ignores_an_outvoted_wall_clock_and_needs_no_peer() {
-    for error in [HOUR, -HOUR] {
-        let mut node = Node { clock: Clock::default(), elapsed: 0, rate: 100 };
-        let estimated_error =
-            |node: &Node| node.clock.estimate(node.now()) as i64 - (DAY + node.elapsed) as i64;
-        node.run(100, error, &[]);
-        assert_eq!(estimated_error(&node), error);
-        node.run(100, error, &[(0, Trust::Right); 2]);
-        assert_eq!(estimated_error(&node), 0);
-    }
-}
-
-#[test]
 fn tokens_expire_by_the_clusters_time_only_while_sound_clocks_outvote_the_nodes_own() {
     for leap in [HOUR, -HOUR] {
         let mut node = Node::new(100);

@@ -40,8 +40,6 @@ pub struct World {
     writes: Vec<Write>,
     /// By replica, how many writes were made before it. It would have got those from its shard.
     births: BTreeMap<u64, usize>,
-    /// The name of each of the node's runs, by disk and number.
-    names: BTreeMap<(u64, u64), u64>,
     /// Counts the node's starts.
     starts: u64,
     has_begun: bool,
@@ -79,7 +77,6 @@ impl World {
             writes: Vec::new(),
             put_by: None,
             births: BTreeMap::new(),
-            names: BTreeMap::new(),
             starts: 0,
             has_begun: false,
             has_leaders: true,
@@ -395,15 +392,6 @@ impl World {
         replicas.iter().for_each(|&id| _ = self.births.entry(id).or_insert(self.writes.len()));
         for write in self.writes.iter_mut().filter(|write| write.by.0 == self.starts && is_own(write)) {
             write.is_witnessed |= write.by.1 <= witnessing.witnessed();
-        }
-        for run in node.broker.history().runs.iter().filter(|run| run.node == NODE.0) {
-            let name = *self.names.entry((run.disk, run.number)).or_insert(run.name);
-            assert!(
-                name == run.name,
-                "{}\nseed {}: one bad disk passes for a restore",
-                self.story.join("\n"),
-                self.seed
-            );
         }
         if !witnessing.has_begun() || std::mem::replace(&mut self.has_begun, true) {
             return;

@@ -40,7 +40,19 @@ impl Cluster {
     /// Restarts a founder with `--join`, without which the cluster would not outgrow its founders.
     pub fn prepare_to_grow(&mut self, founder: NodeId) {
         self.switch_to_join(founder, PATIENCE).unwrap();
+        let description = || probe(self.address(founder)).ok().and_then(|answer| answer.cluster);
+        if wait_for("the founder answers", description).members.len() == 1 {
+            self.vouch(founder);
+        }
         self.until_whole();
+    }
+
+    /// Vouches for a node's disk, as soon as it answers.
+    pub fn vouch(&self, node: NodeId) {
+        let words = format!("node vouch {}", self.address(node));
+        wait_for("the node takes a vouch", || {
+            (self.begin(&words).end_by_itself().status == Some(0)).then_some(())
+        });
     }
 
     /// Adds a node, and waits until it is a member, so that its id is its number.
@@ -98,6 +110,17 @@ impl Cluster {
 pub async fn until_serving(address: SocketAddr) -> u32 {
     let serving = async || probe(address).ok().filter(|it| it.status.state() == NodeState::Serving);
     until_some("the node serves", serving).await.status.node
+}
+
+fn wait_for<T>(what: &str, attempt: impl Fn() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain until {what}");
+        std::thread::sleep(POLL);
+    }
 }
 
 fn unsettled(survey: &Survey, cluster: &Description) -> Option<String> {

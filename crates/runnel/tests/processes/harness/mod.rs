@@ -6,6 +6,7 @@ pub mod backups;
 #[cfg(target_os = "linux")]
 pub mod balancer;
 mod cluster;
+pub mod disasters;
 pub mod guarded;
 pub mod holder;
 #[cfg(target_os = "linux")]
