@@ -28,6 +28,8 @@ async def main():
     cluster.founders = [1, 2]
     for node in (1, 2):
         cluster.start(node, join=True)
+    if GROWN:
+        cluster.vouch(1)
     await asyncio.sleep(5)
     require(cluster.comes_to_rest(), "The cluster did not come to rest.")
     for _ in range(5):

@@ -3,7 +3,7 @@ import asyncio, glob, os, time
 import runnel
 from cluster import PORT, Knob, ip, sh, shim
 from ledger import Ledger
-from operator_steps import founded_by_init, put_back, salvage, snapshot
+from operator_steps import founded_by_init, is_superseded, put_back, salvage, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 the node crashes only once the salvage is over.
@@ -37,7 +37,7 @@ async def main():
             cluster.start(node)
             require(cluster.comes_to_rest(), "A node did not return.")
 
-    say("All machines lose power. The snapshot is restored on three new ones.")
+    say("All machines lose power. Three new ones are salvaged from the snapshot.")
     cluster.kill(*cluster.ids)
     old_folder = cluster.data
     new_folder = cluster.data = lambda node: old_folder(node) + "-new"
@@ -83,10 +83,10 @@ async def main():
     say("\n".join(lines))
     kept = [node for node in cluster.ids if glob.glob(f"{new_folder(node)}/set-aside/*")]
     discarded = sorted({line[0] for line in lines if "Setting its data aside" in line})
-    undone = [node for node in RETURNING if os.path.exists(f"{old_folder(node)}/undone")]
+    superseded = [node for node in RETURNING if is_superseded(old_folder(node))]
     lost, unreadable = await ledger.missing(runnel.Client(servers, timeout=5))
-    judge(undone == RETURNING and not (discarded or lost or unreadable),
-          f"Old machines that stopped as undone: {undone}. Nodes that set their data aside: {discarded}, and still have it: {kept}. "
+    judge(superseded == RETURNING and not (discarded or lost or unreadable),
+          f"Old machines that stopped as superseded: {superseded}. Nodes that set their data aside: {discarded}, and still have it: {kept}. "
           f"Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

@@ -2,7 +2,7 @@
 import asyncio, glob, os, signal
 import runnel
 from ledger import Ledger
-from operator_steps import founded_by_init, restore_from_snapshot, snapshot
+from operator_steps import founded_by_init, salvage_from_copy, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 no bit is flipped.
@@ -34,7 +34,7 @@ async def main():
     copy = snapshot(cluster, 1, "snapshot")
     for name in [] if CONTROL else victims:
         flip_a_bit(copy, f"body of {name}".encode())
-    result = restore_from_snapshot(cluster, 1, copy)
+    result = salvage_from_copy(cluster, 1, copy)
     require(result.returncode == 0 and "no copy left" not in result.stderr, f"The salvage failed: {result.stderr}")
 
     cluster.comes_to_rest(25)

@@ -13,6 +13,7 @@ CONTROL = os.environ.get("CONTROL")
 async def grow(cluster, *nodes):
     for node in nodes:
         cluster.start(node, join=True)
+    cluster.vouch(1)
     await asyncio.sleep(4)
     require(cluster.comes_to_rest() and len(cluster.status()["nodes"]) == 3, "The cluster did not grow.")
 

@@ -3,7 +3,7 @@ import asyncio, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import empty, founded_by_init, put_back
+from operator_steps import empty, founded_by_init, restore_and_start
 from verdict import judge, require, say
 
 # How the machine is away: "off" or "frozen".
@@ -42,7 +42,7 @@ async def main():
         cluster.cli("topic", "delete", "orders", check=True)
     await asyncio.sleep(2)
 
-    say(f"Machine {absent} is {AWAY}. The backup is put back on the others.")
+    say(f"Machine {absent} is {AWAY}. The backup is restored on the others.")
     if AWAY == "frozen":
         cluster.processes[absent].send_signal(signal.SIGSTOP)
     else:
@@ -50,14 +50,8 @@ async def main():
     restored = [node for node in copies if node != absent]
     cluster.kill(*[node for node in cluster.ids if node != absent])
     for node in restored:
-        put_back(cluster, node, copies[node])
         os.remove(f"{cluster.root}/log{node}")
-        cluster.start(node)
-    await asyncio.sleep(4)
-    for node in restored:
-        if "node vouch" in cluster.cli("node", "status", addr(node)).stdout:
-            say("Vouching for", node)
-            cluster.cli("node", "vouch", addr(node), check=True)
+    restore_and_start(cluster, *copies.values(), nodes=list(copies), without=[absent] if absent in copies else [])
     await asyncio.sleep(3)
     servers = ",".join(map(addr, restored))
     async with runnel.Client(servers) as ledger.client:

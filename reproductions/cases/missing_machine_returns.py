@@ -3,7 +3,7 @@ import asyncio, os, shutil, signal, time
 import runnel
 from ledger import Ledger
 from cluster import addr
-from operator_steps import empty, founded_by_init, put_back
+from operator_steps import empty, founded_by_init, restore_and_start
 from probes import connect
 from verdict import judge, require, say
 
@@ -22,14 +22,9 @@ async def main():
         for n in range(300):
             await asyncio.gather(*[client.send(name, f"given up {n}") for name in channels.values()])
 
-    say("All nodes are stopped. The backup is put back on two machines, and the third is missing.")
+    say("All nodes are stopped. The backup is restored on two machines, and the third is missing.")
     cluster.kill(*cluster.ids, sig=signal.SIGTERM)
-    for node in (1, 2):
-        put_back(cluster, node, copies[node])
-        cluster.start(node)
-    await asyncio.sleep(3)
-    for node in (1, 2):
-        cluster.cli("node", "vouch", addr(node), check=True)
+    restore_and_start(cluster, *copies.values(), without=[3])
     await asyncio.sleep(12 if RESTARTS else 3)
     for node in (1, 2) * RESTARTS:
         cluster.kill(node, sig=signal.SIGTERM)

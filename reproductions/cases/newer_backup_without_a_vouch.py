@@ -1,9 +1,9 @@
-"""A wrong snapshot is restored and then the newer backup, which needs no vouch. The machine that missed that stops the restored nodes."""
+"""A wrong snapshot is restored and then a newer backup of two nodes that had excused the third. The machine that missed that stops the restored nodes."""
 import asyncio, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import founded_by_init, put_back, restore_from_snapshot, snapshot
+from operator_steps import founded_by_init, is_superseded, restore_and_start, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 there is no first restore.
@@ -30,13 +30,12 @@ async def main():
     if CONTROL:
         cluster.found()
     else:
-        require(restore_from_snapshot(cluster, 1, older).returncode == 0 and cluster.comes_to_rest(), "The first restore failed.")
+        restore_and_start(cluster, older)
+        require(cluster.comes_to_rest(), "The first restore failed.")
 
-    say("Machine 3 is off. The newer backup is put back on the others, and neither waits.")
+    say("Machine 3 is off. The newer backup is restored on the others.")
     cluster.kill(*cluster.ids)
-    for node, copy in copies.items():
-        put_back(cluster, node, copy)
-        cluster.start(node)
+    restore_and_start(cluster, *copies.values(), without=[3])
     servers = ",".join(map(addr, copies))
     async with runnel.Client(servers) as ledger.client:
         for _ in range(10):
@@ -47,9 +46,9 @@ async def main():
     await asyncio.sleep(3)
     for node in cluster.ids:
         say(node, cluster.log(node))
-    undone = [node for node in cluster.ids if os.path.exists(f"{cluster.data(node)}/undone")]
+    superseded = [node for node in cluster.ids if is_superseded(cluster.data(node))]
     lost, unreadable = await ledger.missing(runnel.Client(servers, timeout=4))
-    judge(not (lost or unreadable or set(undone) & set(copies)),
-          f"Nodes that stopped as undone: {undone}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+    judge(not (lost or unreadable or set(superseded) & set(copies)),
+          f"Nodes that stopped as superseded: {superseded}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

@@ -2,14 +2,14 @@
 import asyncio, os, shutil, signal
 import runnel
 from cluster import PORT, ip, sh
-from operator_steps import founded_by_init, put_back, salvage, snapshot
+from operator_steps import founded_by_init, restore_and_start, snapshot
 from probes import connect
 from verdict import judge, require, say
 
 # With STOPPED=1 the backup is of the stopped cluster, and otherwise a snapshot of one running node.
 STOPPED = bool(os.environ.get("STOPPED"))
 RESTARTS = int(os.environ.get("RESTARTS", 0 if STOPPED else 3))
-# With QUICK_RESTARTS=180 and STOPPED=1, more starts lie between the backup and the restore than a node remembers. That needs LIMIT=900.
+# With QUICK_RESTARTS=180 and STOPPED=1, hundreds of starts lie between the backup and the restore. That needs LIMIT=900.
 QUICK_RESTARTS = int(os.environ.get("QUICK_RESTARTS", 0))
 host = "runnel-{}.cluster.test".format
 real = {node: ip(node) for node in (1, 2, 3)}
@@ -53,14 +53,10 @@ async def main():
     cluster.data = lambda node: old_folder(node) + "-new"
     real.update({node: ip(node + 20) for node in real})
     refresh_dns()
-    for node, copy in copies.items():
-        put_back(cluster, node, copy)
-    for node in (2, 1, 3):
+    for node in cluster.ids:
         os.remove(f"{cluster.root}/log{node}")
-        cluster.start(node)
-        await asyncio.sleep(1)
-    await asyncio.sleep(3)
-    require((STOPPED or salvage(cluster).returncode == 0) and cluster.comes_to_rest(), "The restore failed.")
+    restore_and_start(cluster, *copies.values())
+    require(cluster.comes_to_rest(), "The restore failed.")
     async with runnel.Client(cluster.servers) as client:
         for name in channels.values():
             await client.send(name, "after the restore")
@@ -72,7 +68,7 @@ async def main():
         os.rename(f"{cluster.root}/log1", f"{cluster.root}/log-of-successor")
         cluster.data, real[1] = old_folder, ip(1)
         cluster.start(1)
-        # docs/operations.md says that it stops.
+        # docs/disasters.md says that it stops.
         cluster.processes[1].explained.add(5)
     await asyncio.sleep(20)
     logs = [name for name in sorted(os.listdir(cluster.root)) if name.startswith("log")]

@@ -3,7 +3,7 @@ import asyncio, os, signal
 import runnel
 from cluster import Knob, addr, shim
 from ledger import Ledger
-from operator_steps import founded_by_init, put_back, salvage, snapshot
+from operator_steps import founded_by_init, is_superseded, restore_and_start, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 the clock is never wrong.
@@ -29,12 +29,9 @@ async def main():
     clock.set(0)
     await asyncio.sleep(2)
 
-    say("The snapshot is restored. Machines 2 and 3 are off, and are named as lost.")
+    say("The snapshot is restored on node 1 alone. Machines 2 and 3 are off.")
     cluster.kill(*cluster.ids, sig=signal.SIGTERM)
-    put_back(cluster, 1, copy)
-    cluster.start(1)
-    await asyncio.sleep(5)
-    require(salvage(cluster, 2, 3).returncode == 0, "The salvage failed.")
+    restore_and_start(cluster, copy, nodes=[1])
     async with runnel.Client(addr(1)) as ledger.client:
         require(await ledger.round() == 20, "The restored cluster did not serve.")
     require(cluster.comes_to_rest(), "The restored cluster did not come to rest.")
@@ -45,10 +42,10 @@ async def main():
     await asyncio.sleep(6)
     for node in cluster.ids:
         say(node, cluster.log(node))
-    undone = [node for node in cluster.ids if os.path.exists(f"{cluster.data(node)}/undone")]
+    superseded = [node for node in cluster.ids if is_superseded(cluster.data(node))]
     async with runnel.Client(cluster.servers, timeout=4) as client:
         lost, unreadable = await ledger.missing(client)
     judge(cluster.down() == [2, 3] and not (lost or unreadable),
-          f"Nodes that stopped: {cluster.down()}, as undone: {undone}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+          f"Nodes that stopped: {cluster.down()}, as superseded: {superseded}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

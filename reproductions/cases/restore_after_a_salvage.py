@@ -3,7 +3,7 @@ import asyncio, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import empty, founded_by_init, put_back, salvage
+from operator_steps import empty, founded_by_init, is_superseded, restore_and_start, salvage
 from verdict import judge, require, say
 
 # With CONTROL=1 there is no salvage.
@@ -32,14 +32,9 @@ async def main():
     require(CONTROL or salvage(cluster).returncode == 0, "The salvage failed.")
     require(cluster.comes_to_rest(), "The cluster did not come to rest.")
 
-    say("Machine 3 is off. The backup is put back on the others.")
+    say("Machine 3 is off. The backup is restored on the others.")
     cluster.kill(*cluster.ids)
-    for node, copy in copies.items():
-        put_back(cluster, node, copy)
-        cluster.start(node)
-    await asyncio.sleep(2)
-    for node in copies:
-        cluster.cli("node", "vouch", addr(node), check=True)
+    restore_and_start(cluster, *copies.values(), without=[3])
     servers = ",".join(map(addr, copies))
     async with runnel.Client(servers) as ledger.client:
         for _ in range(ROUNDS):
@@ -50,10 +45,10 @@ async def main():
     await asyncio.sleep(6)
     for node in cluster.ids:
         say(node, cluster.log(node))
-    undone = [node for node in cluster.ids if os.path.exists(f"{cluster.data(node)}/undone")]
+    superseded = [node for node in cluster.ids if is_superseded(cluster.data(node))]
     async with runnel.Client(servers) as client:
         lost, unreadable = await ledger.missing(client)
-    judge(undone == [3] and not (lost or unreadable),
-          f"Nodes that stopped as undone: {undone}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+    judge(superseded == [3] and not (lost or unreadable),
+          f"Nodes that stopped as superseded: {superseded}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

@@ -3,7 +3,7 @@ import asyncio, glob, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import founded_by_init, put_back
+from operator_steps import founded_by_init, is_superseded, restore_and_start
 from verdict import judge, require, say
 
 # With RESTARTS=0 the restored node runs on until the machines return.
@@ -28,38 +28,30 @@ async def main():
     backup = shutil.copytree(cluster.data(1), f"{cluster.root}/backup")
     for node in (1, 2, 3):
         cluster.start(node, join=True)
+    cluster.vouch(1)
     await asyncio.sleep(4)
     require(cluster.comes_to_rest(), "The cluster did not grow.")
-    of_three = await write(cluster.servers, names, 1_000)
+    await write(cluster.servers, names, 1_000)
 
     say("The backup is restored, while the other two machines are off.")
     cluster.kill(*cluster.ids)
-    put_back(cluster, 1, backup)
-    cluster.start(1)
+    restore_and_start(cluster, backup, nodes=[1])
     restored = await write(addr(1), names, 2_000)
     for _ in range(RESTARTS):
         cluster.kill(1, sig=signal.SIGTERM)
         cluster.start(1)
+        cluster.vouch(1)
         await asyncio.sleep(2)
 
     say("They return.")
     for node in (2, 3):
         cluster.start(node)
     await asyncio.sleep(5)
-    is_at_rest = cluster.comes_to_rest(15)
-    if not is_at_rest:
-        cluster.show_status()
-        say("The operator restarts node 1, as status advises.")
-        cluster.kill(1, sig=signal.SIGTERM)
-        await asyncio.sleep(3)
-        cluster.start(1)
-        cluster.comes_to_rest(15)
-    client = runnel.Client(cluster.servers, timeout=5)
-    lacks_of_three, lacks_restored = [sum(await it.missing(client)) for it in (of_three, restored)]
-    places = glob.glob(f"{cluster.root}/d*/data/set-aside/*") + glob.glob(f"{cluster.root}/d*/data/undone")
-    # Either side may give way, if it does so as a whole and keeps its data.
-    judge(places and 0 in (lacks_of_three, lacks_restored),
-          f"The cluster came to rest unaided: {is_at_rest}. It lacks {lacks_restored} of {restored.total} messages that the restored node had "
-          f"acknowledged, and {lacks_of_three} of {of_three.total} that the three had. {len(places)} folders were kept.")
+    lacking = sum(await restored.missing(runnel.Client(cluster.servers, timeout=5)))
+    stopped = [node for node in cluster.down() if is_superseded(cluster.data(node))]
+    places = glob.glob(f"{cluster.root}/d*/data/set-aside/*")
+    judge(stopped == [2, 3] and not (lacking or places),
+          f"Machines that stopped as superseded: {stopped}. The cluster lacks {lacking} of {restored.total} messages that the restored node had "
+          f"acknowledged. {len(places)} folders were set aside.")
 
 asyncio.run(main())

@@ -3,7 +3,7 @@ import asyncio, glob, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import founded_by_init, put_back
+from operator_steps import founded_by_init, is_superseded, restore_and_start
 from verdict import judge, require, say
 
 # With CONTROL=1 the old machine stays off until the node has grown again.
@@ -12,12 +12,12 @@ CONTROL = os.environ.get("CONTROL")
 
 async def main():
     cluster, names = founded_by_init(1, shards=4), [f"order{n}" for n in range(20)]
-    cluster.allow_exit(1, 1, "can't be rebuilt")
     cluster.allow_exit(2, 5)
     cluster.kill(1, sig=signal.SIGTERM)
     backup = shutil.copytree(cluster.data(1), f"{cluster.root}/backup")
     for node in (1, 2):
         cluster.start(node, join=True)
+    cluster.vouch(1)
     await asyncio.sleep(5)
     require(cluster.comes_to_rest(), "The cluster did not grow.")
     for _ in range(int(os.environ.get("RESTARTS", 0))):
@@ -31,16 +31,13 @@ async def main():
 
     say("The backup is restored while machine 2 is off.")
     cluster.kill(1, 2)
-    put_back(cluster, 1, backup)
-    cluster.start(1)
-    await asyncio.sleep(4)
+    restore_and_start(cluster, backup, nodes=[1])
     if not CONTROL:
-        say("Machine 2 returns, which stops node 1. The operator turns it off, and starts node 1.")
+        say("Machine 2 returns, and stops. The operator deletes the file that keeps it stopped.")
         cluster.start(2)
         await asyncio.sleep(6)
-        require(1 in cluster.down(), "Node 1 did not stop.")
-        cluster.kill(2)
-        cluster.start(1)
+        require(cluster.down() == [2], "Machine 2 did not stop, or node 1 did.")
+        os.remove(f"{cluster.data(2)}/superseded")
     cluster.ids = [1]
     for node in (4, 5):
         cluster.start(node, join=True)
@@ -60,7 +57,7 @@ async def main():
     cluster.show_status()
     for node in (1, 2, 4):
         say(node, cluster.log(node, 6))
-    is_refused = "has missed the restore" in cluster.log(1, 500)
+    is_refused = is_superseded(cluster.data(2))
     places = [place[len(cluster.root):] for place in glob.glob(f"{cluster.root}/d[145]/data/set-aside/*")]
     lost, unreadable = await ledger.missing(runnel.Client(servers, timeout=5))
     judge(is_refused and not (places or lost or unreadable),

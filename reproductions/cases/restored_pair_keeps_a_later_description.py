@@ -3,7 +3,7 @@ import asyncio, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import empty, founded_by_init, put_back
+from operator_steps import founded_by_init, put_back, restore_and_start
 from verdict import judge, require, say
 
 # With CONTROL=1 the backup never starts beside the old second node. With DELETE=0 no topic changes after the backup.
@@ -20,6 +20,7 @@ async def main():
     cluster.kill(1, sig=signal.SIGTERM)
     backup = shutil.copytree(cluster.data(1), f"{cluster.root}/backup")
     cluster.start(1)
+    cluster.vouch(1)
     cluster.start(2, join=True)
     await asyncio.sleep(5)
     require(cluster.comes_to_rest(), "The cluster did not grow.")
@@ -35,9 +36,7 @@ async def main():
         await asyncio.sleep(5)
         require(cluster.down() == [1], "The backup did not stop beside the second node.")
     cluster.kill(1, 2)
-    empty(cluster, 2)
-    cluster.start(2)
-    cluster.start(1)
+    restore_and_start(cluster, shutil.move(cluster.data(1), f"{cluster.root}/started"))
     await asyncio.sleep(10)
     if not cluster.comes_to_rest(20):
         judge(False, "The restored cluster did not serve.")

@@ -3,14 +3,14 @@
 import asyncio, os, time
 import runnel
 from cluster import Knob, shim
-from operator_steps import founded_by_init, restore_from_snapshot, salvage, snapshot
+from operator_steps import founded_by_init, salvage_from_copy, salvage, snapshot
 from verdict import judge, require, say
 
 AHEAD, RESTORED = int(os.environ.get("AHEAD", 2)), int(os.environ.get("RESTORED", 3))
 
 
 async def restore(cluster, copy, clock):
-    result = restore_from_snapshot(cluster, RESTORED, copy)
+    result = salvage_from_copy(cluster, RESTORED, copy)
     if result.returncode == 3 and "clock" in result.stderr and AHEAD:
         say("The salvage was refused because of the clock, which is now set right.")
         clock.set(0)

@@ -2,7 +2,7 @@
 import asyncio, os, uuid
 import runnel
 from cluster import Knob, sh, shim
-from operator_steps import empty, founded_by_init, put_back, restore_from_snapshot, salvage, snapshot
+from operator_steps import empty, founded_by_init, put_back, salvage_from_copy, salvage, snapshot
 from verdict import SCRATCH, judge, require, say
 
 # The machines that boot with their clocks an hour behind. That of node 1 is set right before the salvage. With BEHIND= none does.
@@ -28,7 +28,7 @@ async def main():
     cluster = founded_by_init(3, shards=2, env=lambda node: shim(SHIM_CLOCK=clocks[node]) | rebooting)
     await asyncio.sleep(1)
     copy = snapshot(cluster, 1, "snapshot")
-    require(restore_from_snapshot(cluster, 1, copy).returncode == 0 and cluster.comes_to_rest(), "The first restore failed.")
+    require(salvage_from_copy(cluster, 1, copy).returncode == 0 and cluster.comes_to_rest(), "The first restore failed.")
     first = await first_position(cluster)
 
     say("The machines reboot, and the snapshot is restored again.")

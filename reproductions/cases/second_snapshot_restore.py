@@ -3,7 +3,7 @@ import asyncio, os, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import empty, founded_by_init, put_back, restore_from_snapshot, salvage, snapshot
+from operator_steps import founded_by_init, is_superseded, restore_and_start, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 there is no first restore.
@@ -30,17 +30,12 @@ async def main():
         newer = snapshot(cluster, 1, "newer")
     first, second = (older, newer) if NEWER else (newer, older)
     if not CONTROL:
-        require(restore_from_snapshot(cluster, 1, first).returncode == 0 and cluster.comes_to_rest(), "The first restore failed.")
+        restore_and_start(cluster, first)
+        require(cluster.comes_to_rest(), "The first restore failed.")
 
     say("Machine 3 is off. The second snapshot is restored without it.")
     cluster.kill(*cluster.ids)
-    empty(cluster, 3 - SECOND)
-    put_back(cluster, SECOND, second)
-    for node in (SECOND, 3 - SECOND):
-        cluster.start(node)
-        await asyncio.sleep(2)
-    result = salvage(cluster, 3)
-    require(result.returncode == 0, f"The second restore failed: {result.stderr}")
+    restore_and_start(cluster, second, without=[3])
     servers = f"{addr(1)},{addr(2)}"
     async with runnel.Client(servers) as ledger.client:
         for _ in range(100):
@@ -49,12 +44,12 @@ async def main():
     say("The machine is back.")
     cluster.start(3)
     await asyncio.sleep(6)
-    undone = [node for node in cluster.ids if os.path.exists(f"{cluster.data(node)}/undone")]
+    superseded = [node for node in cluster.ids if is_superseded(cluster.data(node))]
     if cluster.down() != [3]:
-        judge(False, f"Nodes that stopped: {cluster.down()}, as undone: {undone}.")
+        judge(False, f"Nodes that stopped: {cluster.down()}, as superseded: {superseded}.")
     async with runnel.Client(servers) as client:
         lost, unreadable = await ledger.missing(client)
     judge(not (lost or unreadable),
-          f"Nodes that stopped: {cluster.down()}, as undone: {undone}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+          f"Nodes that stopped: {cluster.down()}, as superseded: {superseded}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

@@ -3,7 +3,7 @@ import asyncio, glob, os, signal
 import runnel
 from cluster import PORT, ip, sh
 from ledger import Ledger
-from operator_steps import empty, founded_by_init, put_back, salvage, snapshot
+from operator_steps import empty, founded_by_init, is_superseded, restore_and_start, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 the snapshot's node stays a member.
@@ -45,11 +45,8 @@ async def main():
     new_folder = cluster.data = lambda node: old_folder(node) + "-new"
     real.update({node: ip(node + 20) for node in cluster.ids})
     refresh_dns()
-    put_back(cluster, 1, copy)
-    for node in cluster.ids:
-        cluster.start(node)
-    await asyncio.sleep(5)
-    require(salvage(cluster).returncode == 0 and cluster.comes_to_rest(), "The restore failed.")
+    restore_and_start(cluster, copy)
+    require(cluster.comes_to_rest(), "The restore failed.")
     ledger = Ledger(await runnel.Client(cluster.servers), [f"order{n}" for n in range(20)])
     require(await ledger.round() == 20, "The restored cluster did not serve.")
 
@@ -62,10 +59,10 @@ async def main():
     await asyncio.sleep(20)
     cluster.show_status()
     discarded = [node for node in cluster.ids if glob.glob(f"{new_folder(node)}/set-aside/*")]
-    undone = [node for node in RETURNING if os.path.exists(f"{old_folder(node)}/undone")]
+    superseded = [node for node in RETURNING if is_superseded(old_folder(node))]
     lost, unreadable = await ledger.missing(runnel.Client(cluster.servers, timeout=5))
-    judge(undone == RETURNING and not (discarded or lost or unreadable),
-          f"Old machines that stopped as undone: {undone}. Restored nodes that keep data set aside: {discarded}. "
+    judge(superseded == RETURNING and not (discarded or lost or unreadable),
+          f"Old machines that stopped as superseded: {superseded}. Restored nodes that keep data set aside: {discarded}. "
           f"Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

@@ -3,7 +3,7 @@ import asyncio, glob, os, shutil, signal
 import runnel
 from cluster import Knob, shim
 from ledger import Ledger
-from operator_steps import empty, founded_by_init, put_back, restore_from_snapshot, snapshot
+from operator_steps import empty, founded_by_init, is_superseded, put_back, restore_and_start, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 it is the original volume of another node that returns.
@@ -34,7 +34,8 @@ async def main():
     original = shutil.copytree(cluster.data(OLD), f"{cluster.root}/original")
 
     say("The snapshot is restored. The other two nodes restart once.")
-    require(restore_from_snapshot(cluster, 1, copy).returncode == 0 and cluster.comes_to_rest(), "The restore failed.")
+    restore_and_start(cluster, copy)
+    require(cluster.comes_to_rest(), "The restore failed.")
     restart(cluster, 2, 3)
     ledger = Ledger(await runnel.Client(cluster.servers), [f"order{n}" for n in range(20)])
     require(await ledger.round() == 20, "The restored cluster did not serve.")
@@ -53,10 +54,10 @@ async def main():
     say([line[-30:] for node in cluster.ids for line in cluster.log(node, 5_000).splitlines() if "serving node" in line])
     discarded = sorted({int(line[0]) for line in lines})
     kept = [node for node in cluster.ids if glob.glob(f"{cluster.data(node)}/set-aside/*")]
-    is_undone = os.path.exists(f"{cluster.data(OLD)}/undone")
+    has_stopped = is_superseded(cluster.data(OLD))
     lost, unreadable = await ledger.missing(runnel.Client(cluster.servers, timeout=5))
-    judge(is_undone and not (discarded or lost or unreadable),
-          f"The old disk stopped as undone: {is_undone}. Nodes that set their data aside: {discarded}, and still have it: {kept}. "
+    judge(has_stopped and not (discarded or lost or unreadable),
+          f"The old disk stopped as superseded: {has_stopped}. Nodes that set their data aside: {discarded}, and still have it: {kept}. "
           f"Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())

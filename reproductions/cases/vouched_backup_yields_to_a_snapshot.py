@@ -3,7 +3,7 @@ import asyncio, os, shutil, signal
 import runnel
 from cluster import addr
 from ledger import Ledger
-from operator_steps import founded_by_init, put_back, restore_from_snapshot, snapshot
+from operator_steps import founded_by_init, is_superseded, restore_and_start, snapshot
 from verdict import judge, require, say
 
 # With CONTROL=1 there is no first restore.
@@ -29,16 +29,12 @@ async def main():
     if CONTROL:
         cluster.found()
     else:
-        require(restore_from_snapshot(cluster, 1, older).returncode == 0 and cluster.comes_to_rest(), "The first restore failed.")
+        restore_and_start(cluster, older)
+        require(cluster.comes_to_rest(), "The first restore failed.")
 
-    say("Machine 1 is off. The newer backup is put back on the others.")
+    say("Machine 1 is off. The newer backup is restored on the others.")
     cluster.kill(*cluster.ids)
-    for node, copy in copies.items():
-        put_back(cluster, node, copy)
-        cluster.start(node)
-    await asyncio.sleep(2)
-    for node in copies:
-        cluster.cli("node", "vouch", addr(node), check=True)
+    restore_and_start(cluster, *copies.values(), without=[1])
     servers = ",".join(map(addr, copies))
     async with runnel.Client(servers) as ledger.client:
         for _ in range(10):
@@ -49,12 +45,12 @@ async def main():
     await asyncio.sleep(6)
     for node in cluster.ids:
         say(node, cluster.log(node))
-    undone = [node for node in cluster.ids if os.path.exists(f"{cluster.data(node)}/undone")]
+    superseded = [node for node in cluster.ids if is_superseded(cluster.data(node))]
     if set(cluster.down()) & set(copies):
-        judge(False, f"Nodes that stopped: {cluster.down()}, as undone: {undone}.")
+        judge(False, f"Nodes that stopped: {cluster.down()}, as superseded: {superseded}.")
     async with runnel.Client(servers, timeout=4) as client:
         lost, unreadable = await ledger.missing(client)
     judge(not (lost or unreadable),
-          f"Nodes that stopped: {cluster.down()}, as undone: {undone}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
+          f"Nodes that stopped: {cluster.down()}, as superseded: {superseded}. Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.")
 
 asyncio.run(main())
