@@ -95,6 +95,10 @@ spec:
             # Fixed at founding: four for each node that the cluster may ever have.
             - name: RUNNEL_SHARDS
               value: "120"
+            # Once the cluster is founded, no pod joins another or starts on another's volume; see deploy/README.md.
+            - name: RUNNEL_CLUSTER
+              valueFrom:
+                configMapKeyRef: { name: runnel, key: cluster, optional: true }
             - name: RUNNEL_HTTP
               value: 0.0.0.0:7480
             - name: RUNNEL_LOG_FORMAT

@@ -238,7 +238,8 @@ export class Engine implements Owner {
     this.nodes.forget(connection, cause);
     // One node of another cluster proves little, since it may have been replaced itself.
     const isWrongId = cause.code === "WRONG_CLUSTER" && !this.nodes.description;
-    if (isWrongId && ++this.#wrongClusterRefusals % this.settings.servers.length === 0) this.#endEverything(cause);
+    if (isWrongId && ++this.#wrongClusterRefusals % this.settings.servers.length === 0)
+      this.#endEverything(cause);
     if (cause.code === "CLIENT_COPIED") this.#startAfresh();
     for (const session of this.#sessions.values()) if (session.connection === connection) session.seek();
     if (cause.code !== "UNAUTHENTICATED" && cause.code !== "TOKEN_EXPIRED") return;

@@ -42,7 +42,7 @@ const unusedPorts: number[] = [];
  * The blocks lie below the ports of outgoing connections, so that a node can restart on its own port,
  * and above 10080, to which `fetch` refuses to connect.
  */
-async function freeAddress(): Promise<string> {
+export async function freeAddress(): Promise<string> {
   for (;;) {
     const port = unusedPorts.shift();
     if (port === undefined) {

@@ -30,7 +30,14 @@ LONGEST_PAUSE = 0.25
 UNSEEN_SWEEPS = 4
 # These end all of the client's calls, so they are as true of the sends behind a refused one.
 _SHARED_CAUSES = frozenset(
-    {Code.CLOSED, Code.CLIENT_COPIED, Code.WRONG_CLUSTER, Code.UNAUTHENTICATED, Code.TOKEN_EXPIRED, Code.EARLIER_SEND_REFUSED}
+    {
+        Code.CLOSED,
+        Code.CLIENT_COPIED,
+        Code.WRONG_CLUSTER,
+        Code.UNAUTHENTICATED,
+        Code.TOKEN_EXPIRED,
+        Code.EARLIER_SEND_REFUSED,
+    }
 )
 
 # A topic and a channel's name, as they are on the wire.

@@ -42,6 +42,9 @@ fn start(root: &Path, pod: usize) -> Running {
         // The last is on a machine that has no zone.
         ("RUNNEL_ZONE", ["a", "b", "c", ""][pod].into()),
     ]);
+    // The optional config map.
+    assert!(MANIFEST.contains("name: RUNNEL_CLUSTER"));
+    command.envs(fs::read_to_string(root.join("cluster-id")).map(|id| ("RUNNEL_CLUSTER", id)));
     command.env("RUNNEL_TLS", secret(root)).env("RUNNEL_TOKEN_KEYS", root.join("token-keys.json"));
     Running::start(&mut command)
 }
@@ -91,6 +94,8 @@ async fn pods_found_a_cluster_and_it_is_scaled_up_rolled_and_scaled_down() {
         run(with_token.env("RUNNEL_TLS_CA", root.path().join("certs/ca.pem"))).await.failed(3, "give --tls");
         assert!(operate("cluster init").await.ok().contains("8 shards"));
         until_ready(0..3).await;
+        let status = operate("cluster status --json").await.json();
+        fs::write(root.path().join("cluster-id"), status["cluster"].as_str().unwrap()).unwrap();
         let client = Client::builder().servers([format!("{SERVICE}:7400")]).deadline(PATIENCE);
         let client = client.tls(tls).token(token.trim()).connect().await.unwrap();
         let mut ledger = Ledger::new(&client, "chat").await;

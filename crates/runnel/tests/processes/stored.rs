@@ -156,6 +156,29 @@ async fn killed_folders_of_format_5_open_as_they_are() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_5_that_were_marked_undone_or_replaced_do_not_begin_to_serve() {
+    isolated(async |_| {
+        let root = unpack("format-5-4c8de10f");
+        let why = "node 2 goes on from an earlier copy of node 2's disk than this node has known";
+        fs::write(root.path().join("7400/undone"), why).unwrap();
+        fs::write(root.path().join("7401/replaced"), "").unwrap();
+        let stored = || {
+            ["7400/log", "7400/index", "7401/log", "7401/index"].map(|it| checksums(&root.path().join(it)))
+        };
+        let before = stored();
+        let _third = serve(root.path(), 7402);
+
+        serve(root.path(), 7400).end().await.failed(5, why);
+        // Its name leads to its successor, which is down.
+        let words =
+            format!("serve --data 7401 --listen 127.0.0.2:7401 --advertise 127.0.0.1:7401 --join {JOIN}");
+        run(runnel(&words).current_dir(&root)).await.failed(5, "this machine has been replaced");
+        assert_eq!(stored(), before);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn folders_of_format_2_are_migrated() {
     isolated(async |_| assert_migrates_whole("format-2-b01cabf").await).await;
 }

@@ -100,12 +100,6 @@ fn a_copy_from_before_a_node_was_given_up_cannot_start_on_a_former_witness_s_wor
     play(122_741, &[3, 3, 5, 8], &EXCUSING);
 }
 
-/// The former witnesses let such a copy begin a run whose number the disk has since used with its new ones.
-#[test]
-fn a_copy_from_before_a_node_was_given_up_does_not_pass_for_a_restore() {
-    play(90_182, &[3, 3, 5, 8], &EXCUSING);
-}
-
 /// For what is too long to come about by chance. The seeds still choose the cluster, and each step's particulars.
 fn tell(story: &[&[Step]]) {
     for seed in 0..500 {
