@@ -43,6 +43,7 @@ pub mod shares;
 mod state;
 pub mod storage;
 pub mod summary;
+mod timer;
 mod witness;
 mod worker;
 

@@ -10,6 +10,7 @@ use super::Leading;
 use crate::channel::Record;
 use crate::ids::{LogTime, Map};
 use crate::state::{HoldId, Subject};
+use crate::timer::Due;
 
 /// Bounds one tick's work if many writers fall silent together.
 const DUE_PER_TICK: usize = 512;
@@ -34,6 +35,10 @@ impl Reminders {
         {
             self.by_time.remove(&(time, id));
         }
+    }
+
+    pub fn due(&self) -> Due {
+        Due::at_log_time(self.by_time.first().map(|&(time, _)| time))
     }
 
     /// A hold whose reminder is due at `time`. It stays due until the reminder is removed.

@@ -27,6 +27,7 @@ use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use crate::state::HoldId;
 use crate::summary::Verdict;
+use crate::timer::Due;
 
 #[derive(Default)]
 pub struct Departures {
@@ -64,8 +65,18 @@ impl LostLoan {
 }
 
 impl Departures {
-    pub fn is_empty(&self) -> bool {
-        self.awaited.is_empty() && self.acquittals.is_empty()
+    /// When to look whether the grace of a worker that has left has run out.
+    pub fn deaths_due(&self) -> Due {
+        Due::urgent_if(!self.awaited.is_empty())
+    }
+
+    /// When to look whether a machine that seemed to have vanished has been heard again.
+    pub fn returns_due(&self) -> Due {
+        Due::lazy_if(!self.vanished.is_empty())
+    }
+
+    pub fn acquittals_due(&self) -> Due {
+        Due::urgent_if(!self.acquittals.is_empty())
     }
 
     /// Call when a verdict has been added to the end of these.

@@ -10,6 +10,7 @@ use super::abandonment::Reminders;
 use super::loans::Loans;
 use crate::ids::{ConnectionId, GroupId, LogTime, Map};
 use crate::state::{HoldId, SlotId, Table};
+use crate::timer::Due;
 
 const NONE: HoldId = HoldId(0);
 
@@ -194,6 +195,11 @@ impl Holds {
         if let Wait::Until(time) = wait {
             self.due.insert((time, id));
         }
+    }
+
+    /// When the first suspension or back-off ends.
+    pub fn resumptions_due(&self) -> Due {
+        Due::at_log_time(self.due.first().map(|&(time, _)| time))
     }
 
     /// A hold whose time has come. It stays due until its wait is changed.

@@ -240,13 +240,7 @@ impl Leading<'_> {
         self.ask_for_unread();
     }
 
-    pub(super) fn tick_invitations(&mut self) {
-        if self.leader.invitations.is_sweeping() {
-            self.ask_for_unread();
-        }
-    }
-
-    fn ask_for_unread(&mut self) {
+    pub(super) fn ask_for_unread(&mut self) {
         if let Some(sweep) = self.leader.invitations.sweeps.as_mut().and_then(VecDeque::front_mut) {
             sweep.ask(SWEEP_PAGE, self.leader.shard, self.state, &mut self.cx);
         }

@@ -34,6 +34,7 @@ mod service;
 mod sessions;
 mod stopwatch;
 mod sweep;
+mod timers;
 mod topics;
 mod watch;
 
@@ -51,7 +52,7 @@ pub use watch::Watch;
 
 use crate::census::Full;
 use crate::command::Command;
-use crate::config::{Instant, SLOW_BEAT, TICK};
+use crate::config::{Instant, TICK};
 use crate::consensus::Consensus;
 use crate::context::{Context, Load, NodeEvent, ReadContext, drift};
 use crate::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
@@ -71,10 +72,6 @@ use restamp::{Restamp, Unsplit};
 use service::Evidence;
 use sessions::Bindings;
 use stopwatch::Stopwatch;
-
-/// A quiet shard appends the time now and then, since the disk is reclaimed by its log's time. The
-/// pauses double, so this costs next to nothing and reclaiming is never late by more than the quiet.
-const QUIET_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3_600));
 
 pub struct Leader {
     shard: ShardId,
@@ -230,27 +227,6 @@ impl Leader {
 
     pub fn has_pools(&self) -> bool {
         self.pools.has_members()
-    }
-
-    /// Whether [`Leading::tick`] has nothing urgent to do before `until`. The control group's leader has its reviews.
-    pub fn is_quiet(&self, cx: ReadContext, until: Instant) -> bool {
-        let (reached, at) = self.reached;
-        let latest = cx.view.clock.latest(until).max(reached + (until - at).as_millis() as u64);
-        self.shard != ShardId::CONTROL
-            && self.is_established()
-            && !self.ration.is_disk_full()
-            && self.batches.due().is_none()
-            && self.put_off.is_empty()
-            && self.held_back.is_empty()
-            && self.recount.is_none()
-            && self.restamp.is_none()
-            && self.unsplit_topics.is_empty()
-            && !self.invitations.is_sweeping()
-            && !self.pools.has_members()
-            && self.departures.is_empty()
-            && self.holds.loans.is_empty()
-            && self.holds.next_due(latest).is_none()
-            && self.holds.reminders.next_due(latest).is_none()
     }
 
     /// Whether sends must be refused because the node or the shard is too far behind.
@@ -413,52 +389,6 @@ impl Leading<'_> {
         self.wake_follows();
         self.run_queries();
         self.lend();
-    }
-
-    pub fn tick(&mut self) {
-        self.leader.evidence.clock_seen(self.cx.view.clock.is_checked(self.cx.now), self.cx.now);
-        if !self.leader.announced {
-            return;
-        }
-        self.propose_topics();
-        self.propose_disk_full();
-        // With slow disks, an entry commits only after the lease that it asked for has ended.
-        let is_short = |until: Instant| until < self.cx.now + 2 * TICK;
-        let has_slow_entry = self.leader.in_flight.front().is_some_and(|&(_, until)| is_short(until));
-        let is_awaited = !self.leader.holds.unleased.is_empty() || self.leader.evidence.awaits_lease();
-        if has_slow_entry && is_short(self.leader.lease_until) || is_awaited {
-            self.ask_for_lease();
-        }
-        self.take_put_off();
-        self.retry_held_back();
-        self.wake_due();
-        self.tick_follows();
-        self.tick_abandonments();
-        self.recall_overruns();
-        self.abandon_loans_of_dead_workers();
-        self.acquit_those_heard_again();
-        self.log_acquittals();
-        self.tick_invitations();
-        self.tick_pools();
-        self.tick_recount();
-        self.tick_restamp();
-        if self.leader.deaths.is_none_or(|(_, at)| self.cx.now >= at + SLOW_BEAT) {
-            self.count_deaths();
-        }
-        self.forget_absent_sessions();
-        if !self.lacks_headroom() {
-            self.leader.bindings.latecomers.clear();
-        }
-        let Leader { active_at, proposed_at, .. } = *self.leader;
-        let quiet = if self.leader.ration.is_disk_full() && !self.leader.has_log_only_voter {
-            Duration::ZERO
-        } else {
-            proposed_at.saturating_sub(active_at)
-        };
-        let pause = quiet.clamp(QUIET_PAUSES.0, QUIET_PAUSES.1);
-        if self.state.summary.lives != 0 && self.cx.now >= proposed_at + pause {
-            self.leader.batches.hurry(self.cx.now);
-        }
     }
 
     /// The first call only notes where to count from. So call it as the leadership begins and ends, and in between.

@@ -14,7 +14,6 @@ mod guard;
 mod health;
 mod hearsay;
 mod identity;
-mod quiet;
 mod recovery;
 mod relay;
 mod requests;
@@ -222,7 +221,29 @@ impl Node {
         self.take_events();
         self.send_beats();
         self.tally = tally;
-        self.ticks.is_quiet = self.ticks.is_quiet && self.is_quiet(has_touched);
+        // Shards change only when they are touched, so they are asked only in a turn that has touched one.
+        let shards_need_tick =
+            || has_touched && self.worker.needs_tick_before(self.ticks.beat_at(), &self.view, now);
+        self.ticks.is_quiet = self.ticks.is_quiet && !self.needs_every_tick() && !shards_need_tick();
+    }
+
+    /// Whether the node's own review, in [`Node::tick`], must not wait for a heartbeat: it is unwell, or something that
+    /// it measures or decides is under way. The shards' timers speak for themselves.
+    fn needs_every_tick(&self) -> bool {
+        let NodeView { health, peers, .. } = &self.view;
+        !health.serving
+            || health.reluctant
+            || health.nearly_full
+            || self.view.is_busy
+            || self.is_stopping
+            || self.view.load != Load::Normal
+            || self.now < self.view.dazed_until
+            || self.tally.unsynced_since().is_some()
+            || self.worker.is_syncing()
+            || self.slowness.has_doubts()
+            || self.steward.leads()
+            || self.witnessing.others.values().any(|testimony| testimony.heard > testimony.noted)
+            || peers.all.values().any(|peer| peer.health.nearly_full)
     }
 
     fn tick(&mut self, tally: &Tally, is_beat: bool) {
@@ -294,13 +315,10 @@ impl Node {
         let repairing = replicas().filter(|replica| replica.is_repairing());
         self.view.is_repair_backlog_full =
             repairing.map(|replica| replica.state.pending_bytes()).sum::<u64>() > config.backlog_bytes;
-        self.worker.tick(Tick { is_beat, eviction, retained }, &self.view, now);
-        self.take_events();
-        for replica in self.worker.shards.iter() {
-            if let Some(timeout_at) = replica.gives_up_at(self.read_context()).filter(|&at| at > now) {
-                self.ticks.hasten(timeout_at);
-            }
+        if let Some(timeout_at) = self.worker.tick(Tick { is_beat, eviction, retained }, &self.view, now) {
+            self.ticks.hasten(timeout_at);
         }
+        self.take_events();
         self.tick_steward();
         if is_beat {
             self.tick_usage();

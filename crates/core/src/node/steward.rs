@@ -34,6 +34,13 @@ pub struct Steward {
     reviewed: (u64, News),
 }
 
+impl Steward {
+    /// Whether this node led the control group at its last tick.
+    pub fn leads(&self) -> bool {
+        self.leads_since.is_some()
+    }
+}
+
 impl Node {
     /// A node wants to be a member. The request may be lost on its way to the control group's leader,
     /// so it must be repeated until the description shows it.

@@ -17,6 +17,7 @@ use crate::ids::ReplicaId;
 use crate::notes::LogEnd;
 use crate::peer::{Lead, Membership, Report};
 use crate::storage::{Job, Missing};
+use crate::timer::Due;
 
 /// How many reads for lagging followers a node has under way at once.
 const MAX_FETCHES: usize = 4;
@@ -560,14 +561,25 @@ impl Shard {
         }
     }
 
-    /// Whether this is the leader that the shard should have, and the followers need nothing before `until`.
-    pub(super) fn are_followers_quiet(&self, cx: ReadContext, until: Instant) -> bool {
+    /// When an established leader must next look at its followers. If all is well, that is when one would fall silent.
+    pub(super) fn followers_due(&self, cx: ReadContext) -> Due {
         let is_preferred =
             |placed: &wire::Shard| placed.nodes.first() == Some(&cx.view.node.0) && !placed.is_moving();
-        cx.view.cluster.shard(self.shard).is_some_and(is_preferred)
-            && until <= self.followers.majority_at + QUORUM_LOST
-            && self.consensus.followers().all(|follower| self.followers.keeps_up(follower.id, until))
-            && self.next_member_change(cx).is_none()
+        if !cx.view.cluster.shard(self.shard).is_some_and(is_preferred)
+            || self.next_member_change(cx).is_some()
+        {
+            return Due::EveryTick;
+        }
+        let mut deadline = self.followers.majority_at + QUORUM_LOST;
+        for follower in self.consensus.followers() {
+            match self.followers.of(follower.id, cx.now) {
+                Some(heard) if self.followers.keeps_up(follower.id, cx.now) => {
+                    deadline = deadline.min(heard.at + SILENCE)
+                }
+                _ => return Due::EveryTick,
+            }
+        }
+        Due::AnyTickAndBy(deadline)
     }
 
     /// Whether a member that is there needs entries from before the last checkpoint.

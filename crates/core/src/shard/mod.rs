@@ -13,6 +13,7 @@ mod members;
 mod recovery;
 mod repair;
 mod room;
+mod timers;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -54,10 +55,6 @@ const ENTRIES_PER_KEPT_BLOCK: u64 = 4;
 
 /// How often a lone voter that is gaining a second looks whether it may propose again.
 const GROWING_PAUSE: Duration = Duration::from_millis(1);
-
-/// How long a thrifty leader waits for one follower before it sends an entry to the other too. It is the most that
-/// a slow or dead follower adds to a message's wait, and about twice a usual commit on one network.
-const HEDGE_DELAY: Duration = Duration::from_millis(3);
 
 /// A follower on a busy node applies its entries when it has this many, or this many bytes, or after a tick.
 const APPLY_BATCH_ENTRIES: usize = 16;
@@ -361,19 +358,6 @@ impl Shard {
         }
     }
 
-    /// When it must be advanced again, if that cannot wait for a tick.
-    pub fn advance_due(&self, now: Instant) -> Option<Instant> {
-        let Some(leader) = &self.leader else { return self.vigil.campaign_due().filter(|&at| at > now) };
-        let fence = leader.fenced_until().filter(|&at| at > now);
-        leader.batch_due().into_iter().chain(fence).chain(self.hedge_due()).min()
-    }
-
-    /// When a thrifty leader stops waiting for its fastest follower alone, and sends to the other as well.
-    fn hedge_due(&self) -> Option<Instant> {
-        let settled = self.consensus.last_offered().max(self.consensus.committed());
-        Some(self.leader.as_ref()?.stopwatch.first_proposed_after(settled)? + HEDGE_DELAY)
-    }
-
     /// Sends every follower the entries that a thrifty leader has kept from it.
     pub fn send_deferred(&mut self) {
         self.consensus.send_deferred();
@@ -490,48 +474,34 @@ impl Shard {
         self.consensus.is_syncing()
     }
 
-    /// `retained` is how many entries' places it may keep in memory for members that lag.
-    pub fn tick(&mut self, cx: &mut Context, retained: u64) {
-        if self.consensus.leads() {
-            self.tend_followers(cx);
-        } else {
-            self.watch_leader(cx);
-        }
-        self.tend_transfer(cx);
-        self.tend_log_only(cx);
-        let has_batch = self.leader.as_ref().is_some_and(|leader| leader.batch_due().is_some());
-        let wanted_index = self.consensus.last_index() + u64::from(has_batch);
-        self.progress.sample(self.state.summary.index, wanted_index, cx.now);
-        self.progress.sample_commit(self.consensus.committed(), cx.now);
+    /// Notes how far the replica has got, by which a status tells a shard that is stuck.
+    fn sample_progress(&mut self, now: Instant) {
+        let wanted_index = self.consensus.last_index() + u64::from(self.has_batch());
+        self.progress.sample(self.state.summary.index, wanted_index, now);
+        self.progress.sample_commit(self.consensus.committed(), now);
+    }
+
+    fn has_batch(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.batch_due().is_some())
+    }
+
+    /// Notes what the replica would still know of its membership after a restart.
+    fn review_membership(&mut self) {
         let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
         self.was_rebuilt |= self.is_rebuilt;
         self.is_rebuilt = self.is_voter() && !self.is_repairing() && (self.is_rebuilt || is_noted);
         if is_noted {
             self.members_known_at = self.state.summary.members_changed_at;
         }
-        self.repair.is_backlog_full = self.is_repairing() && cx.view.is_repair_backlog_full;
-        if let Some(mut leading) = self.leading(cx) {
-            leading.tick();
-        }
-        // A transfer starts from the last checkpoint, so the log must reach back to that.
-        self.consensus.log_mut().compact(self.everywhere.min(self.state.saved_index()));
-        let kept_blocks = if self.is_feeding(cx.now) { retained } else { retained / ENTRIES_PER_KEPT_BLOCK };
-        self.consensus.log_mut().limit_archive(kept_blocks as usize);
-        self.retained = retained;
     }
 
-    /// Whether [`Shard::tick`] has nothing to do before `until`, unless something happens.
-    pub fn is_quiet(&self, cx: ReadContext, until: Instant) -> bool {
-        let is_settled = self.is_rebuilt
-            && !self.repair.is_damaged
-            && !self.has_unapplied()
-            && self.transfer.is_absent()
-            && self.members_known_at == self.state.summary.members_changed_at;
-        is_settled
-            && match &self.leader {
-                Some(leader) => leader.is_quiet(cx, until) && self.are_followers_quiet(cx, until),
-                None => !self.consensus.leads() && self.gives_up_at(cx).is_some_and(|at| at >= until),
-            }
+    /// Forgets the places of the entries that no member will need.
+    fn compact_log(&mut self, now: Instant) {
+        // A transfer starts from the last checkpoint, so the log must reach back to that.
+        self.consensus.log_mut().compact(self.everywhere.min(self.state.saved_index()));
+        let kept_blocks =
+            if self.is_feeding(now) { self.retained } else { self.retained / ENTRIES_PER_KEPT_BLOCK };
+        self.consensus.log_mut().limit_archive(kept_blocks as usize);
     }
 
     /// The spaces that the store must keep for this replica.

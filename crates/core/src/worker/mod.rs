@@ -36,8 +36,8 @@ pub struct Worker {
     syncing: Vec<ShardId>,
     /// By shard: it has been advanced, and its turn has not been finished.
     has_chore: Vec<bool>,
-    /// Shards that must be advanced at a moment of their own, such as the end of a fence or of a commit's wait.
-    lingering: BTreeMap<ShardId, Instant>,
+    /// The [`Shard::next_deadline`] of each shard that has one.
+    deadlines: BTreeMap<ShardId, Instant>,
 }
 
 const _: () = crate::assert_send::<Worker>();
@@ -70,7 +70,7 @@ impl Worker {
             out: Outbox::default(),
             syncing: Vec::new(),
             has_chore: Vec::new(),
-            lingering: BTreeMap::new(),
+            deadlines: BTreeMap::new(),
         }
     }
 
@@ -96,7 +96,7 @@ impl Worker {
 
     /// Advances the shards that have work, and then serves the clients whose turn has come.
     pub fn step(&mut self, view: &NodeView, now: Instant, log: &mut impl Log) -> Stepped {
-        for (shard, _) in self.lingering.extract_if(.., |_, due| *due <= now) {
+        for (shard, _) in self.deadlines.extract_if(.., |_, due| *due <= now) {
             self.shards.touch(shard);
         }
         while let Some(shard) = self.shards.pop_touched() {
@@ -116,15 +116,15 @@ impl Worker {
         let was_syncing = replica.is_syncing();
         replica.advance(&mut cx, log);
         let has_chore = replica.begin_chore(cx.read());
-        let (is_syncing, due) = (replica.is_syncing(), replica.advance_due(now));
+        let (is_syncing, due) = (replica.is_syncing(), replica.next_deadline(now));
         self.has_chore.resize(self.has_chore.len().max(shard.0 as usize + 1), false);
         self.has_chore[shard.0 as usize] = has_chore;
         if is_syncing && !was_syncing {
             self.await_sync(shard);
         }
         match due {
-            Some(due) => self.lingering.insert(shard, due),
-            None => self.lingering.remove(&shard),
+            Some(due) => self.deadlines.insert(shard, due),
+            None => self.deadlines.remove(&shard),
         };
     }
 
@@ -173,7 +173,8 @@ impl Worker {
         replicas.into_iter().for_each(|replica| replica.finish(&mut cx));
     }
 
-    pub fn tick(&mut self, tick: Tick, view: &NodeView, now: Instant) {
+    /// Fires every shard's timers. Gives the first moment at which one will give up on a leader that stays silent.
+    pub fn tick(&mut self, tick: Tick, view: &NodeView, now: Instant) -> Option<Instant> {
         let (shards, mut cx) = self.split(view, now);
         shards.touch_all(|replica: &mut Shard| {
             replica.state.table.eviction = tick.eviction;
@@ -183,6 +184,13 @@ impl Worker {
             }
             replica.tick(&mut cx, tick.retained);
         });
+        shards.iter().filter_map(|replica| replica.gives_up_at(cx.read())).filter(|&at| at > now).min()
+    }
+
+    /// Whether some shard's timer would be late if there were no tick until the heartbeat at `beat_at`.
+    pub fn needs_tick_before(&self, beat_at: Instant, view: &NodeView, now: Instant) -> bool {
+        let cx = self.read_context(view, now);
+        self.shards.iter().any(|replica| replica.needs_tick_before(beat_at, cx))
     }
 
     /// Has a shard told when its appends are durable.
@@ -207,6 +215,6 @@ impl Worker {
         }
         let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at()];
         let paced = lanes.into_iter().flatten().filter(|_| view.health.serving);
-        self.lingering.values().copied().chain(paced).min()
+        self.deadlines.values().copied().chain(paced).min()
     }
 }

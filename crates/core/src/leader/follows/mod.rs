@@ -25,6 +25,7 @@ use crate::command::Command;
 use crate::config::{Instant, TICK};
 use crate::ids::{ConnectionId, GroupId};
 use crate::state::SlotId;
+use crate::timer::Due;
 use parking::{Concern, Parking, Spot};
 use view::{Next, View};
 
@@ -67,6 +68,11 @@ pub struct Follows {
 }
 
 impl Follows {
+    /// A follow's wait may last up to a heartbeat longer than it has asked for.
+    pub fn due(&self) -> Due {
+        Due::lazy_if(!self.parking.is_empty())
+    }
+
     pub fn len(&self) -> usize {
         self.all.len()
     }
@@ -312,9 +318,6 @@ impl Leading<'_> {
     }
 
     pub(super) fn tick_follows(&mut self) {
-        if self.leader.follows.parking.is_empty() {
-            return;
-        }
         let (time, now) = (self.time(), self.cx.now);
         for _ in 0..DUE_PER_TICK {
             let Some(id) = self.leader.follows.parking.next_due(time, now) else { break };

@@ -24,6 +24,7 @@ use crate::config::Instant;
 use crate::ids::{ConnectionId, GroupId, SubjectId, TopicId};
 use crate::state::SlotId;
 use crate::storage::{JobId, Records};
+use crate::timer::Due;
 use members::{MemberId, Members};
 use waiting::{Age, Candidate, Isolation, Now, Waiting};
 
@@ -97,6 +98,15 @@ pub struct Pools {
 }
 
 impl Pools {
+    /// When to withdraw unanswered offers, make new ones, and drop the pools that are no longer needed.
+    pub fn due(&self) -> Due {
+        if self.has_members() {
+            Due::EveryTick
+        } else {
+            Due::lazy_if(!self.is_empty() || !self.reloading.is_empty())
+        }
+    }
+
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
