@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use runnel_proto::ShardId;
 use runnel_proto::wire::Timings;
+use runnel_proto::{NodeId, ShardId};
 
 use super::{Clients, Jobs, Lane};
-use crate::config::Config;
+use crate::config::{Config, Instant};
 use crate::counters::Counters;
-use crate::ids::SessionId;
+use crate::ids::{Map, SessionId};
 
 /// The urgent lane's burst covers the messages that were in flight when a busy leader failed.
 const URGENT_BURST: Duration = Duration::from_millis(100);
@@ -22,6 +22,8 @@ pub struct Local {
     pub urgent_lane: Lane<(ShardId, SessionId)>,
     /// Sessions that wait to be invited to reattach idle holds.
     pub background_lane: Lane<(ShardId, SessionId)>,
+    /// When each node's last Raft message arrived, for any of the worker's shards.
+    pub replicated_at: Map<NodeId, Instant>,
     pub jobs: Jobs,
     pub counters: Counters,
     pub timings: Timings,
@@ -34,6 +36,7 @@ impl Local {
             clients: Clients::new(config.connection_bytes, config.shared_floor, seed),
             urgent_lane: Lane::new(URGENT_BURST),
             background_lane: Lane::new(BACKGROUND_BURST),
+            replicated_at: Map::default(),
             jobs: Jobs::default(),
             counters: Counters::default(),
             timings: Timings::default(),

@@ -25,8 +25,6 @@ pub struct Peer {
     pub sent_arrived_at: Instant,
     /// From its newest [`Kind::Time`](crate::peer::Kind::Time), which may have overtaken its beats.
     pub time_sent: Moment,
-    /// When its last Raft message arrived, for any shard.
-    pub replicated_at: Instant,
     pub lateness: Lateness,
     /// Whether a replica of this node has given it up as a silent leader since its last heartbeat.
     pub is_suspected: bool,

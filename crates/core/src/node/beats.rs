@@ -52,9 +52,6 @@ impl Node {
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),
             Some(kind) => {
-                if let (Kind::Raft(_), Some(peer)) = (&kind, self.view.peers.all.get_mut(&from)) {
-                    peer.replicated_at = self.now;
-                }
                 self.worker.handle_peer(from, kind, &self.view, self.now);
                 self.take_events();
             }

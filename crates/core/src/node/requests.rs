@@ -159,6 +159,13 @@ impl Node {
 
     /// Takes one request from a client.
     pub fn handle_request(&mut self, id: ConnectionId, request: Request) {
+        if let Some(request) = self.worker.handle_request(id, request, &self.view, self.now) {
+            self.answer_request(id, request);
+        }
+    }
+
+    /// Takes a request that concerns the connection or the node, and no shard's leader.
+    fn answer_request(&mut self, id: ConnectionId, request: Request) {
         let Some(connection) =
             self.worker.local.clients.all.get_mut(&id).filter(|connection| !connection.closing)
         else {
@@ -189,18 +196,6 @@ impl Node {
             self.worker.local.clients.forbidden += 1;
             return self.dismiss(id, error);
         }
-        let for_node = if is_greeted {
-            self.worker.handle_request(id, request, &self.view, self.now)
-        } else {
-            Some(request)
-        };
-        if let Some(request) = for_node {
-            self.answer_request(id, request, is_greeted);
-        }
-    }
-
-    /// Takes a request that concerns the connection or the node, and no shard's leader.
-    fn answer_request(&mut self, id: ConnectionId, request: Request, is_greeted: bool) {
         use request::Kind::{Renew, Salvage, Status, Vouch};
         if matches!(request.kind, Some(Status(_) | Vouch(_) | Salvage(_) | Renew(_)))
             && let Err(error) = self.context().charge(id, HEAVY_QUESTION)

@@ -167,12 +167,13 @@ impl Shard {
     pub fn gives_up_at(&self, cx: ReadContext) -> Option<Instant> {
         let heard_at = self.vigil.leader_heard_at?;
         let latest = heard_at + SILENCE;
-        let Some(peer) = self.consensus.leader().and_then(|leader| cx.view.peers.all.get(&leader.node()))
+        let Some((node, peer)) =
+            self.consensus.leader().and_then(|it| cx.view.peers.all.get_key_value(&it.node()))
         else {
             return Some(latest);
         };
         // Other shards' traffic shows that the leader's node is alive, though not that it still leads this shard.
-        let alive_at = heard_at.max(peer.replicated_at);
+        let alive_at = heard_at.max(cx.local.replicated_at.get(node).copied().unwrap_or_default());
         let timeout = peer.lateness.timeout().max(cx.view.lateness.timeout());
         let on_a_quick_link = latest.min(alive_at + timeout.max(cx.view.timeout_floor.timeout(cx.now)));
         Some(on_a_quick_link + peer.round_trips.slow_link_allowance())

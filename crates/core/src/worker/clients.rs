@@ -11,9 +11,7 @@ use crate::ids::ConnectionId;
 use crate::leader::Leading;
 
 impl Worker {
-    /// Passes a request to the shard that it is for. Gives back any that is for the node itself.
-    ///
-    /// The connection must have been welcomed, and its rights checked.
+    /// Passes a welcomed client's request to the leader that it is for. Gives back any other, which is for the node.
     #[inline]
     pub fn handle_request(
         &mut self,
@@ -24,6 +22,18 @@ impl Worker {
     ) -> Option<Request> {
         use request::Kind::{Call, Credit, Deferred, Open, Pass};
         let leads = |shard| self.shards.get(ShardId(shard)).is_some_and(|replica| replica.leader().is_some());
+        let is_for_leader = match &request.kind {
+            // Any access token allows these. The leader checks what a call does.
+            Some(Call(_) | Credit(_) | Deferred(_) | Pass(_)) => true,
+            Some(Open(open)) => leads(open.shard),
+            _ => false,
+        };
+        match self.local.clients.all.get_mut(&id) {
+            Some(connection) if is_for_leader && connection.client.is_some() && !connection.closing => {
+                connection.heard_at = now
+            }
+            _ => return Some(request),
+        }
         match request.kind {
             Some(Call(call)) => self.with_leader(ShardId(call.shard), view, now, |mut it| it.call(id, &call)),
             Some(Credit(credit)) => {
@@ -32,10 +42,8 @@ impl Worker {
             Some(Deferred(report)) => self
                 .with_leader(ShardId(report.shard), view, now, |mut it| it.report_deferred(id, report.holds)),
             Some(Pass(pass)) => self.with_leader(ShardId(pass.shard), view, now, |mut it| it.pass(id, &pass)),
-            Some(Open(open)) if leads(open.shard) => {
-                self.with_leader(ShardId(open.shard), view, now, |mut it| it.open(id, open))
-            }
-            _ => return Some(request),
+            Some(Open(open)) => self.with_leader(ShardId(open.shard), view, now, |mut it| it.open(id, open)),
+            _ => unreachable!("it is for a leader"),
         }
         None
     }
