@@ -345,6 +345,7 @@ export class Client implements AsyncDisposable {
       answer = await this.follow(channel, {
         ...options,
         after: answer.nextAfter,
+        generation: answer.generation,
         wait: Infinity,
         goesOn: true,
       });

@@ -237,6 +237,7 @@ async function* readPieces(
   // The topic's history has been shortened since the stream began.
   if ("messages" in start && start.after.seq) throw new StreamEndedError("deleted");
   let after = start.after;
+  let generation: number | undefined;
   let answer = "messages" in start ? start : undefined;
   const abandonAfter =
     "messages" in start ? Number(header(start.messages[0], ABANDON_AFTER)) : start.abandonAfter;
@@ -246,7 +247,7 @@ async function* readPieces(
   let emptyAnswers = 0;
   for (;;) {
     if (!answer) {
-      const options = { topic, after, wait, goesOn: true, signal };
+      const options = { topic, after, generation, wait, goesOn: true, signal };
       answer = await client.follow(name, options).catch(ignoreAbsence);
     }
     if (!answer) throw new StreamEndedError("deleted");
@@ -261,7 +262,7 @@ async function* readPieces(
       const ending = { body: "", headers: { [ERROR]: "abandoned" } };
       await append(channel, [ending], { close: true, expectedLast: after }).catch(ignoreUnmetCondition);
     }
-    [after, answer] = [answer.nextAfter, undefined];
+    [after, generation, answer] = [answer.nextAfter, answer.generation, undefined];
   }
 }
 

@@ -37,6 +37,7 @@ export const APPEND_OPTIONS = [
 export const FOLLOW_OPTIONS = [
   ...limits.CALL_OPTIONS,
   "after",
+  "generation",
   "wait",
   "maxBytes",
   "goesOn",
@@ -98,6 +99,8 @@ export interface Appended {
 export interface FollowOptions extends CallOptions {
   /** Without it, from the oldest message that is held. `"end"` is found afresh after a failover. */
   after?: Position | "end" | undefined;
+  /** That of the answer which gave `after`. With it, a position that a restore or a salvage has undone gets `NOT_HELD`. */
+  generation?: number | undefined;
   /** For so many milliseconds, until there is a message or the channel is closed or gone. The most is 30,000, which `Infinity` also means. */
   wait?: number | undefined;
   /** The answer ends with the message that reaches this. The default and the most is 1 MiB. */
@@ -124,6 +127,8 @@ export interface Followed {
   readonly after: Position;
   /** The `after` of the next follow. */
   readonly nextAfter: Position;
+  /** The `generation` of the next follow. */
+  readonly generation: number;
   /** The channel's last position. It is absent if a lease, or a follow that awaits creation, finds no channel. */
   readonly end: Position | undefined;
   readonly form: Form;
@@ -185,6 +190,7 @@ export function follow(
   subject: limits.Subject,
   {
     after,
+    generation,
     wait = 0,
     maxBytes = 0,
     goesOn = false,
@@ -208,6 +214,7 @@ export function follow(
     goesOn: limits.flag("goesOn", goesOn),
     awaitCreation: limits.flag("awaitCreation", awaitCreation),
     round: BigInt(limits.integer("a round", round)),
+    generation: generation === undefined ? undefined : BigInt(limits.integer("a generation", generation)),
   };
   const call = new Call(subject, { $case: "follow", value } as const);
   call.waitsUntil = performance.now() + value.wait;
@@ -227,6 +234,7 @@ function followedFrom(answer: wire.Followed): Followed {
     messages,
     after,
     nextAfter,
+    generation: Number(answer.generation),
     end,
     form,
     isFinished: form.closed && end?.compare(nextAfter) === 0,

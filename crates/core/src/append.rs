@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! append  topic | channel | mode | form | order | flags | [id (16) | epoch | place] | [life | seq] | [group | life | seq]
-//!         | count | (length | message)*
+//!         | [generation] | count | (length | message)*
 //! ```
 //!
-//! The flags say whether the optional parts are there: the producer, the expected last position and the message that
-//! must be unread.
+//! The flags say whether the optional parts are there: the producer, the expected last position, the message that
+//! must be unread, and the generation of the expected last position.
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
 //! transfers messages knows that they came together.
@@ -23,6 +23,7 @@ use crate::message::Stored;
 const HAS_PRODUCER: u8 = 1;
 const HAS_EXPECTED_LAST: u8 = 2;
 const HAS_EXPECTED_UNREAD: u8 = 4;
+const HAS_EXPECTED_GENERATION: u8 = 8;
 
 /// An encoded append, taken apart.
 #[derive(Clone, Debug)]
@@ -31,6 +32,8 @@ pub struct Append<'a> {
     pub key: Key<'a>,
     /// Its conditions.
     pub terms: Terms<'a>,
+    /// The generation in which its caller saw the last position that it expects.
+    pub expected_generation: Option<u64>,
     messages: &'a [u8],
 }
 
@@ -45,7 +48,8 @@ impl<'a> Append<'a> {
         let producer_flag = if append.producer.is_some() { HAS_PRODUCER } else { 0 };
         let expected_last_flag = if append.expected_last.is_some() { HAS_EXPECTED_LAST } else { 0 };
         let expected_unread_flag = if append.expected_unread.is_some() { HAS_EXPECTED_UNREAD } else { 0 };
-        out.push(producer_flag | expected_last_flag | expected_unread_flag);
+        let generation_flag = if append.expected_generation.is_some() { HAS_EXPECTED_GENERATION } else { 0 };
+        out.push(producer_flag | expected_last_flag | expected_unread_flag | generation_flag);
         if let Some(producer) = Producer::of(append) {
             producer.encode(out);
         }
@@ -57,6 +61,9 @@ impl<'a> Append<'a> {
             out.number(group.0);
             out.number(life);
             out.number(seq);
+        }
+        if let Some(generation) = append.expected_generation {
+            out.number(generation);
         }
         out.number(append.messages.len() as u64);
         let mut message = Vec::new();
@@ -82,9 +89,11 @@ impl<'a> Append<'a> {
             0 => None,
             _ => Some((GroupId(reader.number()?), Position::new(reader.number()?, reader.number()?))),
         };
+        let expected_generation =
+            (flags & HAS_EXPECTED_GENERATION != 0).then(|| reader.number()).transpose()?;
         let terms =
             Terms { mode, form, order, producer, expected_last, expected_unread, count: reader.number()? };
-        Ok(Append { key, terms, messages: reader.0 })
+        Ok(Append { key, terms, expected_generation, messages: reader.0 })
     }
 
     /// Gives its channel, if all of it can be decoded.
@@ -146,7 +155,7 @@ impl Receipt {
 }
 
 impl From<Appended> for Receipt {
-    fn from(Appended { verdict, end, closed, producer }: Appended) -> Receipt {
+    fn from(Appended { verdict, end, closed, producer, .. }: Appended) -> Receipt {
         let Position { life, seq } = end.unwrap_or_default();
         Receipt::from_numbers([2 * verdict as u64 + u64::from(closed), life, seq, producer])
     }
@@ -161,6 +170,8 @@ impl From<Receipt> for Appended {
             end,
             closed: kind % 2 == 1,
             producer,
+            // A session ends with its generation, so the leader adds the present one.
+            generation: 0,
         }
     }
 }
@@ -178,12 +189,14 @@ mod tests {
             expiry: Option<(bool, u64)>, cut: prop::sample::Index,
             producer in prop::option::of((any::<Vec<u8>>(), any::<u64>(), 0..1_u64 << 53)), part in 0..1_024_u32, has_more_parts: bool,
             expected_last: Option<(u64, u64)>, abandon_after: Option<u64>, unread: Option<(u64, u64)>,
+            expected_generation: Option<u64>,
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
             let form = wire::Form { content_type, closed, expiry, abandon_after: abandon_after.unwrap_or(0), abandoned: false };
             let expected_last = expected_last.map(|(life, seq)| Position::new(life, seq));
             let call = wire::Append {
                 expected_last,
+                expected_generation,
                 expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
                 part,
@@ -203,7 +216,7 @@ mod tests {
             let (producer, count) = (Producer::of(&call), bodies.len() as u64);
             let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
             let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_unread, count };
-            prop_assert_eq!(&append.terms, &terms);
+            prop_assert_eq!((&append.terms, append.expected_generation), (&terms, expected_generation));
             let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;
             prop_assert_eq!(append.messages().map(body).collect::<Vec<_>>(), bodies);
         }

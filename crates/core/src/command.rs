@@ -32,6 +32,9 @@ pub const EVERY_GROUP: GroupId = GroupId(0);
 pub enum Command<'a> {
     /// Gives a client a session, unless it has one.
     Open(ClientId, SubjectId),
+    /// From here on, records note which of their messages belong to the present generation. It precedes every `Open`, and a new
+    /// generation has no session before one. Format 5 noted nothing, so its entries must not when they are applied again.
+    EnterGeneration,
     /// Ends a session that has been away for long, and with it its holds.
     Forget(SessionId),
     /// A description of the cluster of which only the version and the topics are filled in.
@@ -147,6 +150,7 @@ mod tag {
     pub const TOUCH: u8 = 14;
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
+    pub const ENTER_GENERATION: u8 = 20;
     pub const DOUBT: u8 = 25;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
@@ -175,6 +179,7 @@ impl<'a> Command<'a> {
                 out.extend_from_slice(&client);
                 out.number(subject.0);
             }
+            Command::EnterGeneration => out.push(tag::ENTER_GENERATION),
             Command::Forget(session) => {
                 out.push(tag::FORGET);
                 out.number(session.0);
@@ -288,6 +293,7 @@ impl<'a> Command<'a> {
         let tag = reader.number()?;
         match tag {
             tag::OPEN => return Ok(Command::Open(reader.array()?, SubjectId(reader.number()?))),
+            tag::ENTER_GENERATION => return Ok(Command::EnterGeneration),
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
@@ -580,6 +586,7 @@ mod tests {
                 Command::Restamp(key, Position::new(a, b), c, Extent { messages: b, bytes: a }),
                 Command::Restamped(TopicId(small), small),
                 Command::DiskFull(a % 2 == 0),
+                Command::EnterGeneration,
                 Command::Doubt(a),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),

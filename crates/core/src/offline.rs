@@ -200,6 +200,7 @@ pub fn refounded_summary(cluster: &Cluster, shard: ShardId, before: Summary) -> 
     };
     let mut state = State::new(SpaceId(0), summary, 0);
     state.begin_generation(cluster.version);
+    state.summary.enter_generation();
     state.summary
 }
 

@@ -70,6 +70,9 @@ pub struct Summary {
     /// What `tokens` was just after the shard's last salvage, or 0.
     #[prost(uint64, tag = "17")]
     pub tokens_at_salvage: u64,
+    /// Every generation that this state has lived through, oldest first, but the one in which its first cluster was founded.
+    #[prost(uint64, repeated, tag = "18")]
+    pub generations: Vec<u64>,
     /// The latest that the true time may have been at any entry whose time was in doubt, or 0.
     #[prost(uint64, tag = "25")]
     pub doubted_until: LogTime,
@@ -151,6 +154,7 @@ impl Summary {
             coming: self.coming.clone(),
             going: self.going.clone(),
             doubts: self.doubts.clone(),
+            generations: self.generations.clone(),
             topics: Vec::new(),
             cluster: None,
             verdicts: Vec::new(),
@@ -178,6 +182,37 @@ impl Summary {
         let is_cleared = |group| record.cursor(GroupId(group)).is_some_and(|it| it.worker_deaths == 0);
         self.verdicts
             .retain(|it| !(it.topic == key.topic.0 && it.channel == key.name && is_cleared(it.group)));
+    }
+
+    /// The present generation, or 0 if there has been no restore or salvage.
+    #[inline]
+    pub fn generation(&self) -> u64 {
+        self.generations.last().copied().unwrap_or(0)
+    }
+
+    /// Records from now on which messages belong to the generation that has begun last.
+    pub(crate) fn enter_generation(&mut self) {
+        if self.generation() < self.tokens_at_salvage {
+            self.generations.push(self.tokens_at_salvage);
+        }
+    }
+
+    /// The generation that answers give with the positions of a life. It is 0 unless the life is older than that.
+    pub fn generation_shown(&self, life: u64) -> u64 {
+        if (1..=self.generation()).contains(&life) { self.generation() } else { 0 }
+    }
+
+    /// Whether a position that was given with `generation` still means what it did then. That says nothing of whether
+    /// the record holds it.
+    pub fn has_kept(&self, record: &Record, position: Position, generation: u64) -> bool {
+        let is_ancestor = generation == 0 || self.generations.contains(&generation);
+        let is_beyond_end = position > record.position(record.last);
+        match position.life {
+            0 => true,
+            _ if !is_ancestor => false,
+            life if is_beyond_end => generation >= self.generation_shown(life),
+            life => life != record.life || record.generation_of(position.seq) <= generation,
+        }
     }
 
     /// Whether an exchange of voters has begun and not ended.

@@ -371,6 +371,7 @@ class Client:
         channel: str,
         after: Position | Literal["end"] | None = None,
         *,
+        generation: int | None = None,
         wait: Duration = 0,
         max_bytes: int = 0,
         goes_on: bool = False,
@@ -382,6 +383,8 @@ class Client:
 
         Args:
             after: Without it, from the oldest message that is held. "end" is found afresh after a failover.
+            generation: That of the answer which gave `after`. With it, a position that a restore or a salvage
+                has undone is refused with `NOT_HELD`.
             wait: For so long, at most 30 s, until there is a message or the channel is closed or gone.
                 `math.inf` means those 30 s.
             max_bytes: The answer ends with the message that reaches this. 0 means 1 MiB, the most.
@@ -398,6 +401,8 @@ class Client:
         # when the writer may not have begun.
         wire.follow.goes_on = limits.flag("goes_on", goes_on)
         wire.follow.await_creation = limits.flag("await_creation", await_creation)
+        if generation is not None:
+            wire.follow.generation = limits.integer("a generation", generation)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
 
     @paged
@@ -423,6 +428,7 @@ class Client:
             answer = await self.follow(
                 channel,
                 answer.next_after,
+                generation=answer.generation,
                 wait=math.inf,
                 goes_on=True,
                 await_creation=await_creation,

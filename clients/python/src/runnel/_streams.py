@@ -100,6 +100,8 @@ class Followed:
     form: Form
     # For a lease.
     held: Held | None
+    # The `generation` of the next follow.
+    generation: int = 0
 
     @property
     def next_after(self) -> Position:
@@ -140,6 +142,7 @@ def _followed(answer: pb.Answer) -> Followed:
         end=position_from(wire.end) if wire.HasField("end") else None,
         form=form_from(wire.form),
         held=held_from(wire.held) if wire.HasField("held") else None,
+        generation=wire.generation,
     )
 
 

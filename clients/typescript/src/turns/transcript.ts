@@ -149,6 +149,9 @@ export class Transcript<Content> {
   /** The running attempt's output channel, until it has been read to its end. */
   output: string | undefined;
   #outputPosition: Position | undefined;
+  /** The generations in which those two positions were read. If a salvage undoes either, its follow gets `NOT_HELD`. */
+  #generation: number | undefined;
+  #outputGeneration: number | undefined;
   readonly #unfinished = new Map<string, Unfinished<Content>>();
   /** The queued turns that a tentative stop has ended, and which may have been skipped before it. */
   readonly #unsettled = new Map<string, Unfinished<Content>>();
@@ -237,7 +240,7 @@ export class Transcript<Content> {
       }
       this.#checkStart(page);
       for (const message of page.messages) this.apply(message);
-      this.position = page.nextAfter;
+      [this.position, this.#generation] = [page.nextAfter, page.generation];
       end ??= page.end;
       if (!end || this.position.compare(end) >= 0) return;
     }
@@ -363,7 +366,7 @@ export class Transcript<Content> {
           }
           events.push(...this.apply(message));
         }
-        this.position = page.nextAfter;
+        [this.position, this.#generation] = [page.nextAfter, page.generation];
         records = page.isFinished ? track(this.#followLater(), changed) : undefined;
         // That follow may end before every heartbeat, so there would be no silence.
         if (page.isFinished && this.#mayBeParked()) parking ??= track(this.inspectAndWake(), changed);
@@ -579,7 +582,7 @@ export class Transcript<Content> {
       this.output = undefined;
       return [];
     }
-    this.#outputPosition = page.nextAfter;
+    [this.#outputPosition, this.#outputGeneration] = [page.nextAfter, page.generation];
     if (page.isFinished) this.output = undefined;
     const { state } = this.current!;
     const records = page.messages.map((message) => decode<OutputRecord>(message));
@@ -603,6 +606,7 @@ export class Transcript<Content> {
     const after = this.position.life ? this.position : undefined;
     return this.client.follow(this.conversation, {
       after,
+      generation: after && this.#generation,
       wait,
       goesOn: wait > 0,
       awaitCreation: wait > 0,
@@ -619,7 +623,15 @@ export class Transcript<Content> {
 
   #followOutput(output: string, wait: number): Promise<Followed> {
     const [topic, after] = [outputTopic(this.topic), this.#outputPosition];
-    return this.client.follow(output, { after, wait, goesOn: wait > 0, topic, signal: this.signal });
+    const generation = after && this.#outputGeneration;
+    return this.client.follow(output, {
+      after,
+      generation,
+      wait,
+      goesOn: wait > 0,
+      topic,
+      signal: this.signal,
+    });
   }
 }
 

@@ -645,6 +645,7 @@ export interface Append {
   expectedUnread: Position | undefined;
   part: number;
   hasMoreParts: boolean;
+  expectedGeneration?: bigint | undefined;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -697,6 +698,7 @@ export interface Appended {
   end: Position | undefined;
   closed: boolean;
   producer: bigint;
+  generation: bigint;
 }
 
 export const Appended_Verdict = {
@@ -805,6 +807,7 @@ export interface Follow {
   goesOn: boolean;
   round: bigint;
   awaitCreation: boolean;
+  generation?: bigint | undefined;
 }
 
 export interface Followed {
@@ -813,6 +816,7 @@ export interface Followed {
   end: Position | undefined;
   form: Form | undefined;
   held: Held | undefined;
+  generation: bigint;
 }
 
 export interface Join {
@@ -881,6 +885,7 @@ export interface ChannelInfo {
   unreadSince: bigint;
   form: Form | undefined;
   suspendedWithoutGroupsUntil: bigint;
+  generation: bigint;
 }
 
 export interface GroupInfo {
@@ -4489,6 +4494,7 @@ function createBaseAppend(): Append {
     expectedUnread: undefined,
     part: 0,
     hasMoreParts: false,
+    expectedGeneration: undefined,
   };
 }
 
@@ -4520,6 +4526,12 @@ export const Append: MessageFns<Append> = {
     }
     if (message.hasMoreParts !== false) {
       writer.uint32(56).bool(message.hasMoreParts);
+    }
+    if (message.expectedGeneration !== undefined) {
+      if (BigInt.asUintN(64, message.expectedGeneration) !== message.expectedGeneration) {
+        throw new globalThis.Error("value provided for field message.expectedGeneration of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.expectedGeneration);
     }
     return writer;
   },
@@ -4607,6 +4619,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.hasMoreParts = reader.bool();
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.expectedGeneration = reader.uint64() as bigint;
             continue;
           }
         }
@@ -4697,7 +4717,7 @@ export const Producer: MessageFns<Producer> = {
 };
 
 function createBaseAppended(): Appended {
-  return { verdict: Appended_Verdict.ADDED, end: undefined, closed: false, producer: 0n };
+  return { verdict: Appended_Verdict.ADDED, end: undefined, closed: false, producer: 0n, generation: 0n };
 }
 
 export const Appended: MessageFns<Appended> = {
@@ -4716,6 +4736,12 @@ export const Appended: MessageFns<Appended> = {
         throw new globalThis.Error("value provided for field message.producer of type uint64 too large");
       }
       writer.uint32(32).uint64(message.producer);
+    }
+    if (message.generation !== 0n) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.generation);
     }
     return writer;
   },
@@ -4765,6 +4791,14 @@ export const Appended: MessageFns<Appended> = {
             message.producer = reader.uint64() as bigint;
             continue;
           }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.generation = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4779,7 +4813,15 @@ export const Appended: MessageFns<Appended> = {
 };
 
 function createBaseFollow(): Follow {
-  return { start: undefined, wait: 0, maxBytes: 0, goesOn: false, round: 0n, awaitCreation: false };
+  return {
+    start: undefined,
+    wait: 0,
+    maxBytes: 0,
+    goesOn: false,
+    round: 0n,
+    awaitCreation: false,
+    generation: undefined,
+  };
 }
 
 export const Follow: MessageFns<Follow> = {
@@ -4809,6 +4851,12 @@ export const Follow: MessageFns<Follow> = {
     }
     if (message.awaitCreation !== false) {
       writer.uint32(1520).bool(message.awaitCreation);
+    }
+    if (message.generation !== undefined) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.generation);
     }
     return writer;
   },
@@ -4882,6 +4930,14 @@ export const Follow: MessageFns<Follow> = {
             message.awaitCreation = reader.bool();
             continue;
           }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.generation = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -4896,7 +4952,7 @@ export const Follow: MessageFns<Follow> = {
 };
 
 function createBaseFollowed(): Followed {
-  return { messages: [], after: undefined, end: undefined, form: undefined, held: undefined };
+  return { messages: [], after: undefined, end: undefined, form: undefined, held: undefined, generation: 0n };
 }
 
 export const Followed: MessageFns<Followed> = {
@@ -4915,6 +4971,12 @@ export const Followed: MessageFns<Followed> = {
     }
     if (message.held !== undefined) {
       Held.encode(message.held, writer.uint32(42).fork()).join();
+    }
+    if (message.generation !== 0n) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.generation);
     }
     return writer;
   },
@@ -4970,6 +5032,14 @@ export const Followed: MessageFns<Followed> = {
             }
 
             message.held = Held.decode(reader, reader.uint32());
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.generation = reader.uint64() as bigint;
             continue;
           }
         }
@@ -5605,6 +5675,7 @@ function createBaseChannelInfo(): ChannelInfo {
     unreadSince: 0n,
     form: undefined,
     suspendedWithoutGroupsUntil: 0n,
+    generation: 0n,
   };
 }
 
@@ -5666,6 +5737,12 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
         );
       }
       writer.uint32(104).uint64(message.suspendedWithoutGroupsUntil);
+    }
+    if (message.generation !== 0n) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.generation);
     }
     return writer;
   },
@@ -5795,6 +5872,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.suspendedWithoutGroupsUntil = reader.uint64() as bigint;
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.generation = reader.uint64() as bigint;
             continue;
           }
         }

@@ -141,6 +141,6 @@ impl Record {
             _ => last.seq,
         });
         let end = self.exists().then(|| self.position(self.last));
-        Appended { verdict: verdict.into(), end, closed: self.is_closed(), producer }
+        Appended { verdict: verdict.into(), end, closed: self.is_closed(), producer, generation: 0 }
     }
 }

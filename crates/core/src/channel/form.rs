@@ -1,7 +1,7 @@
 //! What an append may give one life of a channel beyond its messages, and its bytes in the record.
 //!
 //! ```text
-//! extras  form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
+//! extras  (64 | count, (first | generation)*)? | form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
 //! borrowed  last | messages and bytes, unless last is 0
 //! form    flags | the ttl or time, if any | abandon_after, if any | content type
 //! flags   closed + 2 * (0, 1 for a ttl, 2 for a time) + 8 if it has abandon_after + 16 if it is abandoned
@@ -10,6 +10,7 @@
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Form, Topic};
 
+use super::generations::{self, Boundary};
 use super::producers::Producers;
 use super::{Borrowed, Record};
 use crate::codec::{Malformed, Put, Reader};
@@ -17,6 +18,8 @@ use crate::ids::LogTime;
 
 const HAS_ABANDON_AFTER: u8 = 8;
 const ABANDONED: u8 = 16;
+/// Above any flags of a form, which otherwise come first.
+const HAS_BOUNDARIES: u8 = 64;
 
 /// A record that has none of these does not have this at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +32,8 @@ pub(super) struct Extras {
     pub borrowed: Borrowed,
     /// The latest accepted send or append, if the form has `abandon_after`. Otherwise 0.
     pub written_at: LogTime,
+    /// One for each later generation in which the life has got messages, oldest first.
+    pub boundaries: Vec<Boundary>,
 }
 
 impl Record {
@@ -141,6 +146,10 @@ pub(crate) fn decode_form(reader: &mut Reader) -> Result<Form, Malformed> {
 impl Extras {
     #[cold]
     pub fn encode(&self, active_at: LogTime, out: &mut Vec<u8>) {
+        if !self.boundaries.is_empty() {
+            out.push(HAS_BOUNDARIES);
+            generations::encode(&self.boundaries, out);
+        }
         encode_form(&self.form, out);
         out.string(&self.order);
         self.producers.encode(out);
@@ -153,7 +162,9 @@ impl Extras {
     /// Also gives the bytes that are left. To lend it the reader would keep that out of the registers for every record.
     #[cold]
     pub fn decode(active_at: LogTime, bytes: &[u8]) -> Result<(Box<Extras>, &[u8]), Malformed> {
-        let reader = &mut Reader(bytes);
+        let rest = bytes.strip_prefix(&[HAS_BOUNDARIES]);
+        let reader = &mut Reader(rest.unwrap_or(bytes));
+        let boundaries = if rest.is_some() { generations::decode(reader)? } else { Vec::new() };
         let (form, order) = (decode_form(reader)?, reader.string()?.to_vec());
         let producers = Producers::decode(reader)?;
         let borrowed = Borrowed::decode(reader)?;
@@ -161,6 +172,6 @@ impl Extras {
             0 => 0,
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
         };
-        Ok((Box::new(Extras { form, order, producers, borrowed, written_at }), reader.0))
+        Ok((Box::new(Extras { form, order, producers, borrowed, written_at, boundaries }), reader.0))
     }
 }

@@ -12,6 +12,7 @@ mod borrowed;
 mod encoding;
 mod eras;
 mod form;
+mod generations;
 mod lease;
 mod producers;
 mod rules;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_proto::name::LEASE_HOLDER;
 use runnel_proto::wire::{
-    Admin, ChannelInfo, Cluster, Empty, GroupInfo, Held, Open, Paused, Route, admin, answer, event,
+    Admin, Appended, ChannelInfo, Cluster, Empty, GroupInfo, Held, Open, Paused, Route, admin, answer, event,
 };
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
@@ -19,6 +19,7 @@ use crate::control;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{ConnectionId, GroupId, SessionId, SubjectId};
 use crate::state::{Outcome, Recollection, SlotId, Usage};
+use crate::summary::Summary;
 
 /// A change of the description is not answered until every node that is there has heard of it, or this long has passed.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
@@ -326,7 +327,7 @@ impl Leading<'_> {
                            you took it, or over HTTP the holder's `offset`";
                 self.refuse(connection, number, Error::new(Code::BadRequest, why));
             }
-            _ => self.answer(connection, number, to_answer(outcome)),
+            _ => self.answer(connection, number, to_answer(outcome, &self.state.summary)),
         }
     }
 
@@ -344,7 +345,7 @@ impl Leading<'_> {
             may_see.then_some((wanted, record, held, is_lent))
         });
         let Some((wanted, mut record, held, is_lent)) = found else {
-            return self.answer(connection, number, to_answer(Outcome::Attached(token)));
+            return self.answer(connection, number, to_answer(Outcome::Attached(token), &self.state.summary));
         };
         if wanted.is_forbidden {
             self.answer(connection, number, answer::Kind::Held(held));
@@ -435,6 +436,7 @@ impl Leading<'_> {
             form: record.form().cloned().map(Box::new),
             groups: groups.collect(),
             suspended_without_groups_until: record.suspended_without_groups_until,
+            generation: self.state.summary.generation_shown(record.life),
             shard: self.leader.shard.0,
             leader: self.cx.view.node.0,
             nodes: self
@@ -449,11 +451,15 @@ impl Leading<'_> {
 }
 
 #[inline]
-pub(super) fn to_answer(outcome: Outcome) -> answer::Kind {
+pub(super) fn to_answer(outcome: Outcome, summary: &Summary) -> answer::Kind {
     match outcome {
         Outcome::Done => answer::Kind::Done(Empty {}),
         Outcome::Sent(position) => answer::Kind::Sent(position),
-        Outcome::Appended(receipt) => answer::Kind::Appended(receipt.into()),
+        Outcome::Appended(receipt) => {
+            let appended = Appended::from(receipt);
+            let generation = summary.generation_shown(appended.end.unwrap_or_default().life);
+            answer::Kind::Appended(Appended { generation, ..appended })
+        }
         Outcome::Attached(_) => {
             let why =
                 "the hold is over, and its group has gone or the access token no longer grants the channel";

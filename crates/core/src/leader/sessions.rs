@@ -203,6 +203,7 @@ impl Leading<'_> {
                 return self.close(connection);
             }
             self.leader.bindings.budget.proposed.add(subject, Usage::SESSION);
+            self.leader.batches.push(Command::EnterGeneration, self.cx.now);
             self.leader.batches.push(Command::Open(client, subject), self.cx.now);
             return self.wait(Query::Open { connection, open, returning: None, proposed_for: Some(subject) });
         };

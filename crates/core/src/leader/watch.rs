@@ -113,7 +113,7 @@ impl Leading<'_> {
             .filter(|binding| answered_here && origin.number > binding.inherited)
             .and_then(|binding| binding.connection)
         {
-            self.answer(connection, origin.number, to_answer(outcome));
+            self.answer(connection, origin.number, to_answer(outcome, &self.state.summary));
         }
 
         let Some(subject) = subject else { return };

@@ -1,6 +1,6 @@
 //! Adding messages to a channel: one by a send, or any number by an append.
 
-use runnel_proto::Code;
+use runnel_proto::{Code, Position};
 
 use super::{Outcome, Pending, SlotId, State};
 use crate::append::{Append, Receipt};
@@ -10,6 +10,9 @@ use crate::counters::Counters;
 use crate::ids::{SessionId, TopicId};
 use crate::message::{Address, Location};
 use crate::storage::Placed;
+
+/// An expected last position that is never met.
+const NO_CHANNEL_S_LAST: Position = Position::new(0, u64::MAX);
 
 impl Pending {
     /// Where a part of its data lies.
@@ -49,7 +52,12 @@ impl State {
         entry: &Pending,
         counters: &mut Counters,
     ) -> Result<Outcome, Code> {
-        let append = Append::decode(bytes).expect("an entry is checked when it is prepared");
+        let mut append = Append::decode(bytes).expect("an entry is checked when it is prepared");
+        if let (Some(last), Some(generation)) = (&mut append.terms.expected_last, append.expected_generation)
+            && !self.summary.has_kept(record, *last, generation)
+        {
+            *last = NO_CHANNEL_S_LAST;
+        }
         let (terms, topic) = (&append.terms, append.key.topic);
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
@@ -84,7 +92,15 @@ impl State {
 
     /// Notes for the next checkpoint where a record's last message lies, and the run that it completed.
     #[inline(always)]
-    fn place(&mut self, slot: SlotId, topic: TopicId, record: &Record, location: Location, run: Option<Run>) {
+    fn place(
+        &mut self,
+        slot: SlotId,
+        topic: TopicId,
+        record: &mut Record,
+        location: Location,
+        run: Option<Run>,
+    ) {
+        record.note_generation(self.summary.generation());
         let (position, time) = (record.position(record.last), self.summary.time);
         self.runs.extend(run.map(|run| (position, run)));
         self.placed.push((slot, Placed { topic, position, location, time, unread: true }));

@@ -175,6 +175,7 @@ impl State {
                     self.summary.sessions.push(self.summary.last_session);
                     self.sessions.open(SessionId(self.summary.last_session), client, subject);
                 }
+                Command::EnterGeneration => self.summary.enter_generation(),
                 Command::Forget(session) => {
                     if let Ok(at) = self.summary.sessions.binary_search(&session.0) {
                         self.summary.sessions.remove(at);

@@ -437,7 +437,7 @@ mod tests {
         fn a_verdict_survives_a_checkpoint(
             verdict in 0..=10, closed: bool, life: u64, seq in 0..=1u64 << 53, producer in 0..=1u64 << 53,
         ) {
-            let appended = Appended { verdict, end: (life != 0).then(|| Position::new(life, seq)), closed, producer };
+            let appended = Appended { verdict, end: (life != 0).then(|| Position::new(life, seq)), closed, producer, generation: 0 };
             let call = Remembered { number: 1, fingerprint: PRINT, outcome: Outcome::Appended(appended.into()) };
             let session = Session { last: 1, outcomes: [call].into(), ..Session::default() };
             let Outcome::Appended(receipt) = Session::decode(&session.encode()).unwrap().outcomes[0].outcome else { panic!() };

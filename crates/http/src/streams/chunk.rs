@@ -5,6 +5,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_client::{Bytes, Followed, Form, Position, wire};
 
+use super::offset::Bookmark;
 use super::{headers, json};
 
 /// A channel can be deleted and made again, and another token may be refused, so no cache answers without asking.
@@ -17,12 +18,14 @@ pub struct Chunk {
     pub after: Position,
     /// The channel's last position.
     pub end: Position,
+    /// What goes with its positions in an offset.
+    pub generation: u64,
 }
 
 impl From<Followed> for Chunk {
-    fn from(Followed { messages, after, end, form, .. }: Followed) -> Chunk {
+    fn from(Followed { messages, after, end, form, generation, .. }: Followed) -> Chunk {
         let (after, end) = (after.unwrap_or_default(), end.unwrap_or_default());
-        Chunk { messages, form: form.unwrap_or_default(), after, end }
+        Chunk { messages, form: form.unwrap_or_default(), after, end, generation }
     }
 }
 
@@ -30,6 +33,16 @@ impl Chunk {
     /// Where the reader goes on from.
     pub fn next(&self) -> Position {
         self.messages.last().and_then(|message| message.position).unwrap_or(self.after)
+    }
+
+    /// The offset of a reader without a hold that has got to one of its positions.
+    pub fn bookmark(&self, position: Position) -> Bookmark {
+        Bookmark { position, generation: self.generation }
+    }
+
+    /// The same once it has all of this.
+    pub fn next_bookmark(&self) -> Bookmark {
+        self.bookmark(self.next())
     }
 
     /// Only a holder, and a reader that waits for the channel's creation, get a chunk of a channel that does not exist.
@@ -63,7 +76,7 @@ impl Chunk {
     /// Where the reader stands once it has this.
     pub fn progress(&self) -> HeaderMap {
         let mut progress = HeaderMap::new();
-        progress.insert(headers::NEXT_OFFSET, headers::value(self.next()));
+        progress.insert(headers::NEXT_OFFSET, headers::value(self.next_bookmark()));
         progress.extend(self.is_up_to_date().then_some((headers::UP_TO_DATE, headers::TRUE)));
         progress.extend(self.is_last().then_some((headers::CLOSED, headers::TRUE)));
         progress.extend(self.is_abandoned().then_some((headers::ABANDONED, headers::TRUE)));
@@ -84,7 +97,7 @@ impl Chunk {
     pub fn tagged_response(&self, request: &HeaderMap, body: Bytes) -> Response {
         // A cache keeps the headers that a 304 leaves out, so the tag covers those that can come and go.
         let state = u8::from(self.is_up_to_date()) + u8::from(self.is_last());
-        let tag = format!("\"{}:{}:{state}\"", self.after, self.next());
+        let tag = format!("\"{}:{}:{state}\"", self.after, self.next_bookmark());
         let lists = request.get_all(header::IF_NONE_MATCH).into_iter().filter_map(|list| list.to_str().ok());
         let mut known = lists.flat_map(|list| list.split(',')).map(|tag| tag.trim().trim_start_matches("W/"));
         let response = match known.any(|known| known == tag || known == "*") {

@@ -4,10 +4,11 @@
 //! before it has any effect.
 
 use axum::http::{HeaderMap, HeaderName, header};
-use runnel_client::{Code, Error, Position};
+use runnel_client::{Append, Code, Error, Position};
 
 use super::asked::Asked;
 use super::headers;
+use super::offset::Bookmark;
 use crate::Problem;
 
 const ALL: [HeaderName; 9] = [
@@ -61,14 +62,14 @@ pub enum Required {
     /// The channel must exist, at any position.
     Existence,
     /// The channel's last position must be this. [`Position::START`] means that the channel must not exist.
-    Last(Position),
+    Last(Bookmark),
 }
 
 impl Required {
     pub fn of(asked: &Asked) -> Result<Required, Problem> {
         match (asked.header(&header::IF_MATCH)?, asked.header(&header::IF_NONE_MATCH)?) {
             (None, None) => Ok(Required::Nothing),
-            (None, Some("*")) => Ok(Required::Last(Position::START)),
+            (None, Some("*")) => Ok(Required::Last(Bookmark { position: Position::START, generation: 0 })),
             (Some("*"), None) => Ok(Required::Existence),
             (Some(tags), None) if tags.contains(',') => Err(Problem::bad_request("If-Match takes one value")),
             (Some(tag), None) => position_in(tag).map(Required::Last).ok_or_else(|| {
@@ -78,9 +79,10 @@ impl Required {
         }
     }
 
-    /// The value for [`runnel_client::Append::expected_last`].
-    pub fn last(self) -> Option<Position> {
-        if let Required::Last(position) = self { Some(position) } else { None }
+    /// An append that expects this of the channel's last position, and is otherwise the default.
+    pub fn append(self) -> Append {
+        let Required::Last(Bookmark { position, generation }) = self else { return Append::default() };
+        Append { expected_last: Some(position), expected_generation: Some(generation), ..Append::default() }
     }
 }
 
@@ -92,7 +94,7 @@ pub fn failed(why: &str) -> Problem {
 /// Reads a position, with or without quotes, or a read's ETag. The middle part of an ETag is where that read ended.
 ///
 /// A proxy that compresses a read marks its ETag as weak. That is about the bytes, and the position still holds.
-fn position_in(tag: &str) -> Option<Position> {
+fn position_in(tag: &str) -> Option<Bookmark> {
     let tag = tag.strip_prefix("W/").unwrap_or(tag);
     let text = tag.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(tag);
     match text.split(':').collect::<Vec<_>>()[..] {

@@ -4,11 +4,11 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
 use runnel_client::limits::window_cost;
-use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, FollowStart};
+use runnel_client::{Bytes, Channel, Client, Code, Error, Follow};
 
 use super::asked::Asked;
 use super::chunk::Chunk;
-use super::offset::Offset;
+use super::offset::{Bookmark, Offset};
 use super::{Streams, headers, json, preconditions};
 use crate::Problem;
 
@@ -22,9 +22,8 @@ const PAGE_BYTES: u32 = 128 << 10;
 pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Read)?;
     let offset = Offset::parse(asked.parameter("offset")?)?;
-    let follow = Follow { start: offset.start(), ..Follow::default() };
     let client = streams.client()?;
-    let read = gather(client, &channel, follow);
+    let read = gather(client, &channel, offset.follow());
     let (chunk, body) = streams.reads.in_turn(asked, client, &channel, read).await?;
     Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(&asked.headers, body) })
 }
@@ -38,8 +37,7 @@ async fn gather(client: &Client, channel: &Channel, first: Follow) -> Result<(Ch
     let (end, is_json) = (chunk.end, json::is_json(&chunk.form.content_type));
     let (mut body, mut cost) = (Vec::from(chunk.body()), 0);
     while chunk.next() < end && body.len() < ANSWER_BYTES && cost < MAX_COST {
-        let start = Some(FollowStart::After(chunk.next()));
-        let follow = Follow { start, max_bytes: PAGE_BYTES, goes_on: true, ..first };
+        let follow = Follow { max_bytes: PAGE_BYTES, goes_on: true, ..chunk.next_bookmark().follow() };
         let page = Chunk::from(client.follow(channel, follow).await?);
         if page.messages.is_empty() {
             break;
@@ -64,7 +62,8 @@ pub async fn head(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     }
     let (form, mut answer) = (info.form.unwrap_or_default(), HeaderMap::new());
     answer.insert(header::CONTENT_TYPE, headers::content_type(&form));
-    answer.insert(headers::NEXT_OFFSET, headers::value(info.last.unwrap_or_default()));
+    let end = Bookmark { position: info.last.unwrap_or_default(), generation: info.generation };
+    answer.insert(headers::NEXT_OFFSET, headers::value(end));
     answer.extend(form.closed.then_some((headers::CLOSED, headers::TRUE)));
     answer.extend(form.abandoned.then_some((headers::ABANDONED, headers::TRUE)));
     if form.abandon_after != 0 {

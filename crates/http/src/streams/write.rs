@@ -11,6 +11,7 @@ use runnel_client::{
 
 use super::asked::{Asked, Family};
 use super::body::{self, Received};
+use super::offset::Bookmark;
 use super::preconditions::{self, Required};
 use super::{Streams, extensions, headers, json, parts, trace, turns};
 use crate::Problem;
@@ -18,7 +19,7 @@ use crate::Problem;
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Send)?;
     preconditions::allow_only(&asked.headers, &[header::IF_NONE_MATCH])?;
-    let expected_last = Required::of(asked)?.last();
+    let required = Required::of(asked)?;
     let mut body =
         streams.bodies.receive(asked.caller.subject_id(), &asked.headers, body, body::WHOLE_BYTES).await?;
     if extensions::lists_messages(asked)? && !body.bytes.is_empty() {
@@ -28,13 +29,7 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
     let messages = messages(&form, &body.bytes)?;
     body.make_room_for(messages.len())?;
-    let append = Append {
-        mode: AppendMode::New.into(),
-        messages,
-        form: Some(form),
-        expected_last,
-        ..Append::default()
-    };
+    let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..required.append() };
     asked.caller.confirm()?;
     let client = streams.client()?;
     let make = |append| client.try_append(&channel, append);
@@ -88,8 +83,7 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         form: Some(form),
         order,
         producer: producer.clone(),
-        expected_last: required.last(),
-        ..Append::default()
+        ..required.append()
     };
     asked.caller.confirm()?;
     let mut appended = append_whole(streams, asked, &channel, &mut body, terms.clone()).await;
@@ -184,7 +178,8 @@ fn report(appended: &Appended, producer: Option<Producer>, has_body: bool) -> Re
 
 fn end(appended: &Appended) -> HeaderMap {
     let mut end = HeaderMap::new();
-    end.extend(appended.end.map(|position| (headers::NEXT_OFFSET, headers::value(position))));
+    let offset = appended.end.map(|position| Bookmark { position, generation: appended.generation });
+    end.extend(offset.map(|offset| (headers::NEXT_OFFSET, headers::value(offset))));
     end.extend(appended.closed.then_some((headers::CLOSED, headers::TRUE)));
     end
 }

@@ -44,19 +44,20 @@ pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
 async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<()> {
     let channel = args.named.channel();
     let mut after = position_before(client, &channel, Start::Last(args.last)).await?;
-    let mut printed = 0;
+    let (mut printed, mut generation) = (0, None);
     loop {
         let start = Some(FollowStart::After(after));
-        let follow = Follow { start, wait: MAX_WAIT, goes_on: true, ..Follow::default() };
+        let follow = Follow { start, generation, wait: MAX_WAIT, goes_on: true, ..Follow::default() };
         let followed = match client.follow(&channel, follow).await {
             Ok(followed) => followed,
             Err(failure) if has_life_ended(client, &channel, after, &failure).await? => {
                 note!("The channel has been deleted or has expired.");
-                after = position_before(client, &channel, Start::Oldest).await?;
+                (after, generation) = (position_before(client, &channel, Start::Oldest).await?, None);
                 continue;
             }
             Err(failure) => return Err(failure.into()),
         };
+        generation = Some(followed.generation);
         for message in followed.messages {
             after = message.position.unwrap_or_default();
             let (time, body, headers) = (message.time, message.body, message.headers);

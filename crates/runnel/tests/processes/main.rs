@@ -36,6 +36,7 @@ mod follows;
 mod full_disk;
 #[cfg(target_os = "linux")]
 mod full_index;
+mod generations;
 mod growing;
 mod healing;
 mod holds;

@@ -179,6 +179,24 @@ async fn folders_of_format_5_that_were_marked_undone_or_replaced_do_not_begin_to
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn copied_folders_of_format_5_are_backed_up_and_restored() {
+    isolated(async |_| {
+        let root = unpack("format-5-4c8de10f");
+        let command = async |words: &str| run(runnel(words).current_dir(&root)).await.ok();
+        let before = checksums(&root.path().join("7400"));
+        command("backup --to archive 7400 7401 7402").await;
+        assert!(checksums(&root.path().join("7400")) == before, "the old folder has changed");
+        let plan = command(&format!("restore plan --from archive --nodes {JOIN}")).await;
+        for port in PORTS {
+            let node = format!("--address 127.0.0.1:{port} --data new/{port}");
+            command(&format!("restore --from archive --plan {plan} {node}")).await;
+        }
+        assert_opens_whole(root.path(), &root.path().join("new")).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn folders_of_format_2_are_migrated() {
     isolated(async |_| assert_migrates_whole("format-2-b01cabf").await).await;
 }

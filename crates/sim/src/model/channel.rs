@@ -312,7 +312,13 @@ impl Channel {
             Verdict::Gap => seq + 1,
             _ => seq,
         });
-        Ok(Appended { verdict: verdict.into(), end: self.end(), closed: self.life.form.closed, producer })
+        Ok(Appended {
+            verdict: verdict.into(),
+            end: self.end(),
+            closed: self.life.form.closed,
+            producer,
+            generation: 0,
+        })
     }
 }
 

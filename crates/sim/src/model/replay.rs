@@ -193,6 +193,7 @@ impl Replay {
                     }
                 })
             }
+            Command::EnterGeneration => {}
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0

@@ -52,6 +52,7 @@ fn follow() -> impl Strategy<Value = wire::Follow> {
     let start = prop_oneof![4 => position().prop_map(Start::After), 1 => Just(Start::AtEnd(Empty {}))];
     (option::weighted(0.8, start), small_number(), small_number(), any::<[bool; 2]>(), number())
         .prop_map(|(start, wait, max_bytes, [goes_on, await_creation], round)| wire::Follow {
+            generation: (round % 2 == 1).then_some(round / 2),
             start,
             wait,
             max_bytes,

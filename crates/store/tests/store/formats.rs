@@ -182,6 +182,7 @@ fn a_record_whose_writer_may_be_silent_only_for_a_while() {
 fn an_append_and_the_record_that_it_makes() {
     let expiry = Some(wire::form::Expiry::Ttl(300));
     let call = wire::Append {
+        expected_generation: None,
         mode: wire::append::Mode::New.into(),
         messages: vec![wire::Send { body: "hi".into(), headers: Vec::new() }],
         form: Some(wire::Form { content_type: "a/b".into(), closed: true, expiry, ..Default::default() }),

@@ -169,6 +169,9 @@ class Transcript:
         # The running attempt's output channel, until it has been read to its end.
         self.output: str | None = None
         self._output_position: Position | None = None
+        # The generations in which the two positions were read. A follow from one that is undone is refused.
+        self._generation: int | None = None
+        self._output_generation: int | None = None
         self._unfinished: dict[str, Unfinished] = {}
         # The queued turns that a tentative stop has ended, and which may have been skipped before it.
         self._unsettled: dict[str, Unfinished] = {}
@@ -239,7 +242,7 @@ class Transcript:
             self._check_start(page)
             for message in page.messages:
                 self.apply(message)
-            self.position = page.next_after
+            self.position, self._generation = page.next_after, page.generation
             end = end or page.end
             if end is None or self.position >= end:
                 return
@@ -368,7 +371,7 @@ class Transcript:
                             output = None
                             events += await self.catch_up_output()
                         events += self.apply(message)
-                    self.position = records.result().next_after
+                    self.position, self._generation = records.result().next_after, records.result().generation
                     is_closed = records.result().is_finished
                     records = asyncio.ensure_future(self._follow_later()) if is_closed else None
                     if is_closed:
@@ -546,7 +549,7 @@ class Transcript:
             # The output has expired, so a later record has its text.
             self.output = None
             return []
-        self._output_position = page.next_after
+        self._output_position, self._output_generation = page.next_after, page.generation
         if page.is_finished:
             self.output = None
         assert self.current is not None
@@ -563,9 +566,15 @@ class Transcript:
         return events
 
     def _follow(self, wait: float) -> asyncio.Future[Followed]:
-        after = self.position if self.position.life else None
+        after, generation = (self.position, self._generation) if self.position.life else (None, None)
         return self.client.follow(
-            self.conversation, after, wait=wait, goes_on=wait > 0, await_creation=wait > 0, topic=self.topic
+            self.conversation,
+            after,
+            generation=generation,
+            wait=wait,
+            goes_on=wait > 0,
+            await_creation=wait > 0,
+            topic=self.topic,
         )
 
     async def _follow_later(self) -> Followed:
@@ -574,8 +583,11 @@ class Transcript:
         return await self._follow(wait=math.inf)
 
     def _follow_output(self, output: str, wait: float) -> asyncio.Future[Followed]:
-        topic = output_topic(self.topic)
-        return self.client.follow(output, self._output_position, wait=wait, goes_on=wait > 0, topic=topic)
+        topic, after = output_topic(self.topic), self._output_position
+        generation = None if after is None else self._output_generation
+        return self.client.follow(
+            output, after, generation=generation, wait=wait, goes_on=wait > 0, topic=topic
+        )
 
 
 def _abandon(follow: asyncio.Future[Any] | None) -> None:

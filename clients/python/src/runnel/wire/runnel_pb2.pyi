@@ -586,7 +586,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -604,6 +604,7 @@ class Append(_message.Message):
     EXPECTED_UNREAD_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_PARTS_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_GENERATION_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
@@ -613,7 +614,8 @@ class Append(_message.Message):
     expected_unread: Position
     part: int
     has_more_parts: bool
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ...) -> None: ...
+    expected_generation: int
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "epoch", "seq")
@@ -626,7 +628,7 @@ class Producer(_message.Message):
     def __init__(self, id: _Optional[bytes] = ..., epoch: _Optional[int] = ..., seq: _Optional[int] = ...) -> None: ...
 
 class Appended(_message.Message):
-    __slots__ = ("verdict", "end", "closed", "producer")
+    __slots__ = ("verdict", "end", "closed", "producer", "generation")
     class Verdict(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ADDED: _ClassVar[Appended.Verdict]
@@ -655,14 +657,16 @@ class Appended(_message.Message):
     END_FIELD_NUMBER: _ClassVar[int]
     CLOSED_FIELD_NUMBER: _ClassVar[int]
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     verdict: Appended.Verdict
     end: Position
     closed: bool
     producer: int
-    def __init__(self, verdict: _Optional[_Union[Appended.Verdict, str]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., closed: bool = ..., producer: _Optional[int] = ...) -> None: ...
+    generation: int
+    def __init__(self, verdict: _Optional[_Union[Appended.Verdict, str]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., closed: bool = ..., producer: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Follow(_message.Message):
-    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round", "await_creation")
+    __slots__ = ("after", "at_end", "wait", "max_bytes", "goes_on", "round", "await_creation", "generation")
     AFTER_FIELD_NUMBER: _ClassVar[int]
     AT_END_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
@@ -670,6 +674,7 @@ class Follow(_message.Message):
     GOES_ON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     AWAIT_CREATION_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     after: Position
     at_end: Empty
     wait: int
@@ -677,21 +682,24 @@ class Follow(_message.Message):
     goes_on: bool
     round: int
     await_creation: bool
-    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ..., await_creation: bool = ...) -> None: ...
+    generation: int
+    def __init__(self, after: _Optional[_Union[Position, _Mapping]] = ..., at_end: _Optional[_Union[Empty, _Mapping]] = ..., wait: _Optional[int] = ..., max_bytes: _Optional[int] = ..., goes_on: bool = ..., round: _Optional[int] = ..., await_creation: bool = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Followed(_message.Message):
-    __slots__ = ("messages", "after", "end", "form", "held")
+    __slots__ = ("messages", "after", "end", "form", "held", "generation")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     FORM_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     after: Position
     end: Position
     form: Form
     held: Held
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ...) -> None: ...
+    generation: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Join(_message.Message):
     __slots__ = ("member", "prefix", "room", "keeps_alive")
@@ -779,7 +787,7 @@ class Page(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class ChannelInfo(_message.Message):
-    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until")
+    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     FIRST_FIELD_NUMBER: _ClassVar[int]
@@ -793,6 +801,7 @@ class ChannelInfo(_message.Message):
     UNREAD_SINCE_FIELD_NUMBER: _ClassVar[int]
     FORM_FIELD_NUMBER: _ClassVar[int]
     SUSPENDED_WITHOUT_GROUPS_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: bytes
     exists: bool
     first: Position
@@ -806,7 +815,8 @@ class ChannelInfo(_message.Message):
     unread_since: int
     form: Form
     suspended_without_groups_until: int
-    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ...) -> None: ...
+    generation: int
+    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class GroupInfo(_message.Message):
     __slots__ = ("name", "committed", "unread", "holder", "paused", "failure_reason")

@@ -147,7 +147,7 @@ impl Leading<'_> {
         let is_topic_gone = self.state.summary.eras(self.state.table.get(slot).0.topic).is_none();
         let view = match follow.lease {
             Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
-            None => match View::of_reader(&record, &follow.asked) {
+            None => match View::of_reader(&record, &follow.asked, &self.state.summary) {
                 // No birth could wake it, since a topic of the same name has another id.
                 Ok(_) if is_topic_gone => Err(Code::UnknownTopic.into()),
                 view => view,
@@ -195,7 +195,8 @@ impl Leading<'_> {
         if !messages.is_empty() && self.leader.follows.all[&id].asked.wait != 0 {
             self.leader.follows.parking.linger(slot, &mut self.state.table, now);
         }
-        self.end_follow(id, answer::Kind::Followed(Box::new(view.answer(&record, messages))));
+        let followed = view.answer(&record, messages, &self.state.summary);
+        self.end_follow(id, answer::Kind::Followed(Box::new(followed)));
     }
 
     /// Whether a record holds only messages that it would still hold after one more entry. A quiet shard's log is behind

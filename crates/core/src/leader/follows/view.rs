@@ -7,6 +7,7 @@ use super::parking::Concern;
 use crate::channel::{Cursor, Record};
 use crate::ids::{GroupId, LogTime};
 use crate::leader::pages::not_held;
+use crate::summary::Summary;
 
 pub struct View {
     /// The position before the next message.
@@ -33,7 +34,7 @@ pub enum Next {
 }
 
 impl View {
-    pub fn of_reader(record: &Record, asked: &wire::Follow) -> Result<View, Error> {
+    pub fn of_reader(record: &Record, asked: &wire::Follow, summary: &Summary) -> Result<View, Error> {
         let names_a_life = matches!(asked.start, Some(Start::After(after)) if after.life != 0);
         let awaits_creation = asked.await_creation && !names_a_life;
         if !record.exists() {
@@ -55,6 +56,11 @@ impl View {
             Some(Start::After(after)) if after.life == 0 => record.position(0),
             Some(Start::After(after)) => after,
         };
+        if asked.generation.is_some_and(|generation| !summary.has_kept(record, after, generation)) {
+            let why = "the cluster has been restored or salvaged, and messages that this reader has had may be gone; \
+                       read the channel again from its start";
+            return Err(Error::new(Code::NotHeld, why));
+        }
         if after > end {
             return Err(Code::BeyondEnd.into());
         }
@@ -99,9 +105,10 @@ impl View {
         }
     }
 
-    pub fn answer(&self, record: &Record, messages: Vec<wire::Message>) -> Followed {
+    pub fn answer(&self, record: &Record, messages: Vec<wire::Message>, summary: &Summary) -> Followed {
         Followed {
             messages,
+            generation: summary.generation_shown(record.life),
             after: Some(self.after),
             end: record.exists().then(|| record.position(record.last)),
             form: record.form().cloned(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use axum::response::Response;
 use runnel_auth::Action;
-use runnel_client::{Channel, Client, Follow, FollowStart, Form, Position};
+use runnel_client::{Channel, Client, Follow, FollowStart, Form};
 
 use super::hold::{self, HeldOffset};
 use super::renewal::Renewal;
@@ -14,7 +14,7 @@ use crate::Problem;
 use crate::streams::asked::Asked;
 use crate::streams::chunk::Chunk;
 use crate::streams::live::{self, Live, STEP_BYTES, Source, Step};
-use crate::streams::offset::Offset;
+use crate::streams::offset::{Bookmark, Offset};
 use crate::streams::{Streams, headers};
 
 /// In milliseconds. A follow keeps its lease to the end of its wait, also if the reader has gone.
@@ -38,7 +38,7 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     let place = match offset {
         _ if attaches => Place::Held(hold::attach(client, asked, &channel).await?.into()),
         Some(offset) if is_holder => Place::Held(offset.parse()?),
-        offset => Place::Plain(Offset::parse(offset)?.start()),
+        offset => Place::Plain(Offset::parse(offset)?),
     };
     let await_creation = live.as_ref().is_some_and(|live| live.awaits_creation);
     let renewal = match place {
@@ -83,7 +83,7 @@ async fn respond(
 
 /// How far a reader has got.
 enum Place {
-    Plain(Option<FollowStart>),
+    Plain(Offset),
     Held(HeldOffset),
 }
 
@@ -99,9 +99,11 @@ struct Reader {
 impl Reader {
     async fn follow(&mut self, follow: Follow) -> Result<Step, Problem> {
         let followed = match self.place {
-            Place::Plain(start) => self
-                .client
-                .follow(&self.channel, Follow { start, await_creation: self.await_creation, ..follow }),
+            Place::Plain(offset) => {
+                let (Follow { start, generation, .. }, await_creation) =
+                    (offset.follow(), self.await_creation);
+                self.client.follow(&self.channel, Follow { start, generation, await_creation, ..follow })
+            }
             Place::Held(HeldOffset { position, token, round }) => {
                 let follow = Follow { start: Some(FollowStart::After(position)), round, ..follow };
                 self.client.leased(&self.channel, token).follow(follow)
@@ -114,7 +116,7 @@ impl Reader {
         let (held, mut chunk) = (followed.held, Chunk::from(followed));
         self.place = match held {
             Some(held) => Place::Held(HeldOffset { position: chunk.next(), ..held.into() }),
-            None => Place::Plain(Some(FollowStart::After(chunk.next()))),
+            None => Place::Plain(Offset::After(chunk.next_bookmark())),
         };
         // A paused group has all that it may. Were it told that there is more, a client would ask again at once.
         if chunk.messages.is_empty() && !chunk.is_up_to_date() {
@@ -131,22 +133,24 @@ impl Reader {
             form: Form::default(),
             after: position,
             end: position.next(),
+            generation: 0,
         })
     }
 
     fn step(&self, mut chunk: Chunk) -> Step {
         if self.lists_messages {
-            list_messages(&mut chunk, |position| self.offset(position));
+            list_messages(&mut chunk, |bookmark| self.offset(bookmark));
         }
         let mut step = Step::new(chunk);
-        step.offset = self.offset(step.chunk.next());
+        step.offset = self.offset(step.chunk.next_bookmark());
         step
     }
 
-    fn offset(&self, position: Position) -> String {
+    fn offset(&self, bookmark: Bookmark) -> String {
         match self.place {
-            Place::Plain(_) => position.to_string(),
-            Place::Held(held) => HeldOffset { position, ..held }.to_string(),
+            Place::Plain(_) => bookmark.to_string(),
+            // A hold ends with its generation.
+            Place::Held(held) => HeldOffset { position: bookmark.position, ..held }.to_string(),
         }
     }
 }
@@ -163,17 +167,18 @@ impl Source for Reader {
 }
 
 /// Messages one by one are a JSON stream of their descriptions.
-fn list_messages(chunk: &mut Chunk, offset: impl Fn(Position) -> String) {
+fn list_messages(chunk: &mut Chunk, offset: impl Fn(Bookmark) -> String) {
     chunk.form.content_type = "application/json".into();
     for message in &mut chunk.messages {
-        let offset = offset(message.position.unwrap_or_default());
+        let offset =
+            offset(Bookmark { position: message.position.unwrap_or_default(), generation: chunk.generation });
         message.body = shapes::message(message, offset).to_string().into();
     }
 }
 
 fn listed(chunk: &Chunk) -> Step {
     let mut chunk = Chunk { messages: chunk.messages.clone(), form: chunk.form.clone(), ..*chunk };
-    list_messages(&mut chunk, |position| position.to_string());
+    list_messages(&mut chunk, |bookmark| bookmark.to_string());
     Step::new(chunk)
 }
 

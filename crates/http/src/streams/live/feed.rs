@@ -10,12 +10,13 @@ use std::sync::{Arc, Weak};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use runnel_client::limits::message_bytes;
-use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, FollowStart, Position, wire};
+use runnel_client::{Bytes, Channel, Client, Code, Error, Follow, Position, wire};
 use tokio::sync::Notify;
 
 use super::step::{STEP_BYTES, Step};
 use crate::Problem;
 use crate::streams::chunk::Chunk;
+use crate::streams::offset::Bookmark;
 
 /// One outlives its readers until its follow is answered, since that can't be taken back from the leader.
 const MAX_FEEDS: usize = 200_000;
@@ -29,8 +30,13 @@ const WAIT: u32 = 20_000;
 /// follow from before it came, and the second brings any feed to the end that is less than a step behind.
 const ANSWERS_BEFORE_SKIP: u32 = 2;
 
-/// A channel, and one life of it. The feed of life 0 only waits for the channel to be created.
-type Key = (Channel, u64);
+/// One life of a channel, as one generation has it. The feed of life 0 only waits for the channel to be created.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    channel: Channel,
+    life: u64,
+    generation: u64,
+}
 
 #[derive(Default)]
 pub struct Feeds {
@@ -85,9 +91,10 @@ impl Feeds {
         self: &Arc<Self>,
         client: &Client,
         channel: &Channel,
-        at: Position,
+        Bookmark { position: at, generation }: Bookmark,
     ) -> Result<Subscription, Error> {
-        let (key, mut all) = ((channel.clone(), at.life), self.all.lock());
+        let key = Key { channel: channel.clone(), life: at.life, generation };
+        let mut all = self.all.lock();
         let feed = match all.get(&key).and_then(Weak::upgrade) {
             Some(feed) => feed,
             None if all.len() >= MAX_FEEDS => {
@@ -182,27 +189,33 @@ impl Drop for Subscription {
 
 impl Feed {
     async fn ask(self: Arc<Self>, head: Position) {
-        let start = Some(FollowStart::After(head));
-        let await_creation = head == Position::START;
-        let follow =
-            Follow { start, max_bytes: STEP_BYTES, goes_on: true, await_creation, ..Follow::default() };
+        let (generation, await_creation) = (self.key.generation, head == Position::START);
+        let from_head = Bookmark { position: head, generation }.follow();
+        let follow = Follow { max_bytes: STEP_BYTES, goes_on: true, await_creation, ..from_head };
         let mut wait = WAIT;
         let answer = loop {
-            match self.client.follow(&self.key.0, Follow { wait, ..follow }).await.map_err(Problem::from) {
+            match self
+                .client
+                .follow(&self.key.channel, Follow { wait, ..follow })
+                .await
+                .map_err(Problem::from)
+            {
                 // A new leader begins the wait again, and the deadline may pass for that alone.
                 Err(problem) if wait > 0 && problem.status.is_server_error() => wait = 0,
                 answer => break answer.map(|followed| Step::new(own(followed.into()))),
             }
         };
-        let is_created = await_creation && answer.as_ref().is_ok_and(|step| step.chunk.exists());
-        if answer.is_err() || is_created {
+        let is_outlived = answer
+            .as_ref()
+            .is_ok_and(|step| await_creation && step.chunk.exists() || step.chunk.generation != generation);
+        if answer.is_err() || is_outlived {
             self.withdraw();
         }
         let mut state = self.state.lock();
         state.is_asking = false;
         match answer {
-            // Its readers are now behind its head, so they read for themselves and join the new life's feed.
-            Ok(step) if is_created => state.head = step.chunk.next(),
+            // Its readers are now behind its head, so they read for themselves and join the feed of the new life or generation.
+            Ok(_) if is_outlived => state.head = Position::new(u64::MAX, u64::MAX),
             Ok(step) if step.is_news => state.push(step, &self.feeds),
             Ok(_) => {}
             Err(problem) => state.end = Some(problem.into()),
@@ -266,7 +279,7 @@ fn own(mut chunk: Chunk) -> Chunk {
 
 fn rest_of(chunk: &Chunk, at: Position) -> Step {
     let messages = chunk.messages.iter().filter(|message| message.position > Some(at)).cloned().collect();
-    Step::new(Chunk { messages, form: chunk.form.clone(), after: at, end: chunk.end })
+    Step::new(Chunk { messages, form: chunk.form.clone(), after: at, ..*chunk })
 }
 
 #[cfg(test)]
@@ -283,7 +296,9 @@ mod tests {
         let client = Client::builder().servers(["127.0.0.1:1"]).build().unwrap();
         let (feeds, channel) = (Arc::new(Feeds::default()), Channel::from("chat"));
         let [behind, end] = [1, 1_000_000].map(|seq| Position::new(1, seq));
-        let [stalled, new] = [behind, end].map(|at| feeds.subscribe(&client, &channel, at).unwrap());
+        let [stalled, new] = [behind, end].map(|position| {
+            feeds.subscribe(&client, &channel, Bookmark { position, generation: 0 }).unwrap()
+        });
         let mut waiting = pin!(new.after(end));
         for _ in 0..ANSWERS_BEFORE_SKIP {
             assert!(waiting.as_mut().now_or_never().is_none());
@@ -301,7 +316,8 @@ mod tests {
     async fn a_reader_that_awaits_creation_asks_for_itself_whether_its_topic_is_gone() {
         let client = Client::builder().servers(["127.0.0.1:1"]).build().unwrap();
         let feeds = Arc::new(Feeds::default());
-        let reader = feeds.subscribe(&client, &Channel::from("chat"), Position::START).unwrap();
+        let start = Bookmark { position: Position::START, generation: 0 };
+        let reader = feeds.subscribe(&client, &Channel::from("chat"), start).unwrap();
         reader.feed.state.lock().end = Some(Problem::from(Error::from(Code::UnknownTopic)).into());
         assert!(matches!(reader.look(Position::START), Found::Gone));
     }

@@ -5,18 +5,18 @@
 
 use std::sync::Arc;
 
-use runnel_client::{Channel, Client, Follow, FollowStart, Position};
+use runnel_client::{Channel, Client, Follow, Position};
 
 use super::feed::{Feeds, Found, Subscription};
 use super::step::{STEP_BYTES, Source, Step};
 use crate::Problem;
-use crate::streams::offset::Offset;
+use crate::streams::offset::{Bookmark, Offset};
 
 pub struct Reader {
     feeds: Arc<Feeds>,
     client: Client,
     channel: Channel,
-    at: Position,
+    at: Bookmark,
     is_behind: bool,
     subscription: Option<Subscription>,
 }
@@ -30,10 +30,9 @@ impl Reader {
         offset: Offset,
         await_creation: bool,
     ) -> Result<(Step, Reader), Problem> {
-        let follow =
-            Follow { start: offset.start(), max_bytes: STEP_BYTES, await_creation, ..Follow::default() };
+        let follow = Follow { max_bytes: STEP_BYTES, await_creation, ..offset.follow() };
         let first = Step::new(client.follow(&channel, follow).await?.into());
-        let (at, is_behind) = (first.chunk.next(), !first.chunk.is_up_to_date());
+        let (at, is_behind) = (first.chunk.next_bookmark(), !first.chunk.is_up_to_date());
         Ok((first, Reader { feeds, client, channel, at, is_behind, subscription: None }))
     }
 }
@@ -49,24 +48,22 @@ impl Source for Reader {
                 Some(subscription) => subscription,
                 none => none.insert(self.feeds.subscribe(&self.client, &self.channel, self.at)?),
             };
-            if let Some(step) = subscription.after(self.at).await? {
-                self.at = step.chunk.next();
+            if let Some(step) = subscription.after(self.at.position).await? {
+                self.at = step.chunk.next_bookmark();
                 return Ok(step);
             }
             self.subscription = None;
         }
-        let start = Some(FollowStart::After(self.at));
-        let await_creation = self.at == Position::START;
-        let follow =
-            Follow { start, max_bytes: STEP_BYTES, goes_on: true, await_creation, ..Follow::default() };
+        let await_creation = self.at.position == Position::START;
+        let follow = Follow { max_bytes: STEP_BYTES, goes_on: true, await_creation, ..self.at.follow() };
         let step = Step::new(self.client.follow(&self.channel, follow).await?.into());
-        (self.at, self.is_behind) = (step.chunk.next(), !step.chunk.is_up_to_date());
+        (self.at, self.is_behind) = (step.chunk.next_bookmark(), !step.chunk.is_up_to_date());
         Ok(Arc::new(step))
     }
 
     fn at_hand(&mut self) -> Option<Arc<Step>> {
-        let Found::Step(step) = self.subscription.as_ref()?.look(self.at) else { return None };
-        self.at = step.chunk.next();
+        let Found::Step(step) = self.subscription.as_ref()?.look(self.at.position) else { return None };
+        self.at = step.chunk.next_bookmark();
         Some(step)
     }
 }

@@ -30,7 +30,7 @@ pub struct Step {
 impl Step {
     pub fn new(chunk: Chunk) -> Step {
         Step {
-            offset: chunk.next().to_string(),
+            offset: chunk.next_bookmark().to_string(),
             notes: Map::new(),
             is_news: !chunk.messages.is_empty() || chunk.is_last(),
             body: OnceLock::new(),

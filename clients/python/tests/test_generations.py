@@ -1,0 +1,49 @@
+"""The readers that go on by themselves pass each answer's generation to their next follow.
+
+A first answer is changed to name a generation that the cluster has never had, as after a salvage that has
+undone it. The real broker must then refuse the next follow. The Rust process tests make real salvages.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import dataclasses
+import uuid
+from typing import Any
+
+import pytest
+from cluster import PATIENCE
+
+import runnel
+from runnel.turns import Turns
+
+
+def undo_first_answer(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    follow = client.follow
+
+    async def once(*args: Any, **options: Any) -> runnel.Followed:
+        monkeypatch.undo()
+        return dataclasses.replace(await follow(*args, **options), generation=7)
+
+    monkeypatch.setattr(client, "follow", once)
+
+
+async def test_a_tail_is_told(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    name = uuid.uuid4().hex
+    await client.send(name, "before")
+    undo_first_answer(client, monkeypatch)
+    messages = aiter(client.tail(name))
+    await anext(messages)
+    await client.send(name, "after")
+    with pytest.raises(runnel.Refused, match="restored or salvaged"):
+        await anext(messages)
+
+
+async def test_a_watcher_gets_a_new_snapshot(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    turns = await Turns.open(client, f"turns-{uuid.uuid4().hex}")
+    await turns.send("c", "hello")
+    undo_first_answer(client, monkeypatch)
+    events = turns.watch("c")
+    first, second = [await asyncio.wait_for(anext(events), PATIENCE) for _ in range(2)]
+    await events.aclose()
+    assert (first["type"], second) == ("snapshot", first)
