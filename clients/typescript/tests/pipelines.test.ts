@@ -191,7 +191,13 @@ test("an append whose condition fails counts as refused", async () => {
   const [stale, behind] = [s.client.append("chat", "a"), s.client.send("chat", "b")];
   await s.one.open();
   const [a, b] = [await s.one.call("append"), await s.one.call("send")];
-  const value = { verdict: "STALE_EPOCH", end: undefined, closed: false, producer: 0n, generation: 0n } as const;
+  const value = {
+    verdict: "STALE_EPOCH",
+    end: undefined,
+    closed: false,
+    producer: 0n,
+    generation: 0n,
+  } as const;
   s.one.send(answer(a, { $case: "appended", value }), refused(b, "EARLIER_SEND_REFUSED"));
   await Promise.allSettled([stale]);
   const again = s.client.send("chat", "c");
