@@ -208,6 +208,24 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "a has found damage on its disk" }
 
+  - name: a damaged message is told, and more loudly if it is not repaired
+    interval: 1m
+    input_series:
+      - { series: 'runnel_damaged_segments_total{instance="a"}', values: 0 0 0 1x30 }
+      - { series: 'runnel_missing_messages{instance="a"}', values: 0 0 0 1x30 }
+    alert_rule_test:
+      - { alertname: RunnelMessagesMissing, eval_time: 5m }
+      - alertname: RunnelDamageFound
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a has found damage on its disk" }
+      - alertname: RunnelMessagesMissing
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a }
+            exp_annotations: { summary: "a has found no intact copy of some damaged messages" }
+
   - name: parked channels are added up
     interval: 1m
     input_series:

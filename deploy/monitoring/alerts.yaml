@@ -88,10 +88,17 @@ groups:
           summary: "Shards keep losing their leaders"
 
       - alert: RunnelDamageFound
-        expr: increase(runnel_damaged_replicas_total[1h]) > 0
+        expr: increase(runnel_damaged_replicas_total[1h]) > 0 or increase(runnel_damaged_segments_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has found damage on its disk"
+
+      - alert: RunnelMessagesMissing
+        expr: runnel_missing_messages > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found no intact copy of some damaged messages"
 
       # The counter catches a leap that began and ended between two scrapes.
       - alert: RunnelClockLeapt

@@ -119,8 +119,8 @@ fn write_shard(
             let position = Position::new(channel.life, seq);
             let own = messages.get(seq).map_err(Error::folder(best.folder))?;
             let found = match own {
-                Some(bytes) if !stored(&bytes).is_tombstone() => Some(bytes),
-                tombstone => find_intact(others, key, position)?.or(tombstone),
+                None => find_intact(others, key, position)?,
+                own => own,
             };
             if let Some(bytes) = &found {
                 let message = stored(bytes);
@@ -140,9 +140,8 @@ fn write_shard(
 fn find_intact(copies: &[ShardCopy], key: Key, position: Position) -> Result<Option<Bytes>, Error> {
     for copy in copies {
         let found = copy.reader.messages(key, position.life).and_then(|mut it| it.get(position.seq));
-        match found.map_err(Error::folder(copy.folder))? {
-            Some(bytes) if !stored(&bytes).is_tombstone() => return Ok(Some(bytes)),
-            _ => {}
+        if let Some(bytes) = found.map_err(Error::folder(copy.folder))? {
+            return Ok(Some(bytes));
         }
     }
     Ok(None)

@@ -7,7 +7,7 @@
 //! crc32 (4, little-endian) | topic | channel | time | header count | (name, value)* | body
 //! ```
 //!
-//! A *tombstone* ends after `time`. It takes the place of a message whose only copy was damaged.
+//! A *tombstone* ends after `time`. It stands for a message that is missing on one replica, until a copy turns up.
 
 use bytes::Bytes;
 use runnel_proto::{Position, id, wire};
@@ -55,7 +55,7 @@ impl<'a> Stored<'a> {
         });
     }
 
-    /// Appends a tombstone. The lost message's time is not known, so `time` is only an upper bound.
+    /// Appends a tombstone. The missing message's time is not known, so `time` is only an upper bound.
     pub fn encode_tombstone(out: &mut Vec<u8>, topic: TopicId, channel: &[u8], time: LogTime) {
         Stored::encode_with(out, topic, channel, time, |_| {});
     }
@@ -70,7 +70,7 @@ impl<'a> Stored<'a> {
         self.content
     }
 
-    /// Whether this stands for a message that is lost. [`Stored::to_wire`] refuses it.
+    /// Whether this stands for a message that is missing. [`Stored::to_wire`] refuses it.
     pub fn is_tombstone(&self) -> bool {
         self.content.is_empty()
     }

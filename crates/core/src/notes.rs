@@ -113,9 +113,7 @@ pub struct Identity {
     /// It is damaged, and must not vote or answer before it has a good copy.
     #[prost(bool, tag = "120")]
     pub is_repairing: bool,
-    /// The replica is its shard's only voter, and is damaged. It must not forget that and promote a single learner.
-    #[prost(bool, tag = "976")]
-    pub is_passing_on_damaged_copy: bool,
+    // Format 5 used the tag 976 for a damaged message in an only copy. Such damage is found again.
 }
 
 /// Where a space's checkpoint stands in its replica's log.

@@ -10,13 +10,13 @@ use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_proto::wire::Cluster;
 
 use crate::notes::{LogEnd, Witnessed};
-use crate::storage::Mark;
+use crate::storage::{Mark, Positioned, Remainder};
 
 /// One thing said.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 140, 990")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 140, 990")]
     pub kind: Option<Kind>,
 }
 
@@ -45,6 +45,12 @@ pub enum Kind {
     /// For the control group's leader.
     #[prost(message, tag = "7")]
     Join(Applicant),
+    /// Asks for the messages whose tombstones it has.
+    #[prost(message, tag = "8")]
+    Wanted(MessageCopies),
+    /// Answers that with those which the sender has intact.
+    #[prost(message, tag = "9")]
+    Found(MessageCopies),
     /// Entries for a candidate, from a log-only replica. It is an append whose term is that of the sender's last entry.
     #[prost(message, tag = "140")]
     LogOffer(RaftMessage),
@@ -281,6 +287,9 @@ pub struct Moved {
     /// The version of the description in which the move began.
     #[prost(uint64, tag = "2")]
     pub version: u64,
+    /// A node that the shard is leaving may have the last copy of a message, so those must keep their replicas for now.
+    #[prost(bool, tag = "3")]
+    pub keeps_old_copies: bool,
 }
 
 /// What a node knows of its own wall clock.
@@ -431,9 +440,6 @@ pub struct Lead {
     /// If not 0, the leader's log no longer reaches it, and starts after this index.
     #[prost(uint64, tag = "5")]
     pub starts_after: u64,
-    /// The node to copy the shard from then, if the leader's own copy is damaged and that node's may be better.
-    #[prost(uint32, optional, tag = "93")]
-    pub source: Option<u32>,
     /// The end of the lease that the leader asks for, on the leader's monotonic clock.
     #[prost(uint64, tag = "90")]
     pub lease_until_micros: u64,
@@ -474,6 +480,29 @@ pub struct CatchUp {
     /// The shard can commit nothing, not even a move, until another voter returns or catches up.
     #[prost(bool, tag = "6")]
     pub is_stopped: bool,
+}
+
+/// A request for single messages of a shard, or its answer.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct MessageCopies {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// Random, and chosen by the node that asks.
+    #[prost(fixed64, tag = "2")]
+    pub id: u64,
+    /// Of the sender's description of the cluster. A position from before a salvage may mean another message.
+    #[prost(uint64, tag = "3")]
+    pub cluster_version: u64,
+    /// Tombstones in a request, and messages in an answer.
+    #[prost(message, repeated, tag = "4")]
+    pub messages: Vec<Positioned>,
+    /// In a request, the last entry that the sender has applied.
+    #[prost(message, optional, tag = "5")]
+    pub applied: Option<LogEnd>,
+    /// In an answer, what is known of the messages that it leaves out.
+    #[prost(enumeration = "Remainder", tag = "6")]
+    pub remainder: i32,
 }
 
 /// A piece of a shard transfer.

@@ -84,6 +84,8 @@ pub struct Saved {
     pub summary: Summary,
     /// Its sessions, as they were handed over.
     pub sessions: Vec<(SessionId, Bytes)>,
+    /// How many of its messages have [tombstones](crate::message).
+    pub missing_messages: u64,
 }
 
 /// One append, read back.
@@ -119,6 +121,10 @@ pub enum Job {
     Export(JobId, Export),
     /// Gives [`Done::Imported`].
     Import(JobId, Import),
+    /// Gives [`Done::Repaired`]. It takes its turn with checkpoints and imports.
+    Repair(JobId, Repair),
+    /// Gives [`Done::Copies`].
+    FindCopies(JobId, FindCopies),
 }
 
 impl Job {
@@ -158,7 +164,15 @@ pub enum Done {
     /// The chunk is stored. If it was the last, the whole space is durable and this is its state.
     /// A chunk that would need the disk's reserve is refused like a malformed one.
     Imported(JobId, Result<Option<Saved>, Malformed>),
-    /// Unasked, or before a job's result: something that this space needs is damaged.
+    /// A read has come to a message that is missing here. It can be run again once that has been repaired.
+    Unrepaired(JobId, Job),
+    /// What a [`Repair`] has done.
+    Repaired(JobId, Repaired),
+    /// What a [`FindCopies`] has found.
+    Copies(JobId, Copies),
+    /// Unasked, or before a job's result: messages of this space have been found damaged, and need a [`Repair`].
+    DamagedMessages(SpaceId),
+    /// Unasked, or before a job's result: this space's part of the index is wrong, so all of it must be replaced.
     Damaged(SpaceId, String),
     /// Unasked: the disk has become nearly full, or has room again.
     NearlyFull(bool),
@@ -203,10 +217,12 @@ pub enum RoomWanted {
 pub enum Missing {
     /// Its segment has been reclaimed without it. That may have happened since the job was made.
     Gone,
-    /// It failed its checksum.
+    /// An entry failed its checksum or could not be read, or the index is wrong about a message.
     Damaged,
-    /// A [tombstone](crate::message) has taken its place. No replica has the message, so a repair would not help.
+    /// The message is missing here, and no node has a copy to give. The store says [`Done::Unrepaired`] instead.
     Lost,
+    /// The same, but a node that may have a copy has not given it in time.
+    OutOfReach,
 }
 
 /// Reads consecutive messages of one life.
@@ -267,7 +283,7 @@ pub struct List {
 }
 
 /// Reads one chunk of a space for another node. Chunk 0 fixes the checkpoint that is sent. The same
-/// chunk may be asked for again, until the next one is.
+/// chunk may be asked for again, until the next one is. A message that is missing here goes as a [tombstone](crate::message).
 #[derive(Debug)]
 pub struct Export {
     /// The space.
@@ -276,8 +292,6 @@ pub struct Export {
     pub transfer: u64,
     /// From 0.
     pub chunk: u64,
-    /// No other replica has the shard, so a message that fails its checksum goes as a [tombstone](crate::message).
-    pub is_only_copy: bool,
 }
 
 /// Stores a transfer's next chunk.
@@ -288,10 +302,88 @@ pub struct Import {
     /// The space of the replica's present copy. If its last checkpoint has a message intact that comes as a
     /// [tombstone](crate::message), the message is stored instead.
     pub replaces: SpaceId,
-    /// No other node may have those messages intact, so a tombstone is refused while its message here can't be read.
+    /// The shard can do without this replica, so a tombstone is refused while its message here can't be read.
     pub may_have_last_copy: bool,
     /// As an [`Export`] gave it.
     pub chunk: Bytes,
+}
+
+/// The most tombstones that one [`Repair`] lists, and that one [`FindCopies`] looks for.
+pub const REPAIR_BATCH: usize = 256;
+
+/// An encoded message or [tombstone](crate::message), with its position.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Positioned {
+    /// It is unique in the shard.
+    #[prost(message, required, tag = "1")]
+    pub position: Position,
+    /// With their own checksum.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub bytes: Bytes,
+}
+
+/// One step of a pass over a space's tombstones: stores copies in the place of some, and lists the next.
+#[derive(Debug)]
+pub struct Repair {
+    /// The replica's space.
+    pub space: SpaceId,
+    /// They come from the network. One that is damaged, or fits no tombstone, is ignored.
+    pub copies: Vec<Positioned>,
+    /// Lists the tombstones after this position. A pass begins at [`Position::START`], and only that step gives
+    /// tombstones to the messages that have been found damaged.
+    pub after: Position,
+}
+
+/// The result of a [`Repair`].
+#[derive(Debug, Default)]
+pub struct Repaired {
+    /// How many tombstones it has added.
+    pub added: u64,
+    /// How many it has removed, for copies or because their messages are no longer held.
+    pub removed: u64,
+    /// How many messages can be read again.
+    pub repaired: u64,
+    /// The next tombstones.
+    pub tombstones: Vec<Positioned>,
+    /// Where the next step goes on, or `None` if the pass is over.
+    pub last: Option<Position>,
+    /// A damaged message is newer than the last checkpoint, and gets its tombstone only after the next.
+    pub awaits_checkpoint: bool,
+    /// The disk had no room, or a copy could not be read back.
+    pub has_failed_to_store: bool,
+}
+
+/// Looks in a space's last checkpoint for the messages that a replica lacks.
+#[derive(Debug)]
+pub struct FindCopies {
+    /// The space to look in.
+    pub space: SpaceId,
+    /// As a [`Repair`] listed them, on any node.
+    pub tombstones: Vec<Positioned>,
+    /// The replica has committed entries that its checkpoint lacks.
+    pub has_unsaved_entries: bool,
+}
+
+/// The result of a [`FindCopies`].
+#[derive(Debug, Default)]
+pub struct Copies {
+    /// Those that are intact here, up to about a chunk's size.
+    pub messages: Vec<Positioned>,
+    /// What is known of the others.
+    pub remainder: Remainder,
+    /// The next checkpoint may have some of those.
+    pub awaits_checkpoint: bool,
+}
+
+/// Why a replica has not given every message that it was asked for. Of several reasons, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub enum Remainder {
+    /// It has no intact copy of them.
+    Absent = 0,
+    /// It can't read some at present.
+    Unreadable = 1,
+    /// It may have some that were too many for one answer, or are not in its checkpoint yet.
+    AskAgain = 2,
 }
 
 /// What has changed since the last checkpoint.

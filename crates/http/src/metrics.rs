@@ -50,7 +50,9 @@ const COUNTERS: &[(&str, &str)] = &[
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
     ("transfers", "Shards received whole."),
-    ("damaged_replicas", "Replicas in which damage was found."),
+    ("damaged_replicas", "Replicas whose part of the index was found damaged."),
+    ("damaged_segments", "Files of messages in which damage was found."),
+    ("repaired_messages", "Damaged or missing messages that were replaced by an intact copy."),
     ("copies_discarded", "Outdated copies of shards discarded to make room for a transfer."),
     ("log_offers_taken", "Batches of entries that a candidate took from a replica which has only its log."),
     ("clock_leaps", "Times that this node's wall clock has leapt away from the cluster's time."),
@@ -80,6 +82,7 @@ const SIZES: &[(&str, &str, &str)] = &[
         "repairing_replicas",
         "Damaged replicas that wait for a good copy, or are pulling one.",
     ),
+    ("missing_messages", "missing_messages", "Messages of which this node has no intact copy yet."),
     ("replicas_without_room", "replicas_without_room", "Replicas that have no room on the disk to catch up."),
     ("clock_error_seconds", "clock_error_seconds", "How far the wall clock has leapt, rounded up, or 0."),
     (

@@ -153,7 +153,7 @@ impl Disk {
         match (&job, subject) {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
             (Job::Load(..), _) => self.loads.push(job),
-            (Job::Checkpoint(_) | Job::Import(..), _) => {
+            (Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..), _) => {
                 self.writes.send(job).expect("the disk's threads outlive this")
             }
             (_, Some(subject)) if job.has_paused() => self.reads.resume_for(subject.0, job),

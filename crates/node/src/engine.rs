@@ -288,7 +288,10 @@ impl Engine<'_> {
                 _ => Error::Foreign("the other nodes are of a different cluster".into()),
             });
         }
-        if self.may_have_set_aside && (self.broker.is_whole() || self.broker.needs_room_to_rebuild()) {
+        if self.may_have_set_aside
+            && (self.broker.is_whole() || self.broker.needs_room_to_rebuild())
+            && !self.broker.misses_messages()
+        {
             self.may_have_set_aside = false;
             for kept in self.folder.discard_set_aside(self.broker.cluster())? {
                 tracing::warn!(

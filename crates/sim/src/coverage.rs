@@ -29,6 +29,8 @@ const OWN: &[&str] = &[
     "recent_logs_kept",
     "repairs_in_an_outage",
     "repairs_awaiting_a_node",
+    "reads_awaiting_a_repair",
+    "tombstones_transferred",
     "distrusted_at_recovery",
     "distrusted_by_witness",
     "distrusted_by_store",

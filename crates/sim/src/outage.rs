@@ -141,8 +141,9 @@ impl World {
         hold
     }
 
-    /// One of the sizes in a node's status, or 0 if the node is down.
+    /// One of the sizes in a node's status or one of its store's counters, or 0 if the node is down.
     pub fn gauge(&self, node: NodeId, name: &str) -> u64 {
-        self.status(node).map_or(0, |status| status.counters[name])
+        self.store_counter(node, name)
+            .unwrap_or_else(|| self.status(node).map_or(0, |status| status.counters[name]))
     }
 }

@@ -1,5 +1,6 @@
 //! Requires promises 10 and 11 of a damaged replica while another node is down. The replica must be repaired from the
-//! one that is left, and its shard must serve. It may wait only if that one lacks an entry which it has applied.
+//! one that is left, and its shard must serve. It may wait only if its index is damaged, and that one lacks an entry which
+//! it has applied.
 
 use std::time::Duration;
 
@@ -55,8 +56,10 @@ impl World {
         self.run_for(chance.span(micros(100)..millis(12_000)));
 
         let damage = chance.pick(&[Damage::Flip, Damage::BadSector, Damage::Index]);
+        let is_one_replica = damage == Damage::Index && chance.one_in(2);
         let earlier_places = self.places_of(damaged, &body);
         let is_harmed = match damage {
+            _ if is_one_replica => self.doubt_records(damaged, ShardId(shard as u32 + 1)),
             Damage::Index => self.damage(damaged, damage),
             // A transfer since the send leaves an old copy, which nobody reads.
             _ if self.gauge(damaged, "transfers") != earlier_transfers => {
@@ -65,7 +68,13 @@ impl World {
             _ => self.damage_body(damaged, &body, damage),
         };
         if is_harmed {
-            let before = (self.starts(damaged), self.gauge(damaged, "damaged_replicas"));
+            let found = |world: &World| {
+                (
+                    world.starts(damaged),
+                    ["damaged_replicas", "damaged_segments"].map(|it| world.gauge(damaged, it)),
+                )
+            };
+            let before = found(self);
             let (transfers, end) = (self.gauge(damaged, "transfers"), self.now() + FOUND_WITHIN);
             self.run_until("the damage is found", FOUND_WITHIN, |world| {
                 // A transfer that was due anyway may have replaced the damaged message, which nobody then reads.
@@ -76,9 +85,7 @@ impl World {
                     && world.places_of(damaged, &body).iter().any(|place| !earlier_places.contains(place));
                 // If the absent node has been given up, the shard may have moved away, and left only garbage.
                 let has_moved = damage != Damage::Index && !world.cluster().shards[shard + 1].is_on(damaged);
-                is_replaced
-                    || has_moved
-                    || (world.starts(damaged), world.gauge(damaged, "damaged_replicas")) != before
+                is_replaced || has_moved || found(world) != before
             });
             for other in self.node_ids().into_iter().filter(|&other| other != absent) {
                 self.mend(good, other);
@@ -89,7 +96,7 @@ impl World {
             // An excuse that was only pledged binds the node too, once it has started again with a new index.
             // The faults must allow that, or a node that waits needlessly would excuse itself.
             let is_stranded = is_behind
-                && (may_be_excused || matches!(damage, Damage::Index))
+                && (may_be_excused || damage == Damage::Index && !is_one_replica)
                 && self.lacks_witnesses_without(damaged, [good, absent])
                 && ["excused_witnesses", "lacking_witnesses"]
                     .iter()
@@ -113,6 +120,13 @@ impl World {
         self.heal();
         self.await_whole();
         subjects
+    }
+
+    /// Requires every message that any node lacks to be repaired. Each pause between two passes is shorter than this wait.
+    pub(crate) fn await_all_messages(&mut self) {
+        self.run_until("no message is missing", REPAIRED_WITHIN + FOUND_WITHIN, |world| {
+            world.node_ids().into_iter().all(|node| world.gauge(node, "missing_messages") == 0)
+        });
     }
 
     fn lacks_witnesses_without(&self, node: NodeId, others: [NodeId; 2]) -> bool {
@@ -145,7 +159,9 @@ impl World {
                 Repair::Copying => false,
                 Repair::Waiting => must_wait(world, replica),
             };
-            status.state() != NodeState::Waiting && status.replicas.iter().all(is_right)
+            status.state() != NodeState::Waiting
+                && status.counters["missing_messages"] == 0
+                && status.replicas.iter().all(is_right)
         };
         // Other damaged replicas may be found meanwhile, and an offer of a copy takes a moment to come.
         for _ in 0..2 {

@@ -14,6 +14,7 @@ use runnel_core::ids::{LogTime, SessionId, SpaceId};
 use runnel_core::message::Address;
 use runnel_core::storage::Saved;
 use runnel_core::summary::{Fate, Summary};
+use runnel_proto::Position;
 
 use crate::contents::Label;
 use crate::error::Error;
@@ -169,5 +170,7 @@ pub fn saved(index: &dyn Snapshot, space: SpaceId, summary: &Summary) -> Result<
         let value = index.get(&IndexKey::Session(space, session).to_vec())?;
         sessions.extend(value.map(|value| (session, Bytes::copy_from_slice(&value))));
     }
-    Ok(Saved { space, summary: summary.clone(), sessions })
+    let mut tombstones = index.range(keys::tombstones(space, Position::START));
+    let missing_messages = tombstones.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
+    Ok(Saved { space, summary: summary.clone(), sessions, missing_messages })
 }

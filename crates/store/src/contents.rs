@@ -10,9 +10,11 @@
 
 use std::collections::BTreeMap;
 
+use runnel_core::channel::Record;
 use runnel_core::codec::{Malformed, Put, Reader};
 use runnel_core::ids::{LogTime, SpaceId, TopicId};
 use runnel_core::message::{Address, Location};
+use runnel_core::summary::Summary;
 use runnel_proto::Position;
 
 use crate::error::Error;
@@ -34,6 +36,20 @@ pub struct Label {
     pub earliest: LogTime,
     /// They were applied no later.
     pub latest: LogTime,
+}
+
+impl Label {
+    /// For a message that has come from another replica, and that `record` holds as of `summary`. When it was applied is
+    /// not known here, so the label allows for any time up to that checkpoint.
+    pub fn of_copy(
+        space: SpaceId,
+        summary: &Summary,
+        topic: TopicId,
+        record: &Record,
+        at: Position,
+    ) -> Label {
+        Label { space, topic, unread: at.seq > record.read_by_all(), earliest: 0, latest: summary.time }
+    }
 }
 
 /// One message.

@@ -40,5 +40,5 @@ counters! {
     index_moves, index_move_bytes, index_contents, index_contents_bytes,
     index_entries_dropped, index_sweeps,
     segments_assessed, segments_reclaimed, segments_recycled, relocated_messages, relocated_bytes,
-    moved_reads, exported_bytes, exports_passed_over, imported_bytes, scrubbed_bytes,
+    moved_reads, exported_bytes, exports_passed_over, imported_bytes, scrubbed_bytes, repaired_messages,
 }

@@ -92,8 +92,10 @@ pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
 pub(crate) enum Fault {
     Disk(Error),
     Space(SpaceId, String),
-    /// Bytes of a space were read, and fail their checksum. Unlike a read that fails, that will not mend.
-    Checksum(SpaceId, String),
+    /// Bytes were read, and fail their checksum. Only the message or the entry that they belong to is harmed.
+    Checksum,
+    /// The same, but the read failed. Unlike a wrong checksum, that may mend.
+    BadSector,
 }
 
 impl From<Error> for Fault {
@@ -103,11 +105,12 @@ impl From<Error> for Fault {
 }
 
 impl Fault {
-    /// Tells the broker of one space's damage, or passes on the whole disk's error.
+    /// Tells the broker of one space's damage, or passes on the whole disk's error. Lesser damage has been logged.
     pub(crate) fn report(self, done: &mut Vec<Done>) -> Result<(), Error> {
         match self {
             Fault::Disk(error) => return Err(error),
-            Fault::Space(space, why) | Fault::Checksum(space, why) => done.push(Done::Damaged(space, why)),
+            Fault::Space(space, why) => done.push(Done::Damaged(space, why)),
+            Fault::Checksum | Fault::BadSector => {}
         }
         Ok(())
     }

@@ -11,6 +11,7 @@
 //! space | 3 | life | last seq   a run: where up to eight messages were first written
 //! space | 4 | life | seq        where a message lies since it was moved
 //! space | 8 | group | name      the group has something to read, by the channel's record
+//! space | 9 | life | seq        a tombstone: the message is missing here
 //! NODE  | 5                     what the last checkpoint said of the node as a whole
 //! NODE  | 6 | segment           a segment that is needed, and how much of it
 //! NODE  | 7 | address           a piece of a segment's contents, by its first message
@@ -39,6 +40,7 @@ const STANDING: u8 = 5;
 const SEGMENT: u8 = 6;
 const CONTENTS: u8 = 7;
 const UNREAD: u8 = 8;
+const TOMBSTONE: u8 = 9;
 
 const CLUSTER_PART: u8 = 0;
 const VERDICTS_PART: u8 = 1;
@@ -58,6 +60,7 @@ pub enum IndexKey<'a> {
     Run(SpaceId, Position),
     Moved(SpaceId, Position),
     Unread(SpaceId, GroupId, &'a [u8]),
+    Tombstone(SpaceId, Position),
     Standing,
     Segment(SegmentId),
     Contents(Address),
@@ -94,6 +97,9 @@ impl<'a> IndexKey<'a> {
             IndexKey::Run(space, at) => put(space, RUN, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
             IndexKey::Moved(space, at) => put(space, MOVED, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
             IndexKey::Unread(space, group, name) => put(space, UNREAD, &group.0.to_be_bytes(), name),
+            IndexKey::Tombstone(space, at) => {
+                put(space, TOMBSTONE, &at.life.to_be_bytes(), &at.seq.to_be_bytes())
+            }
             IndexKey::Standing => put(NODE, STANDING, &[], &[]),
             IndexKey::Segment(segment) => put(NODE, SEGMENT, &segment.0.to_be_bytes(), &[]),
             IndexKey::Contents(address) => put(NODE, CONTENTS, &address.0.to_be_bytes(), &[]),
@@ -134,6 +140,7 @@ impl<'a> IndexKey<'a> {
             (false, [UNREAD]) => {
                 IndexKey::Unread(space, GroupId(narrow(reader)?), std::mem::take(&mut reader.0))
             }
+            (false, [TOMBSTONE]) => IndexKey::Tombstone(space, Position::new(wide(reader)?, wide(reader)?)),
             (true, [STANDING]) => IndexKey::Standing,
             (true, [SEGMENT]) => IndexKey::Segment(SegmentId(narrow(reader)?)),
             (true, [CONTENTS]) => IndexKey::Contents(Address(wide(reader)?)),
@@ -151,6 +158,7 @@ impl<'a> IndexKey<'a> {
             | IndexKey::Record(space, _)
             | IndexKey::Run(space, _)
             | IndexKey::Moved(space, _)
+            | IndexKey::Tombstone(space, _)
             | IndexKey::Unread(space, ..) => Some(space),
             IndexKey::Standing | IndexKey::Segment(_) | IndexKey::Contents(_) => None,
         }
@@ -181,7 +189,14 @@ pub fn spaces_from(space: SpaceId) -> Range<Vec<u8>> {
 
 /// Every key of a space.
 pub fn space(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SUMMARY..UNREAD + 1)
+    kinds(space, SUMMARY..TOMBSTONE + 1)
+}
+
+/// The tombstones of a space whose positions lie after one.
+pub fn tombstones(space: SpaceId, after: Position) -> Range<Vec<u8>> {
+    let mut start = IndexKey::Tombstone(space, after).to_vec();
+    start.push(0);
+    start..kinds(space, TOMBSTONE..TOMBSTONE + 1).end
 }
 
 /// Every [`SummaryPart`] of a space.
@@ -322,6 +337,7 @@ mod tests {
                 IndexKey::Run(space, position),
                 IndexKey::Moved(space, position),
                 IndexKey::Unread(space, GroupId(narrow), &name),
+                IndexKey::Tombstone(space, position),
                 IndexKey::Standing,
                 IndexKey::Segment(SegmentId(narrow)),
                 IndexKey::Contents(Address(life)),

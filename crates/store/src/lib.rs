@@ -23,6 +23,7 @@ mod options;
 mod parts;
 mod read;
 mod reclaim;
+mod repair;
 mod rescue;
 mod reserve;
 mod scrub;

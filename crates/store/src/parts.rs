@@ -6,6 +6,7 @@ use crate::counters::Counters;
 use crate::disk::Disk;
 use crate::ledger::Ledger;
 use crate::options::Options;
+use crate::repair::Suspects;
 use crate::segments::Segments;
 use crate::spares::Spares;
 
@@ -16,5 +17,6 @@ pub struct Parts {
     pub ledger: Arc<Ledger>,
     pub segments: Segments,
     pub spares: Spares,
+    pub suspects: Suspects,
     pub counters: Arc<Counters>,
 }

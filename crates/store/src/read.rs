@@ -1,16 +1,17 @@
 //! The jobs that only read: records by name, messages by position, and entries by location.
 //!
 //! A message lies where it was first written for as long as that segment exists, and after that
-//! where its moved entry says. Every message and entry is checked against its own checksum.
+//! where its moved entry says. So does one that has been [repaired](crate::repair). Every message and entry is
+//! checked against its own checksum.
 
 use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_core::channel::{Extent, Key, RUN_LENGTH, Record, Run, decode_run};
-use runnel_core::ids::SpaceId;
+use runnel_core::ids::{LogTime, SpaceId};
 use runnel_core::message::{Location, Stored};
-use runnel_core::storage::{Done, EntryHeader, List, Missing, Read, Records};
+use runnel_core::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Records};
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 
@@ -20,7 +21,7 @@ use crate::keys::{self, IndexKey};
 use crate::ledger::View;
 use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
-use crate::segments::{SegmentId, offset_of};
+use crate::repair;
 
 /// A read or a listing pauses after this long. See [`runnel_core::storage::Done::Unfinished`].
 const TURN: Duration = Duration::from_millis(100);
@@ -117,10 +118,10 @@ pub fn entries(
     let (mut entries, mut turn) = (Vec::with_capacity(wanted.len()), Turn::begin(parts));
     for (header, location) in wanted {
         let with_trailer = Location { length: location.length + ENTRY_TRAILER_BYTES, ..*location };
-        let Some(bytes) = parts.segments.read(header.space, with_trailer)? else {
+        let Some(bytes) = parts.segments.read(with_trailer)? else {
             return Ok(Err(Missing::Gone));
         };
-        let damaged = |_| damage(header.space, format!("entry {}", header.index), *location);
+        let damaged = |_| damage(parts, "an entry", *location);
         entries.push(strip_entry_trailer(header, bytes).map_err(damaged)?);
         // Thousands of small entries would keep the thread from a leader's sweep, which then passes for a hang.
         if turn.is_over(0) {
@@ -130,34 +131,23 @@ pub fn entries(
     Ok(Ok(entries))
 }
 
-/// See [`Read`]. `None` if it has paused, and `read` is the rest. Damage that the search for a time meets goes to `done`.
+/// See [`Read`]. `None` if it has paused, and `read` is the rest. So it is after [`Missing::Lost`].
 pub fn messages(
     parts: &Parts,
     read: &mut Read,
-    done: &mut Vec<Done>,
 ) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
     let index = parts.ledger.view().index;
     let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let mut message = |seq| finder.find(parts, &*index, Position::new(read.first.life, seq));
 
     // Times rise with seq, so the first that is late enough is found by halving.
-    let (mut first, mut late, mut has_met_damage) = (read.first.seq, read.last + 1, false);
+    let (mut first, mut late) = (read.first.seq, read.last + 1);
     while read.since > 0 && first < late {
         let middle = first.midpoint(late);
-        // A tombstone's time is only an upper bound, and a damaged message has none. A later message that is early
-        // shows that such a one was too.
+        // A tombstone's time is only an upper bound. A later message that is early shows that the missing one was too.
         let mut early = None;
         for seq in middle..late {
-            let found = match message(seq) {
-                Err(fault @ Fault::Checksum(..)) => {
-                    if !std::mem::replace(&mut has_met_damage, true) {
-                        fault.report(done)?;
-                    }
-                    continue;
-                }
-                found => found?,
-            };
-            let Some(found) = found else { return Ok(Some(Err(Missing::Gone))) };
+            let Some(found) = message(seq)? else { return Ok(Some(Err(Missing::Gone))) };
             early = (found.stored().time < read.since).then_some(seq);
             if early.is_some() || !found.stored().is_tombstone() {
                 break;
@@ -176,11 +166,20 @@ pub fn messages(
             return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
         };
         if found.stored().is_tombstone() {
-            return Ok(Some(if read.may_end_early && !messages.is_empty() {
-                Ok(messages)
-            } else {
-                Err(Missing::Lost)
-            }));
+            // One sector can hold dozens of a stream's messages. Those that are found now are repaired together.
+            for next in (seq + 1..=read.last).take(REPAIR_BATCH) {
+                if !message(next)?.is_some_and(|it| it.stored().is_tombstone()) {
+                    break;
+                }
+            }
+            if read.may_end_early && !messages.is_empty() {
+                break;
+            }
+            if !messages.is_empty() {
+                (read.first.seq, read.since, read.so_far) = (seq, 0, messages);
+                read.budget -= cost as u32;
+            }
+            return Ok(Some(Err(Missing::Lost)));
         }
         let position = Position::new(read.first.life, seq);
         let message = found.stored().to_wire(position, &found.0);
@@ -225,14 +224,15 @@ pub fn measure(parts: &Parts, read: &Read) -> Result<Extent, Error> {
 }
 
 /// A message's bytes, which have passed their checksum.
+#[derive(Clone)]
 pub struct Verified(pub Bytes);
 
 impl Verified {
-    /// Reads a message of a space. `None` if its segment has gone.
-    pub fn read(parts: &Parts, space: SpaceId, location: Location) -> Result<Option<Verified>, Fault> {
+    /// Reads a message. `None` if its segment has gone.
+    pub fn read(parts: &Parts, location: Location) -> Result<Option<Verified>, Fault> {
         parts.counters.segment_reads.add(1);
-        let Some(bytes) = parts.segments.read(space, location)? else { return Ok(None) };
-        Stored::verify(&bytes).map_err(|_| damage(space, "a message".into(), location))?;
+        let Some(bytes) = parts.segments.read(location)? else { return Ok(None) };
+        Stored::verify(&bytes).map_err(|_| damage(parts, "a message", location))?;
         Ok(Some(Verified(bytes.into())))
     }
 
@@ -246,9 +246,9 @@ impl Verified {
     }
 }
 
-fn damage(space: SpaceId, what: String, Location { address, .. }: Location) -> Fault {
-    let (file, offset) = (SegmentId::of(address).file_name(), offset_of(address));
-    Fault::Checksum(space, format!("{what} fails its checksum, in {file} at {offset}"))
+fn damage(parts: &Parts, what: &str, location: Location) -> Fault {
+    parts.segments.note_damage(location.address, &format!("{what} fails its checksum"));
+    Fault::Checksum
 }
 
 /// A name's record, settled by its space's summary. `None` if the view has no such space.
@@ -266,46 +266,63 @@ pub struct Finder<'a> {
     known: &'a [(u64, Location)],
     /// The last run that was looked up, by its last position.
     run: (Position, Run),
+    has_met_bad_sector: bool,
 }
 
 impl<'a> Finder<'a> {
     /// `known` has the locations that are in no run, by rising seq.
     pub fn new(space: SpaceId, key: Key<'a>, known: &'a [(u64, Location)]) -> Finder<'a> {
-        Finder { space, key, known, run: Default::default() }
+        Finder { space, key, known, run: Default::default(), has_met_bad_sector: false }
     }
 
-    /// `None` if the message's segment has been reclaimed without it.
+    /// Gives a tombstone if the message is missing here, and has it repaired. `None` if the message's segment has been
+    /// reclaimed without it.
     pub fn find(
         &mut self,
         parts: &Parts,
         runs: &dyn Snapshot,
         at: Position,
     ) -> Result<Option<Verified>, Fault> {
-        let mut location = self.first_written(runs, at)?;
+        let (mut location, mut spoilt) = (self.first_written(runs, at)?, None);
         loop {
-            if let Some(location) = location
-                && let Some(message) = Verified::read(parts, self.space, location)?
-            {
-                if message.key() != self.key {
+            match location.map_or(Ok(None), |location| Verified::read(parts, location)) {
+                Ok(None) => {}
+                Ok(Some(message)) if message.key() != self.key => {
                     return Err(Fault::Space(self.space, format!("message {at} names another channel")));
                 }
-                return Ok(Some(message));
+                // Format 5 stored tombstones among the messages.
+                Ok(Some(message)) if message.stored().is_tombstone() => spoilt = Some(message),
+                Ok(message) => return Ok(message),
+                Err(fault @ (Fault::Checksum | Fault::BadSector)) => {
+                    self.has_met_bad_sector |= matches!(fault, Fault::BadSector);
+                    spoilt = Some(Verified::tombstone(self.key, LogTime::MAX));
+                }
+                Err(fault) => return Err(fault),
             }
             // A segment goes only after the view shows where its survivors went. They may have moved
             // again by the time that they are read, so this ends only when the answer stays the same.
-            let moved = run_at(&*parts.ledger.view().index, IndexKey::Moved(self.space, at))?.pop();
+            let index = parts.ledger.view().index;
+            let moved = moved_to(&*index, self.space, at)?;
             if moved.is_none() || moved == location {
-                return Ok(None);
+                // One commit replaces a tombstone by a moved entry, so both must be looked up in one view.
+                let known = repair::tombstone(&*index, self.space, at)?;
+                let suspect = || spoilt.inspect(|it| parts.suspects.note(self.space, at, it.clone()));
+                return Ok(known.or_else(suspect));
             }
             parts.counters.moved_reads.add(1);
             location = moved;
         }
     }
 
+    /// Whether a read has failed, so that a message for which a tombstone was given may yet be here.
+    pub fn has_met_bad_sector(&self) -> bool {
+        self.has_met_bad_sector
+    }
+
     /// A message's length, which a move does not change. A run is dropped once all its messages have moved.
     fn length(&mut self, parts: &Parts, runs: &dyn Snapshot, at: Position) -> Result<Option<u32>, Error> {
         let location = match self.first_written(runs, at)? {
-            None => run_at(&*parts.ledger.view().index, IndexKey::Moved(self.space, at))?.pop(),
+            None => moved_to(&*parts.ledger.view().index, self.space, at)?,
             found => found,
         };
         Ok(location.map(|it| it.length))
@@ -323,7 +340,12 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// Empty if there is none. A moved entry is a run of one.
+/// Where a message's moved entry says that it lies. Such an entry is a run of one.
+pub fn moved_to(index: &dyn Snapshot, space: SpaceId, at: Position) -> Result<Option<Location>, Error> {
+    Ok(run_at(index, IndexKey::Moved(space, at))?.pop())
+}
+
+/// Empty if there is none.
 fn run_at(index: &dyn Snapshot, key: IndexKey) -> Result<Run, Error> {
     let bytes = index.get(&key.to_vec())?;
     decode_run(bytes.as_deref().unwrap_or_default()).map_err(|_| Error::malformed("run"))

@@ -13,7 +13,7 @@ use crate::index::Verdict;
 use crate::keys;
 use crate::ledger::View;
 use crate::parts::Parts;
-use crate::read::Verified;
+use crate::repair::{self, Listed};
 
 /// Each step checks about this much of the segments,
 const MESSAGE_BYTES: usize = 768 << 10;
@@ -81,18 +81,23 @@ fn check(
     if view.catalog.fate(label) == Some(Fate::Gone) {
         return Ok(None);
     }
-    for (at, item) in items.iter().enumerate().skip(from) {
+    let (mut spoilt, mut stopped) = (Vec::new(), None);
+    for (at, &item) in items.iter().enumerate().skip(from) {
         if *spent >= MESSAGE_BYTES {
-            return Ok(Some(at));
+            stopped = Some(at);
+            break;
         }
         *spent += READ_OVERHEAD_BYTES + item.location.length as usize;
-        match Verified::read(parts, label.space, item.location) {
-            Ok(Some(message)) => parts.counters.scrubbed_bytes.add(message.0.len()),
-            Ok(None) => break,
-            Err(fault) => return fault.report(done).map(|()| None),
+        match Listed::read(parts, *label, item)? {
+            Listed::Intact(message) => parts.counters.scrubbed_bytes.add(message.0.len()),
+            Listed::Spoilt(message) => spoilt.push(message),
+            Listed::Gone => break,
         }
     }
-    Ok(None)
+    if let Err(fault) = repair::suspect_those_held(parts, spoilt) {
+        fault.report(done)?;
+    }
+    Ok(stopped)
 }
 
 /// How far the round over the index's entries has got, and what it has seen.

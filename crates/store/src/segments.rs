@@ -10,7 +10,6 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use runnel_core::ids::SpaceId;
 use runnel_core::message::{Address, Location};
 use runnel_proto::id;
 
@@ -74,15 +73,22 @@ struct State {
     lengths: BTreeMap<SegmentId, u32>,
     /// The most recently opened first.
     open: VecDeque<(SegmentId, Arc<dyn File>)>,
-    /// Those in which a read has met a bad sector.
-    unreadable: BTreeSet<SegmentId>,
+    /// Those in which a read has met a bad sector or a wrong checksum.
+    damaged: BTreeSet<SegmentId>,
+    /// How many have been among those.
+    ever_damaged: u64,
 }
 
 impl Segments {
     pub fn new(disk: Arc<dyn Disk>, lengths: BTreeMap<SegmentId, u32>) -> Segments {
         Segments {
             disk,
-            state: Mutex::new(State { lengths, open: VecDeque::new(), unreadable: BTreeSet::new() }),
+            state: Mutex::new(State {
+                lengths,
+                open: VecDeque::new(),
+                damaged: BTreeSet::new(),
+                ever_damaged: 0,
+            }),
         }
     }
 
@@ -91,12 +97,31 @@ impl Segments {
         self.state.lock().lengths.insert(SegmentId::of(end), offset_of(end));
     }
 
-    /// Ends all reading of a segment, so that its file may go. Gives its length, unless it has a bad sector.
+    /// Ends all reading of a segment, so that its file may go. Gives its length, unless it is damaged.
     pub fn forget(&self, segment: SegmentId) -> Option<u32> {
         let mut state = self.state.lock();
         state.open.retain(|(open, _)| *open != segment);
-        let is_readable = !state.unreadable.remove(&segment);
-        state.lengths.remove(&segment).filter(|_| is_readable)
+        let is_sound = !state.damaged.remove(&segment);
+        state.lengths.remove(&segment).filter(|_| is_sound)
+    }
+
+    /// Notes that the bytes at an address are damaged. Only the first such place in a segment is logged.
+    pub fn note_damage(&self, address: Address, why: &str) {
+        let (segment, mut state) = (SegmentId::of(address), self.state.lock());
+        if state.lengths.contains_key(&segment) && state.damaged.insert(segment) {
+            state.ever_damaged += 1;
+            tracing::error!("damage found in {} at {}: {why}", segment.file_name(), offset_of(address));
+        }
+    }
+
+    /// In how many segments damage has been found since the start.
+    pub fn ever_damaged(&self) -> u64 {
+        self.state.lock().ever_damaged
+    }
+
+    /// Those of them that still exist.
+    pub fn damaged(&self) -> BTreeSet<SegmentId> {
+        self.state.lock().damaged.clone()
     }
 
     /// How many bytes are durable in each of some segments.
@@ -110,8 +135,8 @@ impl Segments {
         length.map_err(|error| Error::reading(segment.file_name(), error))
     }
 
-    /// Some bytes of a space, unchecked, or `None` if their segment has gone. A bad sector damages only that space.
-    pub fn read(&self, space: SpaceId, location: Location) -> Result<Option<Vec<u8>>, Fault> {
+    /// Some bytes, unchecked, or `None` if their segment has gone.
+    pub fn read(&self, location: Location) -> Result<Option<Vec<u8>>, Fault> {
         let (segment, offset) = (SegmentId::of(location.address), offset_of(location.address));
         let length = || self.state.lock().lengths.get(&segment).copied();
         let Some(durable) = length() else { return Ok(None) };
@@ -130,11 +155,8 @@ impl Segments {
         match result {
             Ok(()) => Ok(Some(bytes)),
             Err(error) if is_bad_sector(&error) => {
-                self.state.lock().unreadable.insert(segment);
-                Err(Fault::Space(
-                    space,
-                    format!("{} can't be read at {offset}: {error}", segment.file_name()),
-                ))
+                self.note_damage(location.address, &error.to_string());
+                Err(Fault::BadSector)
             }
             Err(error) => Err(Error::reading(segment.file_name(), error).into()),
         }
@@ -177,7 +199,7 @@ mod tests {
         let disk = Arc::new(crate::disk::Directory(folder.path().into(), reserve));
         let segments = Segments::new(disk, ids().map(|id| (id, 1)).collect());
         for id in ids() {
-            segments.read(SpaceId(1), Location { address: id.at(0), length: 1 }).unwrap().unwrap();
+            segments.read(Location { address: id.at(0), length: 1 }).unwrap().unwrap();
         }
     }
 

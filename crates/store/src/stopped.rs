@@ -237,7 +237,7 @@ impl ChannelReader<'_> {
             self.runs.find(parts, &*view.index, at)
         };
         match found {
-            Ok(message) => Ok(message.map(|message| message.0)),
+            Ok(message) => Ok(message.filter(|it| !it.stored().is_tombstone()).map(|it| it.0)),
             Err(Fault::Disk(error)) if !matches!(error, Error::Damaged(_)) => Err(error),
             Err(_) => Ok(None),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Done, Job, Missing, Recovered, Room, RoomWanted};
+use runnel_core::storage::{Copies, Done, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted};
 
 use crate::catalog::{self, Catalog};
 use crate::counters::Counters;
@@ -23,7 +23,7 @@ use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
 use crate::stopped::SpaceReader;
 use crate::transfer::{Exports, Imports};
-use crate::{checkpoint, read};
+use crate::{checkpoint, read, repair};
 
 /// A store that has been recovered, in the three parts that go to different threads.
 pub struct Opened {
@@ -38,7 +38,7 @@ pub struct Opened {
 }
 
 /// Everything but the end of the log. Any thread may call any method at any time, except that
-/// checkpoints and imports must come one after another. Jobs that only read wait for no other.
+/// checkpoints, imports and repairs must come one after another. Jobs that only read wait for no other.
 pub struct Store {
     parts: Arc<Parts>,
     kept: Kept,
@@ -89,7 +89,15 @@ impl Store {
         let buffer = LogBuffer::new(replay.next_segment(), replay.number + 1, options.segment_bytes);
         let segments = Segments::new(disk.clone(), replay.lengths);
         let spares = Spares::new(disk.clone(), counters.clone(), options.segment_bytes);
-        let parts = Arc::new(Parts { options, disk, ledger, segments, spares, counters });
+        let parts = Arc::new(Parts {
+            options,
+            disk,
+            ledger,
+            segments,
+            spares,
+            suspects: Default::default(),
+            counters,
+        });
         Ok(Opened {
             buffer,
             writer: LogWriter::new(parts.clone(), secret, replay.number + 1, replay.ends.last().copied()),
@@ -119,7 +127,8 @@ impl Store {
                 None => Done::Unfinished(id, Job::List(id, list)),
             },
             Job::Read(id, mut read) => {
-                match or_damaged(read::messages(parts, &mut read, done), Some(Err(Missing::Damaged)), done)? {
+                match or_damaged(read::messages(parts, &mut read), Some(Err(Missing::Damaged)), done)? {
+                    Some(Err(Missing::Lost)) => Done::Unrepaired(id, Job::Read(id, read)),
                     Some(messages) => Done::Read(id, messages),
                     None => Done::Unfinished(id, Job::Read(id, read)),
                 }
@@ -132,16 +141,26 @@ impl Store {
                 Done::Exported(id, or_damaged(self.exports.chunk(parts, &export), None, done)?)
             }
             Job::Import(id, import) => Done::Imported(id, self.imports.store(parts, &self.kept, &import)?),
+            Job::Repair(id, job) => {
+                let failed = Repaired { has_failed_to_store: true, ..Repaired::default() };
+                Done::Repaired(id, or_damaged(repair::repair(parts, &self.kept, &job), failed, done)?)
+            }
+            Job::FindCopies(id, job) => {
+                let failed = Copies { remainder: Remainder::Unreadable, ..Copies::default() };
+                Done::Copies(id, or_damaged(repair::find_copies(parts, &job), failed, done)?)
+            }
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
                 checkpoint::store(parts, checkpoint)?;
                 let catalog = parts.ledger.view().catalog;
                 self.imports.expire(&catalog);
+                parts.suspects.expire(&catalog);
                 self.exports.expire(catalog.now());
                 Done::Checkpointed
             }
         };
+        parts.suspects.announce(done);
         done.push(result);
         Ok(())
     }
@@ -193,7 +212,16 @@ impl Store {
     /// is waiting. What is held is judged by the last checkpoint, so only checkpoints make room.
     pub fn reclaim(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
         let room_wanted = *self.room_wanted.lock();
-        self.reclaimer.lock().step(&self.parts, &self.kept, &self.exports, &self.gauge, room_wanted, done)
+        let has_work = self.reclaimer.lock().step(
+            &self.parts,
+            &self.kept,
+            &self.exports,
+            &self.gauge,
+            room_wanted,
+            done,
+        )?;
+        self.parts.suspects.announce(done);
+        Ok(has_work)
     }
 
     /// Reports when the disk becomes nearly full or stops being so. Also reports the free room and the sizes of the
@@ -207,7 +235,9 @@ impl Store {
     /// so the caller sets the pace. Gives false each time that it has been over all the messages.
     pub fn scrub(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
         self.survey(false)?;
-        self.scrubber.lock().step(&self.parts, done)
+        let goes_on = self.scrubber.lock().step(&self.parts, done)?;
+        self.parts.suspects.announce(done);
+        Ok(goes_on)
     }
 
     /// A space's last checkpoint, if it has one. Nothing may be reclaimed while it is read.
@@ -230,6 +260,7 @@ impl Store {
         let segments = self.parts.segments.lengths(..);
         let mut counters = self.parts.counters.list();
         counters.extend([
+            ("damaged_segments", self.parts.segments.ever_damaged()),
             ("held_segments", segments.len() as u64),
             ("held_segment_bytes", segments.iter().map(|&(_, length)| u64::from(length)).sum()),
             ("held_index_bytes", self.parts.ledger.view().index.bytes()),

@@ -28,6 +28,9 @@ pub enum Purpose {
         number: u64,
     },
     Import,
+    /// A step of a replica's repair of its missing messages.
+    Repair,
+    Copies(CopyRequest),
     /// A page of channels for the shard's leader itself.
     Sweep,
 }
@@ -55,6 +58,14 @@ impl WatchedReads {
         self.unfinished -= was_watched;
         self.finished += was_watched;
     }
+}
+
+/// A node's request for messages that it lacks, which came when this node's description was of `cluster_version`.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyRequest {
+    pub from: NodeId,
+    pub id: u64,
+    pub cluster_version: u64,
 }
 
 /// A read for a follower that lags, which a leader began in `term`.
@@ -125,6 +136,27 @@ impl Jobs {
             self.watched.finish(queued);
         }
         (shard, purpose)
+    }
+
+    pub fn shard_of(&self, id: JobId) -> ShardId {
+        self.purposes[&id].0
+    }
+
+    /// Stops watching a leader's read that waits for something other than the disk.
+    pub fn suspend(&mut self, id: JobId) -> Purpose {
+        let (_, purpose, queued) = self.purposes[&id];
+        self.leaders_reads -= 1;
+        self.watched.finish(queued);
+        purpose
+    }
+
+    /// Undoes that, before the read is queued again or gets its result.
+    pub fn resume(&mut self, id: JobId) -> Purpose {
+        self.last_id += 1;
+        self.leaders_reads += 1;
+        let (_, purpose, queued) = self.purposes.get_mut(&id).expect("the job has had no result");
+        *queued = self.last_id;
+        *purpose
     }
 
     /// Queues the rest of a leader's read. The part that is done counts as a read that has finished, even if it was

@@ -30,7 +30,7 @@ pub use clients::{Clients, Connection, Turn, Verifying};
 pub use clock::{Clock, Leap, Reading, drift};
 #[cfg(test)]
 pub use fixture::Fixture;
-pub use jobs::{Fetch, Jobs, Purpose};
+pub use jobs::{CopyRequest, Fetch, Jobs, Purpose};
 pub use lane::Lane;
 pub use local::Local;
 pub use outbox::{NodeEvent, Outbox};

@@ -19,6 +19,8 @@ pub struct News {
     pub nodes: BTreeMap<NodeId, Sighting>,
     /// Shards whose leaders say that a move is over, each with the version in which it began.
     pub moved: BTreeSet<(u32, u64)>,
+    /// The same for moves that are over, except that the former nodes may have the last copy of a message.
+    pub arrived: BTreeSet<(u32, u64)>,
     /// The zones of nodes that have asked to be members, by their addresses.
     pub applicants: BTreeMap<String, String>,
     /// No node has come or gone just now, so more may be done than what is urgent.
@@ -55,10 +57,12 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
         let is_given_up = is_overdue || !is_serving && holds_up_a_removal(before, member);
         member.dead = if member.dead { !is_back } else { is_given_up };
     }
-    for shard in
-        cluster.shards.iter_mut().filter(|shard| news.moved.contains(&(shard.id, shard.moved_version)))
-    {
-        (shard.joining, shard.leaving) = (Vec::new(), Vec::new());
+    for shard in &mut cluster.shards {
+        if news.moved.contains(&(shard.id, shard.moved_version)) {
+            (shard.joining, shard.leaving) = (Vec::new(), Vec::new());
+        } else if news.arrived.contains(&(shard.id, shard.moved_version)) {
+            shard.joining.clear();
+        }
     }
     if !awaits_second_witness(&cluster, news) {
         start_moves(&mut cluster, news);
@@ -130,7 +134,9 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
         let stalled = |shard: &Shard| {
             news.disks.stalled.get(&shard.id).copied().filter(|node| shard.nodes.contains(&node.0))
         };
-        let is_under_way = |shard: &Shard| is_under_way(shard) && stalled(shard).is_none();
+        // One that only keeps old copies for a repair may do so for ever, and must hold up no other.
+        let is_under_way =
+            |shard: &Shard| is_under_way(shard) && stalled(shard).is_none() && !shard.joining.is_empty();
         let placed = |shard: &Shard| {
             // A dead node sends nothing, so only the receivers limit how many of its replicas are rebuilt at once.
             let from =

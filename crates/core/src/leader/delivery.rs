@@ -239,7 +239,7 @@ impl Leading<'_> {
         }
     }
 
-    fn rewake(&mut self, id: HoldId) {
+    pub(super) fn rewake(&mut self, id: HoldId) {
         self.leader.holds.set_wait(id, Wait::Nothing);
         self.wake(id, &self.state.record(self.leader.holds[id].slot));
     }

@@ -276,6 +276,18 @@ impl Leading<'_> {
         }
     }
 
+    /// Tells a call that the message which it needs may still be repaired. A hold just reads again.
+    pub fn await_repair(&mut self, stranded: Stranded) {
+        match stranded {
+            Stranded::Hold(id) => self.rewake(id),
+            Stranded::Read(asker) => {
+                let why =
+                    "a damaged message is waiting for a copy from another node; see `runnel cluster status`";
+                self.refuse(asker.connection, asker.number, Error::new(Code::Unavailable, why));
+            }
+        }
+    }
+
     fn list(&mut self, asker: Asker, topic: TopicId, unread_by: Option<GroupId>, list: wire::List) {
         let wire::List { prefix, after, limit, .. } = list.clone();
         let listed = unread_by.filter(|&group| self.state.summary.lists_unread(topic, group));

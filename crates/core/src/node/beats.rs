@@ -13,7 +13,7 @@ use crate::config::{BEAT, Instant};
 use crate::context::Peer;
 use crate::control::MAX_MEMBERS;
 use crate::notes::{Note, Witnessed};
-use crate::peer::{Beat, Item, Kind};
+use crate::peer::{Beat, Item, Kind, MessageCopies};
 use crate::shard::Shard;
 use crate::storage::{Log, Mark};
 use crate::witness::Answer;
@@ -48,6 +48,7 @@ impl Node {
             Some(Kind::Time(time)) => self.time_arrived(from, &time),
             Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
             _ if !self.view.health.serving => {}
+            Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),
@@ -73,6 +74,13 @@ impl Node {
             }
             _ => {}
         }
+    }
+
+    /// Whether the sender and this node have both acted on their shard's last salvage. A position from before it may
+    /// mean another message.
+    fn is_after_last_salvage(&self, copies: &MessageCopies) -> bool {
+        let known_to_both = copies.cluster_version.min(self.followed.version);
+        self.view.cluster.shard(ShardId(copies.shard)).is_some_and(|it| it.salvaged_version <= known_to_both)
     }
 
     /// A connection to a node has been made, and what was polled for it before may have been lost.

@@ -278,7 +278,8 @@ impl Node {
         let has_stalled_read = self.worker.local.jobs.has_stalled_read(now)
             || self.worker.shards.iter().any(|replica| replica.awaits_stalled_index(now));
         let reads_hang = has_stalled_read && now >= self.view.dazed_until;
-        let is_unfit = self.stopping.is_some() || reads_hang || doubts_time;
+        let cannot_repair = self.worker.shards.iter().any(|replica| replica.cannot_store_copies(now));
+        let is_unfit = self.stopping.is_some() || cannot_repair || reads_hang || doubts_time;
         self.view.health.reluctant = is_unfit || is_slow || is_unwitnessed;
         self.view.is_only_slow = self.view.health.reluctant && !is_unfit;
         self.view.health.longest_sync_millis =
@@ -390,6 +391,11 @@ impl Node {
     /// Whether it serves, every replica that it should have is a voter, and it can speak as a witness.
     pub fn is_whole(&self) -> bool {
         self.view.health.serving && self.unbuilt_replicas() == 0 && self.unknown_nodes().next().is_none()
+    }
+
+    /// Whether any of its replicas lacks a message. Data that has been set aside may have the last copy of that.
+    pub fn misses_messages(&self) -> bool {
+        self.worker.shards.iter().any(Shard::misses_messages)
     }
 
     /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.

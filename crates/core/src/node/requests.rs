@@ -308,12 +308,8 @@ impl Node {
         let is_waiting = |replica: &&Shard| replica.repair_status() == Repair::Waiting;
         let unrepairable: Vec<ShardId> =
             self.worker.shards.iter().filter(is_waiting).map(|it| it.shard).collect();
-        let damaged = self.worker.shards.iter().find(|replica| replica.is_damaged_only_copy());
-        let is_irreplaceable = |replica: &&Shard| {
-            replica.is_learner_beside_damage()
-                && !replica.is_empty()
-                && replica.waited_for_room(self.now).is_some()
-        };
+        let damaged = self.worker.shards.iter().find(|replica| replica.is_damaged_beyond_repair());
+        let incomplete = self.worker.shards.iter().find(|replica| replica.missing_messages() > 0);
         let refuses_subjects = self.worker.quotas.writers.is_refusing(self.now);
         let unled = self.unled_shards().first().copied();
         let (state, detail) = match behind {
@@ -325,12 +321,6 @@ impl Node {
                 node_status::State::CatchingUp,
                 format!(
                     "as a witness for node {unknown}, it must hear from that node or from all of its other witnesses"
-                ),
-            ),
-            _ if let Some(Shard { shard, .. }) = self.worker.shards.iter().find(is_irreplaceable) => (
-                node_status::State::CatchingUp,
-                format!(
-                    "{without_room} replicas have no room on the disk to catch up; grow the disk, and keep its data, since another copy of shard {shard} is damaged"
                 ),
             ),
             _ if without_room > 0 => (
@@ -345,8 +335,9 @@ impl Node {
             ),
             0 if let Some(Shard { shard, .. }) = damaged => (
                 node_status::State::Serving,
-                format!("its copy of shard {shard} is damaged and is the only one, so calls that need a damaged message are refused"),
+                format!("its copy of shard {shard} is damaged and is the only one, so calls that need what is damaged are refused"),
             ),
+            0 if let Some(replica) = incomplete => (node_status::State::Serving, self.why_incomplete(replica)),
             0 if refuses_subjects => (
                 node_status::State::Serving,
                 "disks are getting short, so subjects that have stored their share are refused; the log names them".into(),
@@ -355,10 +346,6 @@ impl Node {
                 (node_status::State::Serving, "a single node keeps one copy of the data".into())
             }
             0 => (node_status::State::Serving, String::new()),
-            _ if let Some(Shard { shard, .. }) = self.worker.shards.iter().find(|it| it.awaits_another_learner()) => (
-                node_status::State::CatchingUp,
-                format!("the only voter of shard {shard} is damaged, so the replica here waits until another node has caught up"),
-            ),
             _ => (
                 node_status::State::CatchingUp,
                 format!("{behind} replicas are being rebuilt from other nodes"),
@@ -396,6 +383,7 @@ impl Node {
             ("lacking_witnesses", lacking.len() as u64),
             ("excused_witnesses", self.excused_witnesses() as u64),
             ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
+            ("missing_messages", self.worker.shards.iter().map(Shard::missing_messages).sum()),
             ("replicas_without_room", without_room as u64),
             ("refused_tokens", self.worker.local.clients.refused_tokens),
             ("forbidden", self.worker.local.clients.forbidden),
@@ -440,6 +428,23 @@ impl Node {
             service: replica.service(self.read_context()).into(),
             ..replica.status()
         }
+    }
+
+    /// The detail of a node whose `replica` lacks messages.
+    fn why_incomplete(&self, replica: &Shard) -> String {
+        let sources =
+            Vec::from_iter(replica.possible_sources(self.read_context()).iter().map(NodeId::to_string));
+        let outlook = match sources.is_empty() {
+            true => "no node has an intact copy, so calls that need one are refused".to_owned(),
+            false => format!(
+                "these nodes may have an intact copy, and keep their replicas until they have given it: {}",
+                sources.join(", ")
+            ),
+        };
+        let (count, shard) = (replica.missing_messages(), replica.shard);
+        format!(
+            "{count} damaged messages of shard {shard} are missing here, and the log names a channel; {outlook}"
+        )
     }
 
     fn why_unwitnessed(&self, lacking: &[NodeId]) -> String {

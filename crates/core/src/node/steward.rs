@@ -226,7 +226,9 @@ impl Node {
         };
         let nodes: BTreeMap<NodeId, Sighting> = self.steward.silence.iter().map(sighting).collect();
         let reported = self.view.peers.all.values().flat_map(|peer| peer.moved.iter().copied());
-        let moved = reported.chain(self.finished_moves()).map(|moved| (moved.shard, moved.version)).collect();
+        let (kept, moved): (Vec<_>, Vec<_>) =
+            reported.chain(self.finished_moves()).partition(|moved| moved.keeps_old_copies);
+        let [arrived, moved] = [kept, moved].map(|all| all.iter().map(|it| (it.shard, it.version)).collect());
 
         let serving: Vec<_> = nodes.iter().map(|(&node, sighting)| (node, sighting.is_serving)).collect();
         if serving != self.steward.serving.0 {
@@ -238,6 +240,6 @@ impl Node {
         applicants.extend(
             zones.filter_map(|(node, zone)| Some((self.view.cluster.member(node)?.address.clone(), zone))),
         );
-        News { disks: self.disk_news(AWAY), nodes, moved, applicants, is_calm }
+        News { disks: self.disk_news(AWAY), nodes, moved, arrived, applicants, is_calm }
     }
 }

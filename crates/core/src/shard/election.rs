@@ -328,7 +328,7 @@ impl Shard {
         self.leases.grant(term, lead.lease_until_micros, Duration::from_micros(lead.lease_micros), cx.now);
         self.everywhere = lead.everywhere;
         if is_member && lead.starts_after != 0 {
-            self.out_of_reach(lead.source.map_or(leader.node(), NodeId), lead.starts_after, cx);
+            self.out_of_reach(leader.node(), lead.starts_after, cx);
         }
     }
 }

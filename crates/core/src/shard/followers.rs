@@ -9,7 +9,6 @@ use runnel_proto::wire;
 use smallvec::SmallVec;
 
 use super::Shard;
-use super::repair::Source;
 use crate::config::{BEAT, Instant, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
 use crate::consensus::{APPEND_BYTES, Follower};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Purpose, ReadContext};
@@ -212,11 +211,6 @@ impl Shard {
                 if heard.is_some_and(|it| it.has_no_copy || it.takes_no_entries && is_too_far(it.last_index))
                 {
                     lead.starts_after = self.state.saved_index().max(base);
-                }
-                match self.source_for(node, cx) {
-                    Source::Leader => {}
-                    Source::Learner(source) => lead.source = Some(source.0),
-                    Source::NoneYet => lead.starts_after = 0,
                 }
             }
             lead
@@ -751,8 +745,14 @@ impl Shard {
                 cx.local.counters.entries_fetched += data.len() as u64;
                 self.consensus.send_fetched(replica, first, data);
             }
-            // Whoever lags this far gets the whole shard instead.
-            Err(_) => self.consensus.log_mut().compact(self.state.saved_index()),
+            // The entries have been reclaimed or are damaged, so the follower gets a checkpoint that has them instead.
+            Err(missing) => {
+                if missing == Missing::Damaged && first > self.state.saved_index() && self.state.has_changes()
+                {
+                    cx.out.emit(NodeEvent::CheckpointWanted);
+                }
+                self.consensus.log_mut().compact(self.state.saved_index());
+            }
         }
     }
 }

@@ -79,8 +79,7 @@ impl Shard {
         if summary.is_exchanging() {
             return self.end_of_exchange(placed, cx);
         }
-        let mut unwanted = self.learners().filter(|id| !placed.nodes.contains(&id.node().0));
-        if let Some(spare) = unwanted.find(|&id| !self.may_have_last_intact_copy(id, cx)) {
+        if let Some(spare) = self.learners().find(|id| !placed.nodes.contains(&id.node().0)) {
             return Some(Membership::Remove(spare));
         }
         if let Some(change) = self.next_voter_change(placed, cx) {
@@ -97,9 +96,7 @@ impl Shard {
     /// A move never makes an even number of voters out of three or five, since half of them may be in one zone.
     fn next_voter_change(&self, placed: &wire::Shard, cx: ReadContext) -> Option<Membership> {
         let (has, wants) = (self.state.summary.voters.len(), placed.nodes.len());
-        // Of two voters, the damaged one would stop the shard until it was repaired, for which it may have no room.
-        let goes_by_two =
-            has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2 || self.is_damaged_only_copy();
+        let goes_by_two = has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2;
         let wanted = self.learners().filter(|id| placed.nodes.contains(&id.node().0));
         let mut ready = wanted.filter(|&id| self.followers.keeps_up(id, cx.now));
         let fewer = match goes_by_two {
@@ -128,7 +125,7 @@ impl Shard {
             .or_else(|| unwanted().next().filter(|_| self.voters().all(is_well)))
     }
 
-    /// The shard's move, if this replica leads and the nodes that it has left are no longer needed.
+    /// The shard's move, if this replica leads and the nodes that it has left are no longer needed as members.
     ///
     /// For that it is not enough that their removal is committed. Members change when an entry is
     /// applied, so a voter that has not heard would still count on them in an election.
@@ -144,18 +141,11 @@ impl Shard {
         let has_just_its_voters = summary.learners.is_empty()
             && summary.voters.len() == placed.nodes.len()
             && self.has_all_voters(placed);
-        // A damaged only copy's first learner gets its vote with the second, which only the next move brings.
-        let has_copy = |node| {
-            node == cx.view.node || self.learners().any(|id| id.node() == node && self.is_well(id, cx))
-        };
-        let awaits_third_node = self.is_damaged_only_copy()
-            && placed.nodes.len() < REPLICAS
-            && placed.nodes.contains(&cx.view.node.0)
-            && placed.node_ids().all(has_copy);
         let is_over = summary.moved_version == placed.moved_version
             && !summary.is_exchanging()
-            && (has_just_its_voters || awaits_third_node)
+            && has_just_its_voters
             && self.voters().all(knows);
-        is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version })
+        let keeps_old_copies = placed.leaving.iter().any(|&node| self.may_have_last_copy(NodeId(node), cx));
+        is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version, keeps_old_copies })
     }
 }

@@ -10,6 +10,7 @@ mod lag;
 mod lease;
 mod log_only;
 mod members;
+mod message_repair;
 mod recovery;
 mod repair;
 mod room;
@@ -25,6 +26,7 @@ use raft::eraftpb::MessageType;
 use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role, replica_status::Service};
 use runnel_proto::{NodeId, ShardId};
 
+pub use message_repair::RepairProgress;
 pub use recovery::Replay;
 
 use crate::config::{Instant, TICK};
@@ -43,6 +45,7 @@ use election::{PreVoteRequest, Vigil};
 use followers::Followers;
 use lag::ApplyLag;
 use lease::Leases;
+use message_repair::MessageRepair;
 use repair::Repair;
 use room::Demand;
 use transfer::Transfer;
@@ -69,6 +72,7 @@ pub struct Shard {
     /// What the log says of this replica, which is written again when it no longer holds.
     noted: Identity,
     repair: Repair,
+    message_repair: MessageRepair,
     vigil: Vigil,
     /// The last request for a pre-vote, if it came while this replica still trusted its leader.
     pre_vote_request: Option<PreVoteRequest>,
@@ -138,6 +142,7 @@ impl Shard {
             leader: None,
             noted: Identity::default(),
             repair: Repair::default(),
+            message_repair: MessageRepair::default(),
             vigil: Vigil::default(),
             pre_vote_request: None,
             leases: Leases::new(cx.now),

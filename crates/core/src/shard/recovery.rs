@@ -5,6 +5,7 @@ use runnel_proto::ShardId;
 
 use super::Shard;
 use super::lease::Leases;
+use super::message_repair::MessageRepair;
 use crate::StartError;
 use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::context::Context;
@@ -99,6 +100,7 @@ impl Shard {
         let distrusted = |why| Err(StartError::Distrusted(format!("shard {shard}{why}")));
         let lost =
             replay.lost_checkpoint(&identity).filter(|_| saved.is_none() && identity.discarded.is_none());
+        let missing_messages = saved.as_ref().map_or(0, |saved| saved.missing_messages);
         let mut state = match saved {
             Some(saved) => State::restore(saved, cx.local.random()).map_err(unreadable)?,
             None if let Some(checkpoint) = lost => State::placeholder(space, checkpoint, cx.local.random()),
@@ -156,9 +158,10 @@ impl Shard {
             members_changed_at: identity.members_changed_at.max(state.summary.members_changed_at),
             leases: Leases::after_restart(cx.now),
             discarded: identity.discarded,
+            message_repair: MessageRepair::new(missing_messages),
             ..Shard::new(shard, consensus, state, cx)
         };
-        if identity.is_repairing || identity.is_passing_on_damaged_copy || lost.is_some() {
+        if identity.is_repairing || lost.is_some() {
             replica.mark_damaged(cx);
         }
         Ok(replica)
@@ -174,7 +177,6 @@ impl Shard {
             term,
             vote,
             is_repairing: self.is_repairing(),
-            is_passing_on_damaged_copy: self.is_passing_on_damaged_copy(),
             is_saved: self.state.saved_index() != 0 || self.has_lost_checkpoint(),
             members_changed_at: self.members_changed_at,
             discarded: self.discarded,
@@ -215,7 +217,7 @@ mod tests {
         let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
         let mut fixture = Fixture::new(NodeId(2), cluster, Instant::ZERO);
         let sessions = vec![(crate::ids::SessionId(1), Bytes::from_static(&[0xff]))];
-        let saved = Saved { space: SpaceId(1), summary: Summary::default(), sessions };
+        let saved = Saved { space: SpaceId(1), summary: Summary::default(), sessions, missing_messages: 0 };
         let recovered =
             Shard::recover(Identity::default(), Some(saved), Replay::default(), &mut fixture.context());
         assert!(matches!(recovered, Err(StartError::Unreadable(_))));
@@ -268,7 +270,7 @@ mod tests {
             members_changed_at: 5,
             ..Identity::default()
         };
-        let saved = Saved { space, summary, sessions: Vec::new() };
+        let saved = Saved { space, summary, sessions: Vec::new(), missing_messages: 0 };
         let mut replica =
             Shard::recover(identity, Some(saved), Replay::default(), &mut fixture.context()).unwrap();
 

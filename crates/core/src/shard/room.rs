@@ -164,7 +164,7 @@ impl Shard {
             is_needed: self.followers.needs_all_voters,
             is_stopped: self.followers.is_stopped,
             is_relied_on: self.relies_on(to),
-            on_all_others: self.on_all_but(to),
+            on_all_others: self.on_all_but(to, cx),
             log_base: log.base(),
         }
     }
@@ -172,11 +172,12 @@ impl Shard {
     /// The newest committed entry that every voter but `follower` has in a copy of the shard, if this leader knows.
     /// No commit has counted on a learner, so for one it is just the newest committed entry. Otherwise a learner that
     /// needs a second transfer could not make room for it while a voter is down, and would never replace that voter.
-    fn on_all_but(&self, follower: ReplicaId) -> Option<LogEnd> {
+    fn on_all_but(&self, follower: ReplicaId, cx: ReadContext) -> Option<LogEnd> {
         let summary = &self.state.summary;
         let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
         let is_learner = summary.learners.contains(&follower.0) && !summary.is_exchanging();
-        if self.repair.is_damaged || !is_redundant && summary.voters.contains(&follower.0) {
+        let is_needed_for_repair = self.repair.is_damaged || self.may_have_last_copy(follower.node(), cx);
+        if is_needed_for_repair || !is_redundant && summary.voters.contains(&follower.0) {
             return Some(LogEnd::default());
         }
         let mut index = summary.index.min(self.consensus.last_durable());
@@ -345,7 +346,7 @@ impl Shard {
         let (leader, vote) = (self.consensus.leader(), self.consensus.vote());
         self.consensus = Consensus::new(self.id(), log, vote, state.summary.index, &state.summary);
         (self.state, self.discarded) = (state, Some(end));
-        (self.transfer, self.members_changed_at) = Default::default();
+        (self.transfer, self.members_changed_at, self.message_repair) = Default::default();
         if let Some(leader) = leader {
             self.consensus.follow(leader, vote.term, 0);
         }
@@ -496,7 +497,7 @@ mod tests {
                 };
                 replica.follower_reported(NodeId(node), report, None, &mut fixture.context());
             }
-            [1, 2].map(|node| replica.on_all_but(founder(node)).map(|entry| entry.index))
+            [1, 2].map(|node| replica.on_all_but(founder(node), fixture.read()).map(|entry| entry.index))
         };
         assert_eq!(limits_after_reports(false), [Some(3), Some(6)]);
         assert_eq!(limits_after_reports(true), [Some(0), Some(0)], "a log without a copy counts as a copy");
@@ -531,8 +532,8 @@ mod tests {
 
         let learner = ReplicaId::fresh(NodeId(4), 9);
         replica.state.summary.learners.push(learner.0);
-        assert_eq!(replica.on_all_but(founder(1)), None, "node 2 has been heard from");
-        assert_eq!(replica.on_all_but(learner).map(|entry| entry.index), Some(6));
+        assert_eq!(replica.on_all_but(founder(1), fixture.read()), None, "node 2 has been heard from");
+        assert_eq!(replica.on_all_but(learner, fixture.read()).map(|entry| entry.index), Some(6));
     }
 
     /// An offer to node 3 of the entries after 4, which all have the term `term`.

@@ -28,6 +28,7 @@ const TIMERS: &[Timer] = &[
     Timer { due: Shard::role_due, fire: Shard::review_role },
     Timer { due: |it, _| Due::review(!it.transfer.is_absent()), fire: Shard::tend_transfer },
     Timer { due: |_, _| Due::AnyTick, fire: Shard::tend_log_only },
+    Timer { due: |_, _| Due::AnyTick, fire: Shard::tend_message_repair },
     Timer {
         due: |it, _| Due::review(it.has_unapplied() || it.has_batch()),
         fire: |it, cx| it.sample_progress(cx.now),

@@ -11,6 +11,7 @@ use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
 use super::Shard;
+use super::message_repair::MessageRepair;
 use crate::codec::Malformed;
 use crate::config::{Instant, SILENCE};
 use crate::consensus::Vote;
@@ -28,7 +29,7 @@ const MAX_PULLS: usize = 4;
 /// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.
-pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Transfer {
@@ -151,7 +152,8 @@ impl Shard {
     pub(super) fn tend_transfer(&mut self, cx: &mut Context) {
         let (room, size) = (self.room_for_transfer(cx.read()), self.current_bytes(cx.read()));
         let (now, expected_bytes) = (cx.now, self.expected_bytes());
-        let must_save = self.transfer.has_source() && self.has_unsaved_messages_to_keep();
+        // The store puts this replica's own messages in the place of any tombstones, but only those of a checkpoint.
+        let must_save = self.transfer.has_source() && self.has_unsaved_entries();
         if must_save && self.state.has_changes() {
             cx.out.emit(NodeEvent::CheckpointWanted);
         }
@@ -217,14 +219,14 @@ impl Shard {
 
     /// Whether another node may copy this replica's last checkpoint.
     pub fn can_export(&self) -> bool {
-        self.state.saved_index() != 0 && (!self.repair.is_damaged || self.is_damaged_only_copy())
+        self.state.saved_index() != 0 && !self.repair.is_damaged
     }
 
     pub fn chunk_arrived(&mut self, chunk: Chunk, cx: &mut Context) {
         let is_next = |pull: &&mut Pull| {
             (pull.id, pull.chunk) == (chunk.transfer, chunk.number) && pull.importing.is_none()
         };
-        let may_have_last_copy = self.is_learner_beside_damage();
+        let may_have_last_copy = !self.has_vote() && !self.repair.is_damaged;
         let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
@@ -263,10 +265,10 @@ impl Shard {
             return;
         }
         self.transfer = Transfer::default();
-        match result
-            .and_then(|saved| State::restore(saved.expect("it was the last chunk"), cx.local.random()))
+        let saved = result.map(|saved| saved.expect("it was the last chunk"));
+        match saved.and_then(|saved| Ok((saved.missing_messages, State::restore(saved, cx.local.random())?)))
         {
-            Ok(state) => self.install(state, cx),
+            Ok((missing_messages, state)) => self.install(state, missing_messages, cx),
             Err(_) if cx.view.health.nearly_full => {
                 tracing::warn!(
                     shard = self.shard.0,
@@ -280,7 +282,7 @@ impl Shard {
         }
     }
 
-    fn install(&mut self, state: State, cx: &mut Context) {
+    fn install(&mut self, state: State, missing_messages: u64, cx: &mut Context) {
         let (index, term) = (state.summary.index, state.summary.term);
         let has_good_copy = self.has_copy() && !self.repair.is_damaged;
         if has_good_copy && index <= self.consensus.committed() || self.consensus.leads() {
@@ -299,6 +301,7 @@ impl Shard {
             let same_term = vote.term == self.consensus.term();
             self.consensus = self.consensus.after_transfer(vote, &state.summary);
             self.repair.finish();
+            self.message_repair = MessageRepair::new(missing_messages);
             (self.state, self.discarded, self.demand.underestimate) = (state, None, 0);
             if let Some(leader) = leader.filter(|_| same_term) {
                 self.consensus.follow(leader, vote.term, 0);

@@ -12,6 +12,9 @@ use crate::storage::{Done, JobId, Missing};
 impl Worker {
     /// Passes a result to the shard that awaits it. Gives back any news that is for the node itself.
     pub fn handle_done(&mut self, done: Done, view: &NodeView, now: Instant) -> Option<Done> {
+        if let Done::Read(job, _) = done {
+            self.unrepaired_reads.forget(job);
+        }
         let (shards, mut cx) = self.split(view, now);
         match done {
             Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => return Some(done),
@@ -29,17 +32,41 @@ impl Worker {
             Done::Read(job, result) => {
                 let (shard, _) = finish(cx.local, job);
                 let replica = shards.touch(shard)?;
-                let is_lost = matches!(result, Err(Missing::Lost));
+                let missing = result.as_ref().err().copied();
                 let stranded =
                     replica.leading(&mut cx).and_then(|mut leading| leading.read_done(job, result));
                 if let Some(stranded) = stranded {
-                    if !is_lost {
-                        replica.found_damage("a message that is held can't be read", &mut cx);
+                    if !matches!(missing, Some(Missing::Lost | Missing::OutOfReach)) {
+                        replica.found_damage("a message that is held can't be found", &mut cx);
                     }
-                    // A replica that can be repaired has resigned, which sends its clients to the next leader.
-                    if let Some(mut leading) = replica.leading(&mut cx) {
-                        leading.give_up(stranded);
+                    // A replica that can be replaced has resigned, which sends its clients to the next leader.
+                    match replica.leading(&mut cx) {
+                        Some(mut leading) if missing == Some(Missing::OutOfReach) => {
+                            leading.await_repair(stranded)
+                        }
+                        Some(mut leading) => leading.give_up(stranded),
+                        None => {}
                     }
+                }
+            }
+            Done::Unrepaired(id, job) => self.read_unrepaired(id, job, view, now),
+            Done::DamagedMessages(space) => {
+                if let Some(replica) = shard_of(shards, space).and_then(|shard| shards.touch(shard)) {
+                    replica.messages_damaged(&mut cx);
+                }
+            }
+            Done::Repaired(job, result) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(replica) = shards.touch(shard) {
+                    replica.repair_job_done(job, result, &mut cx);
+                }
+                self.review_unrepaired_reads(view, now);
+            }
+            Done::Copies(job, copies) => {
+                if let (shard, Purpose::Copies(request)) = finish(cx.local, job)
+                    && let Some(replica) = shards.touch(shard)
+                {
+                    replica.give_copies(request, copies, &mut cx);
                 }
             }
             Done::Measured(job, extent) => {

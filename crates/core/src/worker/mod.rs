@@ -8,12 +8,14 @@ mod clients;
 mod disk;
 mod peers;
 mod shards;
+mod unrepaired_reads;
 
 use std::collections::BTreeMap;
 
 use runnel_proto::ShardId;
 
 pub use shards::Shards;
+use unrepaired_reads::UnrepairedReads;
 
 use crate::config::{Config, Instant};
 use crate::context::{Context, Local, NodeView, Outbox, Quotas, ReadContext, Turn};
@@ -38,6 +40,7 @@ pub struct Worker {
     has_chore: Vec<bool>,
     /// The [`Shard::next_deadline`] of each shard that has one.
     deadlines: BTreeMap<ShardId, Instant>,
+    unrepaired_reads: UnrepairedReads,
 }
 
 const _: () = crate::assert_send::<Worker>();
@@ -71,6 +74,7 @@ impl Worker {
             syncing: Vec::new(),
             has_chore: Vec::new(),
             deadlines: BTreeMap::new(),
+            unrepaired_reads: UnrepairedReads::default(),
         }
     }
 
@@ -175,6 +179,7 @@ impl Worker {
 
     /// Fires every shard's timers. Gives the first moment at which one will give up on a leader that stays silent.
     pub fn tick(&mut self, tick: Tick, view: &NodeView, now: Instant) -> Option<Instant> {
+        self.review_unrepaired_reads(view, now);
         let (shards, mut cx) = self.split(view, now);
         shards.touch_all(|replica: &mut Shard| {
             replica.state.table.eviction = tick.eviction;

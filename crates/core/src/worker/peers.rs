@@ -5,7 +5,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::Worker;
 use crate::config::Instant;
 use crate::context::{Context, NodeView};
-use crate::peer::{Chunk, Kind};
+use crate::peer::{Chunk, Kind, MessageCopies};
 use crate::shard::Shard;
 use crate::storage::{Export, Job};
 
@@ -33,7 +33,22 @@ impl Worker {
                     replica.chunk_arrived(chunk, &mut cx);
                 }
             }
-            Kind::Pull(pull) => pull_arrived(shards.get_mut(ShardId(pull.shard)), from, pull, &mut cx),
+            Kind::Pull(pull) => pull_arrived(shards.get(ShardId(pull.shard)), from, pull, &mut cx),
+            Kind::Wanted(wanted) => match shards.touch(ShardId(wanted.shard)) {
+                Some(replica) => replica.copies_wanted(from, wanted, &mut cx),
+                None => {
+                    let (shard, id, cluster_version) = (wanted.shard, wanted.id, view.cluster.version);
+                    cx.send(
+                        from,
+                        Kind::Found(MessageCopies { shard, id, cluster_version, ..Default::default() }),
+                    );
+                }
+            },
+            Kind::Found(found) => {
+                if let Some(replica) = shards.touch(ShardId(found.shard)) {
+                    replica.copies_found(from, found, &mut cx);
+                }
+            }
             Kind::Mark(_) | Kind::Beat(_) | Kind::Time(_) | Kind::Cluster(_) | Kind::Join(_) => {
                 unreachable!("the node takes what concerns no shard")
             }
@@ -41,16 +56,16 @@ impl Worker {
     }
 }
 
-fn pull_arrived(replica: Option<&mut Shard>, from: NodeId, pull: Chunk, cx: &mut Context) {
+fn pull_arrived(replica: Option<&Shard>, from: NodeId, pull: Chunk, cx: &mut Context) {
     let Chunk { shard, transfer, number, .. } = pull;
-    match replica.filter(|replica| replica.can_export_to(from, cx.read())) {
+    match replica.filter(|replica| replica.can_export()) {
         Some(replica) => {
-            replica.note_pull(from, number, cx.now);
             let Some(job) = cx.local.jobs.expect_export(replica.shard, from, transfer, number) else {
                 return;
             };
-            let (space, is_only_copy) = (replica.state.space, replica.is_damaged_only_copy());
-            cx.local.jobs.push(Job::Export(job, Export { space, transfer, chunk: number, is_only_copy }));
+            cx.local
+                .jobs
+                .push(Job::Export(job, Export { space: replica.state.space, transfer, chunk: number }));
         }
         None => cx.send(from, Kind::Chunk(Chunk { shard, transfer, number, ..Chunk::default() })),
     }

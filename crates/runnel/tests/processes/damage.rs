@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use runnel_bench::cluster::{Options, disk};
-use runnel_client::{Client, NodeId, NodeState};
+use runnel_client::{Client, NodeId, NodeState, Start};
 
 use crate::harness::isolation::{Namespaces, isolated};
 use crate::harness::*;
@@ -51,7 +51,10 @@ async fn until_repaired(cluster: &Cluster) {
     until("the node has found the damage and repaired it", async || {
         // It does not answer while it replaces its index.
         let status = cluster.builder().node_status(&cluster.address(DAMAGED).to_string()).await;
-        status.is_ok_and(|it| it.counters["damaged_replicas"] > 0 && it.state() == NodeState::Serving)
+        status.is_ok_and(|it| {
+            let has_found_it = it.counters["damaged_replicas"] + it.counters["repaired_messages"] > 0;
+            has_found_it && it.counters["missing_messages"] == 0 && it.state() == NodeState::Serving
+        })
     })
     .await;
 }
@@ -71,6 +74,49 @@ fn flip_bit(path: &Path, offset: u64) -> std::io::Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flipped_bit_in_a_message_is_repaired_while_another_node_is_dead() {
     repairs_while_a_node_is_dead(|_| {}, |_, segment, offset| flip_bit(segment, offset).unwrap()).await;
+}
+
+/// The third replica is so far behind that it needs a transfer, which brings it a tombstone.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_only_a_lagging_replica_has_intact_comes_back_to_all() {
+    let mut cluster = Cluster::start(3);
+    let (client, body) = (cluster.client().await, random_body(100));
+    client.send("chat", body.clone()).await.unwrap();
+    let pass_checkpoints = async |cluster: &Cluster, nodes: &[NodeId]| {
+        let count = async |node: NodeId| cluster.status(node).await.counters["checkpoints"];
+        let mut before = Vec::new();
+        for &node in nodes {
+            before.push((node, count(node).await));
+        }
+        for (node, before) in before {
+            until("a node has taken two checkpoints", async || {
+                client.send("chat", random_body(100_000)).await.unwrap();
+                count(node).await >= before + 2
+            })
+            .await;
+        }
+    };
+    until("the third node has the message", async || cluster.find_in_log(DEAD, &body).is_some()).await;
+    pass_checkpoints(&cluster, &[DEAD]).await;
+    cluster.kill(DEAD).unwrap();
+    client.send("chat", "missed").await.unwrap();
+    pass_checkpoints(&cluster, &[GOOD, DAMAGED]).await;
+    // A start forgets the log before the last checkpoint.
+    for node in [GOOD, DAMAGED] {
+        cluster.kill(node).unwrap();
+        let (segment, offset) = cluster.find_in_log(node, &body).unwrap();
+        flip_bit(&segment, offset).unwrap();
+    }
+    cluster.start_all();
+
+    until("the third node has a new copy", async || cluster.status(DEAD).await.counters["transfers"] > 0)
+        .await;
+    for node in [GOOD, DAMAGED, DEAD] {
+        let read = async || client.read("chat", Start::Oldest, 1).await.unwrap();
+        cluster.led_by(node, async || assert_eq!(read().await.messages[0].body, body)).await;
+        let counters = cluster.status(node).await.counters;
+        assert_eq!((counters["missing_messages"], counters["damaged_replicas"]), (0, 0));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

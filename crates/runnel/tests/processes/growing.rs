@@ -202,12 +202,13 @@ async fn an_only_copy_with_a_damaged_message_gets_three_copies_which_all_refuse_
     let mut hold = client.attach("chat").await.unwrap();
     assert_eq!(next(&mut hold).await.body, bodies[2]);
     for node in cluster.others(first) {
-        assert_eq!(cluster.status(node).await.counters["damaged_replicas"], 0);
+        let counters = cluster.status(node).await.counters;
+        assert_eq!((counters["damaged_replicas"], counters["missing_messages"]), (0, 1));
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_only_copy_is_not_repaired_before_two_others_can_elect_a_leader() {
+async fn a_damaged_only_copy_gets_a_second_voter_and_goes_on_serving() {
     let mut cluster = Cluster::start(1);
     let (client, first, body) = (cluster.client().await, NodeId(1), random_body(100));
     client.send("chat", body.clone()).await.unwrap();
@@ -235,7 +236,8 @@ async fn a_damaged_only_copy_is_not_repaired_before_two_others_can_elect_a_leade
         client.send("chat", "more").await.unwrap();
         tokio::time::sleep(QUIET).await;
         let replicas = cluster.status(first).await.replicas;
-        assert_eq!(replicas.iter().filter(|it| it.shard != 0 && it.voters.len() == 1).count(), 1);
+        assert!(replicas.iter().all(|it| it.shard == 0 || it.voters.len() == 2), "{replicas:?}");
+        assert_eq!(cluster.status(first).await.counters["missing_messages"], 1);
     }
 
     cluster.join().await;

@@ -26,6 +26,11 @@ impl Spaces {
         self.owners.get(&space).copied()
     }
 
+    /// The space that a shard's replica has now.
+    pub fn newest_of(&self, shard: ShardId) -> Option<SpaceId> {
+        self.owners.iter().filter(|(_, owner)| owner.0 == shard).map(|(&space, _)| space).max()
+    }
+
     pub fn imported(&mut self, space: SpaceId, index: u64) {
         self.imported.insert(space, index);
     }

@@ -1,6 +1,6 @@
 //! A process's disk threads. Each piece of work takes effect at one moment and is reported at a later
 //! one, so results overtake each other as they do between threads. Only syncs keep their order, and
-//! checkpoints and imports theirs.
+//! checkpoints, imports and repairs theirs.
 
 use std::time::Duration;
 
@@ -43,8 +43,12 @@ impl World {
 
     /// The size of a running node's index.
     pub fn index_bytes(&self, id: NodeId) -> Option<u64> {
+        self.store_counter(id, "held_index_bytes")
+    }
+
+    pub(crate) fn store_counter(&self, id: NodeId, wanted: &str) -> Option<u64> {
         let counters = self.process(id)?.storage.store.counters();
-        counters.into_iter().find(|(name, _)| *name == "held_index_bytes").map(|(_, bytes)| bytes)
+        counters.into_iter().find(|(name, _)| *name == wanted).map(|(_, count)| count)
     }
 
     pub(super) fn begin_chores(&mut self, id: NodeId) {
@@ -80,7 +84,7 @@ impl World {
         }
         for job in jobs {
             match job {
-                Job::Checkpoint(_) | Job::Import(..) => storage.writes.push_back(job),
+                Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => storage.writes.push_back(job),
                 _ => events.push(DiskEvent::Read(job)),
             }
         }
@@ -130,7 +134,12 @@ impl World {
         match &done {
             Done::NearlyFull(true) => self.coverage.reach("disks_nearly_full"),
             Done::Damaged(_, why) => self.assert_bad(id, why),
+            Done::DamagedMessages(_) => self.assert_bad(id, "a message is damaged"),
+            Done::Unrepaired(..) => self.coverage.reach("reads_awaiting_a_repair"),
             Done::Imported(_, Ok(Some(saved))) => {
+                if saved.missing_messages > 0 {
+                    self.coverage.reach("tombstones_transferred");
+                }
                 storage(self.node(id)).spaces.imported(saved.space, saved.summary.index)
             }
             _ => {}

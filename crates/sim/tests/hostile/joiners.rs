@@ -33,7 +33,7 @@ prop_compose! {
     /// Of a node that does not claim to serve, or to have heard of this one's disk.
     fn beat()(
         (cluster_version, witnessed_version, needed, close) in (number(), number(), any::<bool>(), any::<bool>()),
-        moved in vec((small_number(), number()).prop_map(|(shard, version)| Moved { shard, version }), 0..3),
+        moved in vec((small_number(), number()).prop_map(|(shard, version)| Moved { shard, version, keeps_old_copies: version % 3 == 0 }), 0..3),
         reports in vec((small_number(), number(), number()), 0..3),
     ) -> Beat {
         let report = |(shard, replica, members_known_at)| Report { shard, replica, members_known_at, ..Report::default() };

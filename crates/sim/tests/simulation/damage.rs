@@ -1,8 +1,7 @@
-//! One replica is damaged while another is down. It is repaired from the third if that is safe, and otherwise waits.
+//! One replica's index is damaged while another is down. It is repaired from the third if that is safe, and otherwise waits.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use runnel_client::{NodeId, NodeState};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_sim::{ClientId, Damage, Setup, World};
@@ -10,7 +9,15 @@ use runnel_sim::{ClientId, Damage, Setup, World};
 use crate::cast::*;
 use crate::disk_space::{DISK, leave_behind, play_crowded};
 
-const HARMS: [Damage; 3] = [Damage::Flip, Damage::BadSector, Damage::Index];
+#[derive(Clone, Copy)]
+enum Harm {
+    /// The node starts again without its index.
+    WholeIndex,
+    /// The replica stays as it is until it has been replaced.
+    OneReplica,
+}
+
+const HARMS: [Harm; 2] = [Harm::WholeIndex, Harm::OneReplica];
 
 /// Three nodes that take a checkpoint only at their start, and when a damaged replica asks for one.
 fn without_checkpoints(seed: u64) -> Setup {
@@ -19,17 +26,16 @@ fn without_checkpoints(seed: u64) -> Setup {
     setup
 }
 
-/// Sends a message, and gives its body once every node has long had it.
-fn old_body(world: &mut World, client: ClientId) -> Bytes {
-    let body = world.stored_body(client, &chat());
+/// Sends a message, and waits until every node has long had it.
+fn send_old(world: &mut World, client: ClientId) {
+    world.stored_body(client, &chat());
     world.run_for(seconds(2));
-    body
 }
 
-fn harm(world: &mut World, node: NodeId, body: &[u8], damage: Damage) {
-    assert!(match damage {
-        Damage::Index => world.damage(node, damage),
-        _ => world.damage_body(node, body, damage),
+fn harm(world: &mut World, node: NodeId, harm: Harm) {
+    assert!(match harm {
+        Harm::WholeIndex => world.damage(node, Damage::Index),
+        Harm::OneReplica => world.doubt_records(node, SHARD),
     });
 }
 
@@ -61,9 +67,9 @@ fn join_the_others(world: &mut World) {
 fn a_damaged_leader_or_follower_is_repaired_while_the_third_node_is_down() {
     for (damaged, damage) in [A, B].into_iter().flat_map(|node| HARMS.map(|damage| (node, damage))) {
         play_so_often(5, with_short_memory, |world, client| {
-            let body = old_body(world, client);
+            send_old(world, client);
             world.kill(C);
-            harm(world, damaged, &body, damage);
+            harm(world, damaged, damage);
             await_damage(world, damaged);
             assert!(world.replica(damaged, SHARD).unwrap().term > 1, "it has forgotten its term");
             await_repair(world, damaged);
@@ -83,10 +89,10 @@ fn a_shard_goes_on_serving_while_its_only_follower_is_repaired() {
         setup
     };
     play_on(in_many_chunks, |world, client| {
-        let body = old_body(world, client);
+        send_old(world, client);
         (0..200).for_each(|_| _ = world.sent(client));
         world.kill(C);
-        harm(world, B, &body, Damage::Flip);
+        harm(world, B, Harm::OneReplica);
         await_damage(world, B);
         let mut sends = 0;
         while repair(world, B) != Repair::None {
@@ -102,7 +108,7 @@ fn a_shard_goes_on_serving_while_its_only_follower_is_repaired() {
 #[test]
 fn a_repair_keeps_the_entries_that_only_the_damaged_replica_and_the_absent_one_have() {
     play_on(without_checkpoints, |world, client| {
-        old_body(world, client);
+        send_old(world, client);
         world.cut(A, C);
         let acknowledged = world.sent(client);
         kill_a_and_part_the_others(world);
@@ -120,10 +126,10 @@ fn a_damaged_replica_waits_if_the_other_lacks_an_entry_that_it_has_applied_also_
     for damage in HARMS {
         play_so_often(5, with_short_memory, |world, client| {
             world.cut(A, C);
-            let body = old_body(world, client);
+            send_old(world, client);
             let acknowledged = world.last(client);
             kill_a_and_part_the_others(world);
-            harm(world, B, &body, damage);
+            harm(world, B, damage);
             await_damage(world, B);
             join_the_others(world);
 
@@ -153,7 +159,7 @@ fn a_damaged_replica_waits_if_the_other_lacks_an_entry_that_it_has_applied_also_
 #[test]
 fn a_replica_that_does_not_know_an_entry_to_be_committed_learns_it_from_the_damaged_one() {
     play_on(with_short_memory, |world, client| {
-        let body = old_body(world, client);
+        send_old(world, client);
         let before = world.replica(C, SHARD).unwrap().last_index;
         world.cut(B, A);
         world.cut(C, A);
@@ -170,7 +176,7 @@ fn a_replica_that_does_not_know_an_entry_to_be_committed_learns_it_from_the_dama
         kill_a_and_part_the_others(world);
         assert_eq!(world.replica(C, SHARD).unwrap().applied_index, before);
 
-        harm(world, B, &body, Damage::Flip);
+        harm(world, B, Harm::OneReplica);
         await_damage(world, B);
         join_the_others(world);
         await_repair(world, B);
@@ -185,11 +191,11 @@ fn a_damaged_copy_that_leaves_no_room_for_a_good_one_is_discarded_but_not_while_
         |it| it,
         |world, crowd| {
             let client = world.add_client();
-            let body = old_body(world, client);
+            send_old(world, client);
             crowd.send(world, DISK * 6 / 10);
             world.kill(B);
             crowd.watch.run_for(world, seconds(2));
-            harm(world, C, &body, Damage::Flip);
+            harm(world, C, Harm::OneReplica);
             crowd.watch.run_until(world, ("the damage is found", seconds(60)), |it, _| {
                 repair(it, C) != Repair::None
             });
@@ -212,11 +218,11 @@ fn a_full_replica_keeps_its_copy_beside_a_damaged_one() {
         |it| it,
         |world, crowd| {
             let client = world.add_client();
-            let body = old_body(world, client);
+            send_old(world, client);
             crowd.send(world, DISK * 6 / 10);
             // B needs a transfer for which it has no room, and C has no room for its repair.
             leave_behind(world, crowd, B);
-            harm(world, C, &body, Damage::Flip);
+            harm(world, C, Harm::OneReplica);
             world.kill(B);
             world.run_until("the damage is found", seconds(60), |world| repair(world, C) != Repair::None);
             world.start(B);
@@ -232,7 +238,7 @@ fn damage_to_the_last_batch_loses_no_acknowledged_message_although_no_witness_re
     for harm in [World::damage_body, World::damage_header] {
         for (damaged, damage) in [A, B].into_iter().flat_map(|node| harms.map(|damage| (node, damage))) {
             play_so_often(2, without_checkpoints, |world, client| {
-                old_body(world, client);
+                send_old(world, client);
                 world.cut(A, C);
                 let body = world.stored_body(client, &chat());
                 [A, B, C].into_iter().for_each(|node| world.cut_power(node));

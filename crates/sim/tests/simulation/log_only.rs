@@ -6,7 +6,7 @@ use std::time::Duration;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Code, NodeId, Position, ShardId};
 use runnel_proto::wire::replica_status::Repair;
-use runnel_sim::{ClientId, Crowd, Damage, HoldId, Subject, World};
+use runnel_sim::{ClientId, Crowd, HoldId, Subject, World};
 
 use crate::cast::*;
 use crate::disk_space::{DISK, RESERVE, play_crowded};
@@ -102,8 +102,6 @@ fn what_only_the_leader_and_a_log_only_replica_have_outlives_the_leaders_disk() 
 #[test]
 fn a_damaged_leader_makes_way_for_a_voter_that_only_the_log_only_replica_can_bring_up_to_date() {
     play(|world, crowd| {
-        let client = world.add_client();
-        let body = world.stored_body(client, &Subject::new("default", "old"));
         let mut reader = until_log_only(world, crowd, B);
         (0..5).for_each(|_| reader.commit_one(world));
         // After a checkpoint and a restart, A's log no longer reaches back to B's.
@@ -111,7 +109,7 @@ fn a_damaged_leader_makes_way_for_a_voter_that_only_the_log_only_replica_can_bri
         world.kill(A);
         world.start(A);
         reader.commit_one(world);
-        assert!(world.damage_body(A, &body, Damage::Flip));
+        assert!(world.doubt_records(A, SHARD));
         let is_repairing = |world: &World| world.replica(A, SHARD).unwrap().repair() != Repair::None;
         world.run_until("the damage is found", seconds(60), |world| is_repairing(world));
 

@@ -19,6 +19,7 @@ mod leaps;
 mod lease_conditions;
 mod log_only;
 mod members;
+mod message_repair;
 mod old_news;
 mod pipelines;
 mod pools;

@@ -56,6 +56,8 @@ struct State {
     capacity: u64,
     /// How many times a file or the names have been synced.
     syncs: u64,
+    /// No sector can be read, of any file.
+    fails_reads: bool,
 }
 
 impl State {
@@ -101,6 +103,7 @@ impl MemoryDisk {
                 renames,
                 capacity: u64::MAX,
                 syncs: 0,
+                fails_reads: false,
             })),
         }
     }
@@ -124,6 +127,7 @@ impl MemoryDisk {
             renames: state.renames.iter().map(|(file, name)| (copy(file), name.clone())).collect(),
             capacity: state.capacity,
             syncs: state.syncs,
+            fails_reads: state.fails_reads,
         };
         MemoryDisk { fuse, state: Arc::new(Mutex::new(state)) }
     }
@@ -162,6 +166,15 @@ impl MemoryDisk {
     pub fn spoil_sector(&self, name: &str, offset: u64) {
         let file = self.state.lock().find(name).expect("the file to damage exists");
         file.lock().bad.insert(offset as usize / SECTOR_BYTES);
+    }
+
+    pub fn spoil_all_sectors(&self) {
+        self.state.lock().fails_reads = true;
+    }
+
+    pub fn mend_sectors(&self) {
+        self.state.lock().fails_reads = false;
+        self.state.lock().names.values().for_each(|file| file.lock().bad.clear());
     }
 
     pub fn has_bad_sector(&self) -> bool {
@@ -244,9 +257,10 @@ struct MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let fails_reads = self.disk.state.lock().fails_reads;
         let data = self.data.lock();
         let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
-        if data.bad.range(sectors).next().is_some() {
+        if fails_reads || data.bad.range(sectors).next().is_some() {
             return Err(rustix::io::Errno::IO.into());
         }
         let bytes = data.visible.get(offset as usize..offset as usize + buffer.len());

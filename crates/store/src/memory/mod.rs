@@ -117,6 +117,16 @@ impl Drive {
         self.disk.spoil_sector(file, offset);
     }
 
+    /// Makes every read of any segment fail with `EIO`, also of those that are yet to be written.
+    pub fn spoil_all_sectors(&self) {
+        self.disk.spoil_all_sectors();
+    }
+
+    /// Makes all sectors readable again.
+    pub fn mend_sectors(&self) {
+        self.disk.mend_sectors();
+    }
+
     /// Whether any file still has a sector that [`Drive::spoil_sector`] has spoilt.
     pub fn has_bad_sector(&self) -> bool {
         self.disk.has_bad_sector()

@@ -1,7 +1,7 @@
 //! Decides whether a segment is worth emptying now, and if not, when to look again.
 //!
-//! These are only guesses about cost. What is dropped is decided by [`survivor`], and by
-//! [`Fate::Gone`], and by nothing else.
+//! These are only guesses about cost. What is dropped is decided by [`is_survivor`], by [`Fate::Gone`] and, for
+//! damaged bytes, by [`crate::repair::suspect_those_held`].
 
 use runnel_core::ids::LogTime;
 use runnel_core::summary::Fate;
@@ -11,6 +11,7 @@ use crate::error::Fault;
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::{self, Verified};
+use crate::repair::Listed;
 use crate::segments::SegmentId;
 
 /// About what a moved message adds to the index. It counts as part of the message.
@@ -122,18 +123,20 @@ fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u6
         for item in items {
             let steps = (passed + cost(item)) / step - passed / step;
             passed += cost(item);
-            if steps > 0 && survivor(parts, view, label, item)?.is_some() {
-                held += steps * step;
+            if steps > 0 {
+                let is_held = match Listed::read(parts, *label, *item)? {
+                    Listed::Intact(message) => is_survivor(view, label, item, &message)?,
+                    Listed::Spoilt(_) | Listed::Gone => false,
+                };
+                held += if is_held { steps * step } else { 0 };
             }
         }
     }
     Ok(held)
 }
 
-/// Reads a message, and gives it if its record still holds it. The view must have its space.
-pub fn survivor(parts: &Parts, view: &View, label: &Label, item: &Item) -> Result<Option<Verified>, Fault> {
-    let message =
-        Verified::read(parts, label.space, item.location)?.expect("only reclaiming removes segments");
+/// Whether a message's record still holds it. The view must have its space.
+pub fn is_survivor(view: &View, label: &Label, item: &Item, message: &Verified) -> Result<bool, Fault> {
     let record = read::record(view, label.space, message.key())?.expect("a piece's fate needs its summary");
-    Ok(record.holds(item.position).then_some(message))
+    Ok(record.holds(item.position))
 }

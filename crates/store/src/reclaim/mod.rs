@@ -2,19 +2,20 @@
 //!
 //! Only segments that recovery no longer reads are touched, and they are judged by the last durable
 //! checkpoint. The survivors are copied and synced; one commit then says where they went and that
-//! the segment is not needed; only after that does its file go. Damage keeps the segment.
+//! the segment is not needed; only after that does its file go. A damaged message keeps its segment until it has been
+//! repaired or is no longer held.
 
 mod assess;
 mod gauge;
 mod sizes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use runnel_core::ids::{LogTime, SpaceId};
 use runnel_core::storage::{Done, Room, RoomWanted};
 use runnel_core::summary::Fate;
 
-use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess, survivor};
+use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess, is_survivor};
 pub use self::gauge::Gauge;
 use self::sizes::Sizes;
 use crate::catalog::Catalog;
@@ -23,6 +24,7 @@ use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::Writes;
 use crate::parts::Parts;
+use crate::repair::{self, Listed};
 use crate::segments::SegmentId;
 use crate::transfer::Exports;
 
@@ -53,6 +55,10 @@ pub struct Reclaimer {
     /// The version of the catalog that `due` was made from.
     planned: Option<u64>,
     steps: u64,
+    /// How many messages had been repaired when `evacuating` was last filled.
+    repairs: u64,
+    /// The damaged segments that are emptied at their next look, however much of them is held.
+    evacuating: BTreeSet<SegmentId>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,6 +82,7 @@ impl Reclaimer {
         self.watch_room(parts, gauge, room_wanted)?;
         let is_measuring = self.sizes.step(&parts.ledger.view())?;
         gauge.set_sizes(self.sizes.totals());
+        self.watch_repairs(parts);
         if self.due.is_empty() {
             self.plan(&parts.ledger.view().catalog);
         }
@@ -145,6 +152,16 @@ impl Reclaimer {
         Ok(())
     }
 
+    /// A read tries a repaired message's first place first, and a disk can take seconds to fail at a bad sector.
+    fn watch_repairs(&mut self, parts: &Parts) {
+        let repairs = parts.counters.repaired_messages.get();
+        if std::mem::replace(&mut self.repairs, repairs) != repairs {
+            self.evacuating = parts.segments.damaged();
+            self.reviews.retain(|segment, _| !self.evacuating.contains(segment));
+            self.planned = None;
+        }
+    }
+
     fn plan(&mut self, catalog: &Catalog) {
         if self.planned.replace(catalog.version) != Some(catalog.version) {
             let premises = catalog.summaries.iter().map(|(&space, summary)| (space, summary.topics_version));
@@ -177,17 +194,20 @@ impl Reclaimer {
         parts.counters.segments_assessed.add(1);
         let view = parts.ledger.view();
         let mut next_at = view.catalog.now();
-        let survivors =
-            assess(parts, &view, segment, self.pressure).and_then(|assessment| match assessment {
-                Assessment::Empty => {
-                    kept.close(segment);
-                    gather(parts, segment)
-                }
-                Assessment::Later(time) => {
-                    next_at = time;
-                    Ok(None)
-                }
-            });
+        let assessment = match self.evacuating.remove(&segment) {
+            true => Ok(Assessment::Empty),
+            false => assess(parts, &view, segment, self.pressure),
+        };
+        let survivors = assessment.and_then(|assessment| match assessment {
+            Assessment::Empty => {
+                kept.close(segment);
+                gather(parts, segment, &mut next_at)
+            }
+            Assessment::Later(time) => {
+                next_at = time;
+                Ok(None)
+            }
+        });
         match survivors {
             // Copying must leave room for the log, without which no checkpoint can be made.
             Ok(Some(haul))
@@ -221,9 +241,10 @@ pub fn measure_room(parts: &Parts) -> Result<Room, Error> {
     })
 }
 
-/// Reads all that is still held in a segment. `None` if some of it cannot be judged yet.
-fn gather(parts: &Parts, segment: SegmentId) -> Result<Option<Haul>, Fault> {
-    let (view, mut haul) = (parts.ledger.view(), Haul::default());
+/// Reads all that is still held in a segment. `None` if some of it cannot be judged yet, or awaits a repair. In that case
+/// `next_look` is put off.
+fn gather(parts: &Parts, segment: SegmentId, next_look: &mut LogTime) -> Result<Option<Haul>, Fault> {
+    let (view, mut haul, mut spoilt) = (parts.ledger.view(), Haul::default(), Vec::new());
     for piece in contents::pieces(&*view.index, segment.at(0)) {
         let Piece { label, items } = piece?;
         match view.catalog.fate(&label) {
@@ -232,10 +253,19 @@ fn gather(parts: &Parts, segment: SegmentId) -> Result<Option<Haul>, Fault> {
             Some(Fate::Ask | Fate::RecentUntil(_)) => {}
         }
         for item in items {
-            if let Some(message) = survivor(parts, &view, &label, &item)? {
-                haul.push(label, item.position, &message.0);
+            match Listed::read(parts, label, item)? {
+                Listed::Intact(message) if is_survivor(&view, &label, &item, &message)? => {
+                    haul.push(label, item.position, &message.0);
+                }
+                Listed::Intact(_) => {}
+                Listed::Spoilt(message) => spoilt.push(message),
+                Listed::Gone => unreachable!("only reclaiming removes segments"),
             }
         }
+    }
+    if repair::suspect_those_held(parts, spoilt)? {
+        *next_look = next_look.saturating_add(MAX_WAIT_MS);
+        return Ok(None);
     }
     Ok(Some(haul))
 }

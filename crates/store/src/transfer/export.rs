@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use runnel_core::channel::{Key, Record};
 use runnel_core::ids::{LogTime, SpaceId, TopicId};
-use runnel_core::message::{Address, Location, Stored};
+use runnel_core::message::{Address, Location};
 use runnel_core::storage::Export;
 use runnel_core::summary::Summary;
 use runnel_proto::Position;
@@ -78,7 +78,7 @@ impl Exports {
             && let Some(mut source) = progress.source.take()
         {
             let mut chunk = ChunkWriter::new(export.transfer, export.chunk);
-            match source.fill(parts, export.is_only_copy, &mut chunk)? {
+            match source.fill(parts, &mut chunk)? {
                 Filled::Chunk => progress.source = Some(source),
                 Filled::LastChunk => chunk.push(Item::End),
                 Filled::Nothing => return Ok(None),
@@ -163,7 +163,7 @@ impl Source {
         Some(Source { space, summary, index: view.index, entries, unsent_summary, channel: None })
     }
 
-    fn fill(&mut self, parts: &Parts, is_only_copy: bool, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
+    fn fill(&mut self, parts: &Parts, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
         let (mut passed_over, due) = (0, (parts.options.clock)() + CHUNK_TIME);
         loop {
             let before = chunk.bytes();
@@ -177,14 +177,8 @@ impl Source {
             } else if let Some(channel) = &mut self.channel
                 && let Some(seq) = channel.unsent.next()
             {
-                match channel.send(parts, self.space, &*self.index, seq, chunk) {
-                    Ok(true) => {}
-                    Ok(false) => return Ok(Filled::Nothing),
-                    // A disk that fails every read for a while must not have its whole shard given up.
-                    Err(Fault::Checksum(_, why)) if is_only_copy => {
-                        channel.send_tombstone(seq, self.summary.time, &why, chunk)
-                    }
-                    Err(fault) => return Err(fault),
+                if !channel.send(parts, self.space, &*self.index, self.summary.time, seq, chunk)? {
+                    return Ok(Filled::Nothing);
                 }
             } else if let Some((key, value)) = self.entries.next().transpose()? {
                 self.send_entry(&key, &value, chunk)?;
@@ -228,25 +222,20 @@ impl Source {
 }
 
 impl Channel {
-    fn send_tombstone(&self, seq: u64, time: LogTime, why: &str, chunk: &mut ChunkWriter) {
-        let (channel, position) = (String::from_utf8_lossy(&self.name), Position::new(self.life, seq));
-        tracing::error!(topic = self.topic.0, ?channel, %position, "a message is lost, unless the receiver of the shard has it: {why}");
-        let mut tombstone = Vec::new();
-        Stored::encode_tombstone(&mut tombstone, self.topic, &self.name, time);
-        chunk.push(Item::Message(seq, &tombstone));
-    }
-
-    /// Adds a message to a chunk if it is still held. Says whether the export can go on.
+    /// Adds a message of the checkpoint of `time` to a chunk if it is still held, or its tombstone if it is missing here.
+    /// Says whether the export can go on.
     fn send(
         &self,
         parts: &Parts,
         space: SpaceId,
         runs: &dyn Snapshot,
+        time: LogTime,
         seq: u64,
         chunk: &mut ChunkWriter,
     ) -> Result<bool, Fault> {
         let (key, position) = (Key { topic: self.topic, name: &self.name }, Position::new(self.life, seq));
         if let Some(message) = Finder::new(space, key, &self.tail).find(parts, runs, position)? {
+            let message = if message.stored().is_tombstone() { message.no_later_than(time) } else { message };
             chunk.push(Item::Message(seq, &message.0));
             return Ok(true);
         }

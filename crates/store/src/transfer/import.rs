@@ -15,7 +15,7 @@ use runnel_core::channel::{Key, Record};
 use runnel_core::codec::Malformed;
 use runnel_core::ids::{SpaceId, TopicId};
 use runnel_core::message::Stored;
-use runnel_core::storage::{self, Saved};
+use runnel_core::storage::{self, Remainder, Saved};
 use runnel_core::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::MAX_NAME_BYTES;
@@ -27,7 +27,7 @@ use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::{self, IndexKey, Writes};
 use crate::parts::Parts;
-use crate::read::{self, Finder, Verified};
+use crate::repair;
 
 /// So many chunks' worth share one sync and one table of the index.
 const CHUNKS_PER_COMMIT: usize = 8;
@@ -47,7 +47,7 @@ struct Import {
     channel: Option<(TopicId, Vec<u8>, Record)>,
     writes: Writes,
     haul: Haul,
-    /// Those of the present chunk. They join the haul unless this node has their messages.
+    /// Those of the present chunk. They go into the index unless this node has their messages.
     tombstones: Vec<Tombstone>,
 }
 
@@ -84,20 +84,20 @@ impl Imports {
         let mut unstored = import.haul.bytes() + import.writes.bytes() + bytes.len();
         let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
         for Tombstone { label, name, position, bytes } in std::mem::take(&mut import.tombstones) {
-            let own = match intact_message(parts, replaces, Key { topic: label.topic, name: &name }, position)
-            {
-                Ok(own) => own,
+            match repair::saved_copy(parts, replaces, Key { topic: label.topic, name: &name }, position) {
+                Ok(Ok(own)) => {
+                    unstored += own.0.len();
+                    import.haul.push(label, position, &own.0);
+                }
                 Err(Fault::Disk(error)) => return Err(error),
-                // A read that has failed may succeed in the next transfer, and a tombstone is for good.
-                Err(Fault::Space(_, why)) if may_have_last_copy => {
-                    tracing::warn!(%position, "a transfer must start again, since this node may have a message that its sender has lost: {why}");
+                // A read that has failed may succeed in the next transfer, but not once the present copy has been replaced.
+                Ok(Err(Remainder::Unreadable)) if may_have_last_copy => {
+                    tracing::warn!(%position, "a transfer must start again: its sender lacks a message that this node can't read at present");
                     return Ok(Err(Malformed));
                 }
                 // The space is being replaced, so its damage needs no repair.
-                Err(_) => None,
-            };
-            unstored += own.as_ref().map_or(0, |message| message.0.len());
-            import.haul.push(label, position, own.as_ref().map_or(&bytes, |message| &message.0));
+                _ => import.writes.put_or_remove(IndexKey::Tombstone(space, position), &bytes),
+            }
         }
         // A transfer may not use the reserve. Once it is given up, what it has stored is reclaimed.
         if parts.disk.free_bytes()? < parts.options.reserve_bytes() + unstored as u64 {
@@ -128,16 +128,6 @@ impl Imports {
 fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
     let view = parts.ledger.view();
     Ok(!view.catalog.is_retired(space) && view.index.range(keys::space(space)).next().transpose()?.is_none())
-}
-
-/// A message of a space's last checkpoint, if that has it.
-fn intact_message(parts: &Parts, space: SpaceId, key: Key, at: Position) -> Result<Option<Verified>, Fault> {
-    let view = parts.ledger.view();
-    let Some(record) = read::record(&view, space, key)?.filter(|record| record.holds(at)) else {
-        return Ok(None);
-    };
-    let message = Finder::new(space, key, &Vec::from_iter(record.tail())).find(parts, &*view.index, at)?;
-    Ok(message.filter(|message| !message.stored().is_tombstone()))
 }
 
 impl Import {
@@ -200,10 +190,8 @@ impl Import {
         if (stored.topic, stored.channel) != (*topic, name) || !record.holds(position) {
             return Err(Malformed);
         }
-        // When it was applied is not known here, so the label allows for any time up to the checkpoint.
-        let unread = seq > record.read_by_all();
-        let latest = self.summary.as_ref().ok_or(Malformed)?.time;
-        let label = Label { space: self.space, topic: *topic, unread, earliest: 0, latest };
+        let summary = self.summary.as_ref().ok_or(Malformed)?;
+        let label = Label::of_copy(self.space, summary, *topic, record, position);
         if stored.is_tombstone() {
             self.tombstones.push(Tombstone { label, name: name.clone(), position, bytes: bytes.to_vec() });
         } else {

@@ -89,11 +89,10 @@ fn a_flipped_bit_is_reported_by_each_reader_and_given_to_none() {
     let expected = matches!(
         done[..],
         [
-            Done::Damaged(SPACE, _),
-            Done::Read(_, Err(Missing::Damaged)),
-            Done::Damaged(SPACE, _),
+            Done::DamagedMessages(SPACE),
+            Done::Unrepaired(..),
             Done::Entries(_, Err(Missing::Damaged)),
-            Done::Damaged(SPACE, _),
+            Done::DamagedMessages(SPACE),
         ]
     );
     assert!(expected, "{done:?}");

@@ -5,6 +5,7 @@ mod formats;
 mod jobs;
 mod log;
 mod reclaim;
+mod repair;
 mod rescue;
 mod rig;
 mod summaries;

@@ -161,7 +161,7 @@ fn damage_keeps_its_segment_until_the_space_is_given_up() {
     rig.chatter(40).unwrap();
     flip(&drive, location);
     let news = age(&mut rig, 2 * HISTORY);
-    assert!(matches!(news[..], [Done::Damaged(SPACE, _)]), "{news:?}");
+    assert!(matches!(news[..], [Done::DamagedMessages(SPACE)]), "{news:?}");
     let is_there = || drive.files().iter().any(|(name, _)| name == "0000000001.log");
     assert!(is_there());
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use runnel_core::message::Location;
-use runnel_core::storage::{Done, Job, JobId, Logged, Missing, Recovered};
+use runnel_core::storage::{Done, Job, JobId, Logged, Recovered};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Folder, Identity};
 
@@ -110,7 +110,7 @@ fn a_bad_sector_in_the_last_batch_is_damage_and_one_before_the_replay_or_beyond_
 }
 
 #[test]
-fn a_bad_sector_damages_only_its_space_and_its_file_is_not_used_again() {
+fn a_bad_sector_damages_only_its_messages_and_its_file_is_not_used_again() {
     let drive = Drive::new(0);
     let mut rig = Rig::on(&drive);
     rig.send("chat", 100);
@@ -120,7 +120,7 @@ fn a_bad_sector_damages_only_its_space_and_its_file_is_not_used_again() {
 
     let mut done = Vec::new();
     rig.store.run(Job::Read(JobId(0), rig.shard.read(SPACE, "chat")), &mut done).unwrap();
-    assert!(matches!(done[..], [Done::Damaged(SPACE, _), Done::Read(_, Err(Missing::Damaged))]), "{done:?}");
+    assert!(matches!(done[..], [Done::DamagedMessages(SPACE), Done::Unrepaired(..)]), "{done:?}");
 
     rig.checkpoint_with(Vec::new()).unwrap();
     tidy(&rig.store).unwrap();

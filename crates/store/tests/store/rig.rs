@@ -134,9 +134,16 @@ impl Shard {
     }
 }
 
+/// A read that must wait for a repair gives [`Missing::Lost`].
 pub fn read_messages(store: &Store, read: Read) -> Result<Result<Vec<wire::Message>, Missing>, Error> {
-    let Done::Read(_, messages) = run(store, Job::Read(JobId(0), read))? else { panic!("not read") };
-    Ok(messages)
+    let mut done = Vec::new();
+    store.run(Job::Read(JobId(0), read), &mut done)?;
+    done.retain(|done| !matches!(done, Done::DamagedMessages(_)));
+    match (done.pop(), &done[..]) {
+        (Some(Done::Read(_, messages)), []) => Ok(messages),
+        (Some(Done::Unrepaired(..)), []) => Ok(Err(Missing::Lost)),
+        other => panic!("not read: {other:?}"),
+    }
 }
 
 /// See the module. Each message is an entry of its own.
@@ -183,12 +190,25 @@ impl Rig {
     }
 
     pub fn send(&mut self, name: &str, length: usize) -> Position {
+        self.store_message(name, length, false)
+    }
+
+    /// Stores a tombstone in the place of such a message, as format 5 did.
+    pub fn send_tombstone(&mut self, name: &str, length: usize) -> Position {
+        self.store_message(name, length, true)
+    }
+
+    fn store_message(&mut self, name: &str, length: usize, is_tombstone: bool) -> Position {
         let (mut record, summary) = (self.shard.settled(name), &mut self.shard.summary);
         let body: Bytes =
             format!("{name} {} {} ", summary.lives, record.last).bytes().cycle().take(length).collect();
         let mut bytes = Vec::new();
         let send = wire::Send { body: body.clone(), headers: Vec::new() };
         Stored::encode(&mut bytes, TOPIC, name.as_bytes(), summary.time, &send);
+        if is_tombstone {
+            bytes.clear();
+            Stored::encode_tombstone(&mut bytes, TOPIC, name.as_bytes(), summary.time);
+        }
         let header =
             EntryHeader { space: SPACE, index: self.last_entry.0.index + 1, ..EntryHeader::default() };
         let location =

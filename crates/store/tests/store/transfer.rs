@@ -12,14 +12,17 @@ use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};
 
 use crate::jobs::flip;
+use crate::repair::repair_from;
 use crate::rig::{HISTORY, Rig, SPACE, TINY, random, read_messages, run, tidy};
 
 /// Above those that the rig's checkpoints give up.
 const COPY: SpaceId = SpaceId(20);
 
 fn export(store: &Store, transfer: u64, chunk: u64) -> Option<Bytes> {
-    let job = Job::Export(JobId(0), Export { space: SPACE, transfer, chunk, is_only_copy: false });
-    let Ok(Done::Exported(_, chunk)) = run(store, job) else { panic!("not exported") };
+    let mut done = Vec::new();
+    store.run(Job::Export(JobId(0), Export { space: SPACE, transfer, chunk }), &mut done).unwrap();
+    done.retain(|done| !matches!(done, Done::DamagedMessages(_)));
+    let Ok([Done::Exported(_, chunk)]) = <[Done; 1]>::try_from(done) else { panic!("not exported") };
     chunk
 }
 
@@ -29,9 +32,14 @@ fn export_all(store: &Store) -> Vec<Bytes> {
 
 fn import(store: &Store, space: SpaceId, chunk: &Bytes) -> Result<Result<Option<Saved>, Malformed>, Error> {
     let import = Import { space, replaces: SPACE, may_have_last_copy: true, chunk: chunk.clone() };
-    let Done::Imported(_, result) = run(store, Job::Import(JobId(0), import))? else {
-        panic!("not imported")
-    };
+    run_import(store, import)
+}
+
+fn run_import(store: &Store, import: Import) -> Result<Result<Option<Saved>, Malformed>, Error> {
+    let mut done = Vec::new();
+    store.run(Job::Import(JobId(0), import), &mut done)?;
+    done.retain(|done| !matches!(done, Done::DamagedMessages(_)));
+    let Ok([Done::Imported(_, result)]) = <[Done; 1]>::try_from(done) else { panic!("not imported") };
     Ok(result)
 }
 
@@ -223,39 +231,32 @@ fn a_chunk_out_of_turn_or_for_a_used_space_is_refused() {
 }
 
 #[test]
-fn damage_is_not_sent() {
-    let drive = Drive::new(0);
-    let mut rig = Rig::on(&drive);
-    rig.chatter(1).unwrap();
-    flip(&drive, rig.last_entry.1);
-    let mut done = Vec::new();
-    let export = Export { space: SPACE, transfer: 1, chunk: 0, is_only_copy: false };
-    rig.store.run(Job::Export(JobId(0), export), &mut done).unwrap();
-    assert!(matches!(done[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
-}
-
-#[test]
-fn an_only_copy_sends_a_tombstone_for_a_damaged_message_and_so_do_its_copies() {
-    let drive = Drive::new(0);
-    let mut rig = Rig::on(&drive);
-    let sent = [(); 3].map(|()| (rig.send("chat", 20), rig.last_entry.1));
-    rig.checkpoint().unwrap();
-    flip(&drive, sent[1].1);
-    let export = |chunk| {
-        let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
-        let Ok(Done::Exported(_, chunk)) = run(&rig.store, Job::Export(JobId(0), export)) else { panic!() };
-        chunk
-    };
-    let mut chunks: Vec<Bytes> = (0..).map_while(export).collect();
-    for seed in 1..=2 {
-        let store = Drive::new(seed).open(TINY).unwrap().store;
-        import_all(&store, SPACE, &chunks).unwrap();
-        let outcomes = sent.map(|(first, _)| {
-            let read = Read { first, last: first.seq, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
-            read_messages(&store, read).unwrap().map(|messages| messages.len())
-        });
-        assert_eq!(outcomes, [Ok(1), Err(Missing::Lost), Ok(1)]);
-        chunks = export_all(&store);
+fn a_damaged_or_unreadable_message_goes_as_a_tombstone_from_copy_to_copy_and_is_still_repaired() {
+    for is_unreadable in [false, true] {
+        let drive = Drive::new(0);
+        let [mut rig, mut sound] = [&drive, &Drive::new(9)].map(Rig::on);
+        // Each has a sector to itself.
+        let send = |rig: &mut Rig| [(); 3].map(|()| (rig.send("chat", 20), rig.last_entry.1, rig.sync()));
+        let (sent, _) = (send(&mut rig), send(&mut sound));
+        [&mut rig, &mut sound].into_iter().for_each(|rig| rig.checkpoint().unwrap());
+        match is_unreadable {
+            true => drive.spoil_sector("0000000001.log", u64::from(sent[1].1.address.0 as u32)),
+            false => flip(&drive, sent[1].1),
+        }
+        let mut chunks = export_all(&rig.store);
+        for seed in 1..=2 {
+            let store = Drive::new(seed).open(TINY).unwrap().store;
+            assert_eq!(import_all(&store, SPACE, &chunks).unwrap().missing_messages, 1);
+            let outcomes = sent.each_ref().map(|&(first, ..)| {
+                let read =
+                    Read { first, last: first.seq, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
+                read_messages(&store, read).unwrap().map(|messages| messages.len())
+            });
+            assert_eq!(outcomes, [Ok(1), Err(Missing::Lost), Ok(1)]);
+            chunks = export_all(&store);
+            assert_eq!(repair_from(&store, SPACE, &sound.store).unwrap(), 1);
+            assert_eq!(rig.shard.check(&store, SPACE).unwrap(), 3);
+        }
     }
 }
 
@@ -274,12 +275,7 @@ fn a_tombstone_replaces_no_message_that_the_receiver_has_intact() {
         flip(&drives[0], sent[at].1);
     }
     flip(&drives[1], received[1].1);
-    let export = |chunk| {
-        let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
-        let Ok(Done::Exported(_, chunk)) = run(&voter.store, Job::Export(JobId(0), export)) else { panic!() };
-        chunk
-    };
-    for chunk in (0..).map_while(export) {
+    for chunk in export_all(&voter.store) {
         import(&learner.store, COPY, &chunk).unwrap().unwrap();
     }
     for (at, &(first, _)) in sent.iter().enumerate() {
@@ -305,18 +301,10 @@ fn a_tombstone_replaces_no_last_copy_that_the_receiver_merely_cannot_read() {
         flip(&drives[0], sent);
         let address = received.address.0;
         drives[1].spoil_sector(&format!("{:010}.log", address >> 32), u64::from(address as u32));
-        let copy = |chunk| {
-            let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
-            let Ok(Done::Exported(_, chunk)) = run(&voter.store, Job::Export(JobId(0), export)) else {
-                panic!()
-            };
-            let import = Import { space: COPY, replaces: SPACE, may_have_last_copy, chunk: chunk? };
-            let Ok(Done::Imported(_, result)) = run(&learner.store, Job::Import(JobId(0), import)) else {
-                panic!()
-            };
-            Some(result)
-        };
-        let is_installed = (0..).map_while(copy).any(|result| matches!(result, Ok(Some(_))));
+        let is_installed = export_all(&voter.store).into_iter().any(|chunk| {
+            let import = Import { space: COPY, replaces: SPACE, may_have_last_copy, chunk };
+            matches!(run_import(&learner.store, import).unwrap(), Ok(Some(_)))
+        });
         assert_eq!(is_installed, !may_have_last_copy);
     }
 }
@@ -333,15 +321,8 @@ fn a_read_since_a_time_is_refused_for_a_tombstone_only_if_the_lost_message_may_h
         });
         rig.checkpoint().unwrap();
         flip(&drive, sent[lost].1);
-        let export = |chunk| {
-            let export = Export { space: SPACE, transfer: 1, chunk, is_only_copy: true };
-            let Ok(Done::Exported(_, chunk)) = run(&rig.store, Job::Export(JobId(0), export)) else {
-                panic!()
-            };
-            chunk
-        };
         let store = Drive::new(1).open(TINY).unwrap().store;
-        import_all(&store, SPACE, &(0..).map_while(export).collect::<Vec<_>>()).unwrap();
+        import_all(&store, SPACE, &export_all(&rig.store)).unwrap();
         let count_since = |since| {
             let read = Read { since, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
             read_messages(&store, read).unwrap().map(|messages| messages.len())
@@ -367,43 +348,14 @@ fn a_read_since_a_time_is_refused_for_a_damaged_message_only_if_that_may_have_be
         rig.checkpoint().unwrap();
         flip(&drive, sent[damaged].1);
         for (at, &(.., time)) in sent.iter().enumerate() {
-            let (read, mut done) = (Read { since: time + 1, ..rig.shard.read(SPACE, "chat") }, Vec::new());
-            rig.store.run(Job::Read(JobId(0), read), &mut done).unwrap();
-            let Some(Done::Read(_, messages)) = done.pop() else { panic!("not read") };
-            let expected = if at > damaged { Ok(4 - at) } else { Err(Missing::Damaged) };
+            let messages =
+                read_messages(&rig.store, Read { since: time + 1, ..rig.shard.read(SPACE, "chat") }).unwrap();
+            let expected = if at > damaged { Ok(4 - at) } else { Err(Missing::Lost) };
             assert_eq!(messages.map(|it| it.len()), expected, "after message {at}, with {damaged} damaged");
             // Every search begins in the middle.
-            assert!(damaged != 2 || matches!(done.first(), Some(Done::Damaged(SPACE, _))));
+            assert!(damaged != 2 || rig.counter("damaged_segments") == 1);
         }
     }
-}
-
-/// Exports an only copy, one of whose messages is in a bad sector.
-fn export_over_a_bad_sector() -> Vec<Done> {
-    let drive = Drive::new(0);
-    let mut rig = Rig::on(&drive);
-    rig.chatter(1).unwrap();
-    let address = rig.last_entry.1.address.0;
-    drive.spoil_sector(&format!("{:010}.log", address >> 32), u64::from(address as u32));
-    let mut done = Vec::new();
-    let export = Export { space: SPACE, transfer: 1, chunk: 0, is_only_copy: true };
-    rig.store.run(Job::Export(JobId(0), export), &mut done).unwrap();
-    done
-}
-
-#[test]
-fn an_only_copy_gives_up_no_message_that_it_merely_cannot_read() {
-    assert!(matches!(export_over_a_bad_sector()[..], [Done::Damaged(SPACE, _), Done::Exported(_, None)]));
-}
-
-/// A known issue. Its fix must tell a bad sector from a disk that fails for a while, and so keep the test above true for those.
-#[test]
-#[should_panic(expected = "nothing was copied")]
-fn the_rest_of_an_only_copy_is_copied_although_a_message_is_in_a_bad_sector() {
-    assert!(
-        matches!(export_over_a_bad_sector().last(), Some(Done::Exported(_, Some(_)))),
-        "nothing was copied"
-    );
 }
 
 /// The checksum is put right, as a hostile sender would.
