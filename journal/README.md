@@ -691,3 +691,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1186](1186-an-old-batch-hid-a-subagents-messages.md) An old failed batch hid a Claude subagent's later messages.
 - [1201](1201-thirty-thousand-fresh-seeds.md) Ten of 30,000 fresh seeds failed, and ten of 621 mutants needed attention.
 - [1202](1202-a-flood-of-arrays-moves-leaders.md) A flood of arrays still moves leaders now and then.
+- [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
+- [1341](1341-an-answer-that-says-unknown.md) A retried attach without a position ends as unknown.
