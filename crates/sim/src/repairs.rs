@@ -106,11 +106,26 @@ impl World {
                 self.await_whole();
                 return subjects;
             }
+            // A sector of a kept segment may also hold later messages, which the isolated replica has never had.
+            let may_stay_missing = |world: &mut World| {
+                let has_new_copy = |it: &(String, u64)| !earlier_places.contains(it);
+                is_behind
+                    && damage == Damage::BadSector
+                    && world.gauge(good, "missing_messages") > 0
+                    && world.places_of(damaged, &body).iter().any(has_new_copy)
+            };
             self.assert_repaired_or_waiting(damaged, absent);
+            self.run_until("a message is repaired while a node is down", REPAIRED_WITHIN, |world| {
+                world.gauge(damaged, "missing_messages") == 0 || may_stay_missing(world)
+            });
+            let is_complete = self.gauge(damaged, "missing_messages") == 0;
             for (shard, subject) in (1..).map(ShardId).zip(&subjects) {
                 if self.replica(damaged, shard).is_none_or(|replica| replica.repair() == Repair::None) {
                     let hold = self.insist_on_hold(client, subject, DEFAULT);
                     let position = self.assert_sent_in_time(client, subject);
+                    if !is_complete {
+                        continue;
+                    }
                     let has_it = |world: &mut World| world.hold(hold).reached >= position;
                     self.run_until("a message is delivered after a repair", PATIENCE, has_it);
                     self.call_hold(hold, HoldOperation::Commit(position));
@@ -159,9 +174,7 @@ impl World {
                 Repair::Copying => false,
                 Repair::Waiting => must_wait(world, replica),
             };
-            status.state() != NodeState::Waiting
-                && status.counters["missing_messages"] == 0
-                && status.replicas.iter().all(is_right)
+            status.state() != NodeState::Waiting && status.replicas.iter().all(is_right)
         };
         // Other damaged replicas may be found meanwhile, and an offer of a copy takes a moment to come.
         for _ in 0..2 {
