@@ -104,8 +104,7 @@ async fn a_message_that_only_a_lagging_replica_has_intact_comes_back_to_all() {
     // A start forgets the log before the last checkpoint.
     for node in [GOOD, DAMAGED] {
         cluster.kill(node).unwrap();
-        let (segment, offset) = cluster.find_in_log(node, &body).unwrap();
-        flip_bit(&segment, offset).unwrap();
+        assert!(cluster.damage_in_log(node, &body) > 0);
     }
     cluster.start_all();
 

@@ -1,7 +1,6 @@
 //! Nodes join a cluster that is in use, and what that changes for the first of them.
 
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
 
 use runnel_bench::cluster::probe::probe;
 use runnel_bench::cluster::{disk, free_addresses};
@@ -149,6 +148,16 @@ async fn waiting_outlasts_a_pause_in_the_evening_out() {
     assert!(is_even(&cluster.description().await, 4));
 }
 
+/// Damages a message of "chat" on a single node, which may be copying it to another segment just then.
+async fn damage_only_copy(cluster: &Cluster, body: &[u8]) {
+    let client = cluster.client().await;
+    until("the message can't be read", async || {
+        cluster.damage_in_log(NodeId(1), body);
+        client.read("chat", Start::Oldest, 0).await.is_err()
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_only_copy_with_a_damaged_message_gets_three_copies_which_all_refuse_that_message() {
     let mut cluster = Cluster::start(1);
@@ -164,9 +173,7 @@ async fn an_only_copy_with_a_damaged_message_gets_three_copies_which_all_refuse_
         (cluster.status(first).await.counters["checkpoints"] >= 2).then_some(())
     };
     until_some("the messages are behind a checkpoint", is_saved).await;
-    let (segment, offset) = cluster.find_in_log(first, &bodies[1]).unwrap();
-    let segment = std::fs::File::options().write(true).open(segment).unwrap();
-    segment.write_all_at(&[bodies[1][0] ^ 1], offset).unwrap();
+    damage_only_copy(&cluster, &bodies[1]).await;
 
     let refuses_just_that = async || {
         for at in [0, 2] {
@@ -218,9 +225,7 @@ async fn a_damaged_only_copy_gets_a_second_voter_and_goes_on_serving() {
         (cluster.status(first).await.counters["checkpoints"] >= 2).then_some(())
     };
     until_some("the message is behind a checkpoint", is_saved).await;
-    let (segment, offset) = cluster.find_in_log(first, &body).unwrap();
-    let segment = std::fs::File::options().write(true).open(segment).unwrap();
-    segment.write_all_at(&[body[0] ^ 1], offset).unwrap();
+    damage_only_copy(&cluster, &body).await;
 
     cluster.join().await;
     let has_grown = async || {

@@ -117,6 +117,16 @@ impl Cluster {
         })
     }
 
+    /// Flips a bit of a body in every file of a node's log that has it, spares too. Says in how many places.
+    pub fn damage_in_log(&self, node: NodeId, body: &[u8]) -> usize {
+        use std::os::unix::fs::FileExt;
+        let places = std::iter::from_fn(|| self.find_in_log(node, body));
+        // A running node may remove a file meanwhile.
+        let flip =
+            |(file, offset)| fs::File::options().write(true).open(file)?.write_all_at(&[body[0] ^ 1], offset);
+        places.map(flip).filter(Result::is_ok).count()
+    }
+
     /// Freezes all before it kills any, so that none sees another go.
     pub fn kill_all(&mut self) {
         for node in self.nodes().filter(|&node| self.pid(node).is_some()) {
