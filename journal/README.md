@@ -142,6 +142,12 @@ When you add an entry, add one line for it under its subject.
 - [274](274-the-clients-counters.md) The clients count queued calls apart from calls in flight, and only when asked.
 - [288](288-a-newcomer-s-chat.md) A chat built from the documents alone and tried in a browser under faults, and what that changed in the documents.
 - [290](290-the-first-hour.md) How the tutorial and the snippets are tested, why the API references are not committed, and a mistake in the benchmark of turns.
+- [1370](1370-the-routes-require-a-check.md) The routes of turns require `authorize`, and each router has its own `Turns`.
+- [1371](1371-the-broker-knows-a-topic-of-turns.md) The broker refuses a short `history` on a topic of turns, and a worker may mark its topic.
+- [1372](1372-a-deleted-conversation-s-answers.md) Outputs expire seconds after their turn, and are deleted with their conversation.
+- [1373](1373-a-name-s-addresses-and-gevent.md) Clients race a name's addresses in random order, and the blocking client takes a real thread under gevent.
+- [1374](1374-a-round-s-loads-wait.md) An A2A round's loads wait through an outage, which closes entry 1179.
+- [1380](1380-a-page-keeps-what-was-typed.md) A page keeps its messages until they arrive, its stop overtakes them, and hidden tabs give up their connections.
 
 ## Streams and HTTP
 
@@ -638,7 +644,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1176](1176-a-late-token-left-a-task-working.md) A late token left an A2A task working for ever.
 - [1177](1177-a-task-at-its-limit-hung-subscribers.md) An A2A task at its topic's limit hung its subscribers.
 - [1178](1178-a-subagent-s-last-batch-was-never-written.md) A Claude subagent's last batch was never written after an outage.
-- [1179](1179-an-outage-at-the-start-of-a-round.md) An outage at the start of a round fails an A2A task. It is open.
+- [1179](1179-an-outage-at-the-start-of-a-round.md) An outage at the start of a round failed an A2A task, until entry 1374.
 - [1055](1055-no-room-to-settle-a-parked-turn.md) A limit on unread messages leaves no room to settle a parked turn. One form is open.
 - [993](993-an-empty-disk-ignored-late-beats.md) An empty disk ignored its leaders over slow links.
 - [994](994-a-leap-within-widened-bounds.md) A leap just outside bounds which a pause had widened was followed. One that a gaining monotonic clock hides still is.

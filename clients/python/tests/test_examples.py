@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
+import math
 import os
 import re
 import runpy
@@ -13,10 +14,13 @@ import socket
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterator
+from urllib.parse import urlsplit
 
 import pytest
 from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports
 from playwright.async_api import Page, async_playwright, expect
+
+import runnel
 
 CHAT = ROOT / "examples/chat"
 ANSWERS = runpy.run_path(str(CHAT / "model.py"))["ANSWERS"]
@@ -108,6 +112,86 @@ async def test_the_chat_goes_on_with_nothing_missing_or_doubled(page: Page) -> N
     assert (
         stopped[0] and stopped[0] == stopped[1] and ANSWERS[len(harms) % len(ANSWERS)].startswith(stopped[0])
     )
+
+
+# The page gives a request up after 30 s by this clock, which a test can put forward.
+FAST_CLOCK = (
+    "const now = performance.now.bind(performance); performance.now = () => now() + (window.ahead ?? 0)"
+)
+# Headless Chromium shows every tab.
+HIDDEN_TAB = "Object.defineProperty(document, 'hidden', { get: () => !window.isShown })"
+
+
+async def test_the_chat_loses_no_message_and_says_when_it_is_cut_off(page: Page) -> None:
+    await page.add_init_script(FAST_CLOCK)
+    await page.set_viewport_size({"width": 360, "height": 640})
+    await page.reload()
+    await expect(page.locator("#hint")).to_be_visible()
+    await ask(page, "   ")
+    await page.context.set_offline(True)
+    await ask(page, "offline")
+    row = page.locator("article")
+    await expect(row).to_have_attribute("data-status", "sending")
+    await expect(page.locator("#connection")).to_contain_text("Reconnecting")
+    await page.evaluate("window.ahead = 36_000")
+    await expect(row.get_by_text("Sending failed")).to_be_in_viewport()
+    await page.context.set_offline(False)
+    await expect(page.locator("#connection")).to_be_empty()
+    await page.reload()
+    await row.get_by_role("button", name="Try again").click()
+    await expect(row).to_have_attribute("data-status", "running")
+
+    # This is what the balancer answers while both agent servers are down.
+    await page.route(re.compile("/(events|messages)$"), lambda route: route.fulfill(status=503))
+    await ask(page, "no servers")
+    await page.reload()
+    await expect(page.locator("#notice")).to_have_text("Connecting…")
+    await expect(page.locator("#hint")).to_be_hidden()
+    await expect(page.locator("[data-status=sending] .question")).to_have_text("no servers")
+    await page.unroute_all()
+    await expect(page.locator("#notice")).to_be_empty()
+    await expect(page.locator("[data-status=sending], [data-status=sent]")).to_have_count(0)
+    await expect(page.locator(".question")).to_have_text(["offline", "no servers"])
+
+    await page.goto(f"{page.url}{'x' * 240}")
+    await expect(page.locator("#notice")).to_have_text(re.compile("opened: [^{]*230 bytes at most[^}]*$"))
+
+
+async def test_the_chat_stops_one_turn_shows_a_suspension_and_works_in_many_tabs(page: Page) -> None:
+    await expect(page.locator("#hint")).to_be_visible()
+    tabs = [await page.context.new_page() for _ in range(7)]
+    for tab in tabs:
+        await tab.add_init_script(HIDDEN_TAB)
+        await tab.goto(page.url)
+        await expect(tab.locator("#hint")).to_be_visible()
+    for question in ("first", "second"):
+        await ask(page, question)
+    first, second = page.locator("article").nth(0), page.locator("article").nth(1)
+    await expect(second).to_have_attribute("data-status", "queued")
+    await expect(first).to_have_attribute("data-status", "running")
+    # The slowest double click, whose second half comes when the next turn is running.
+    await page.get_by_role("button", name="Stop").click()
+    await expect(second).to_have_attribute("data-status", "running")
+    await expect(page.locator("#stop")).to_be_enabled()
+    await page.mouse.down(click_count=2)
+    await page.mouse.up(click_count=2)
+    await expect(first).to_have_attribute("data-status", "stopped")
+    await expect(second).to_have_attribute("data-status", re.compile("completed|stopped"))
+    assert await second.locator(".note").text_content() == "completed"
+    await expect(tabs[0].locator("[data-status=completed]")).to_have_count(1)
+
+    await tabs[0].evaluate("window.isShown = true; document.dispatchEvent(new Event('visibilitychange'))")
+    await ask(tabs[0], "third")
+    note, address = tabs[0].locator(".note").nth(2), urlsplit(page.url)
+    await expect(note).to_have_text("running")
+    assert address.port is not None
+    async with runnel.Client(f"127.0.0.1:{address.port + 3}", timeout=PATIENCE) as operator:
+        await operator.suspend(address.fragment, math.inf, topic="turns")
+        await expect(note).to_have_text("suspended by an operator")
+        await tabs[0].get_by_role("button", name="Stop").click()
+        await expect(note).to_have_text("stopping, once an operator's suspension ends")
+        await operator.resume(address.fragment, topic="turns")
+    await expect(note).to_have_text("stopped")
 
 
 def test_the_pool_keeps_each_user_to_the_rate_limit(cluster: Cluster) -> None:

@@ -529,6 +529,17 @@ async def test_a_topic_of_turns_refuses_a_short_history_whoever_created_it(
             await client.admin.set_topic(name, history=60)
 
 
+async def test_watchers_are_told_of_an_operator_s_suspension(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    spawn(turns.serve(echo))
+    await device.sees(await turns.send("c", "hang", id="a"), text="hang")
+    await client.suspend("c", float("inf"), topic=topic)
+    assert await turns.read("c") == [await device.sees("a", suspended=True)]
+    await client.resume("c", topic=topic)
+    assert "suspended" not in await device.sees("a", attempt=2)
+
+
 async def outputs_in(client: runnel.Client, topic: str) -> list[str]:
     return [each.name async for each in client.channels(topic=f"{topic}.output") if each.exists]
 

@@ -20,7 +20,7 @@ from pathlib import Path
 
 from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports, until
 from playwright.async_api import Page, async_playwright, expect
-from test_examples import QUIET
+from test_examples import FAST_CLOCK, QUIET
 
 import runnel
 from runnel.testing import LocalCluster
@@ -148,6 +148,24 @@ async def test_the_tutorial_builds_a_chat_that_does_what_it_says(tmp_path: Path)
             if "--topic turns" in line
         ]
         assert WHOLE_COUNT in read and '"status":"postponed"' in read and "UNREAD" in inspected
+
+
+async def test_the_tutorial_s_page_loses_no_message(cluster: Cluster, tmp_path: Path) -> None:
+    (port,) = free_ports(1)
+    with running_servers(tmp_path, FILES, ",".join(cluster.servers), port):
+        async with two_devices(port) as (page, _):
+            await page.add_init_script(FAST_CLOCK)
+            await page.goto(f"http://127.0.0.1:{port}/?name={port}")
+            await page.context.set_offline(True)
+            await send(page, "offline")
+            await shows(page, "offline", r" \[sending\]")
+            await page.evaluate("window.ahead = 36_000")
+            await shows(page, "offline", r".* \[failed\]")
+            await page.context.set_offline(False)
+            await page.reload()
+            await page.get_by_role("button", name="Try again").click()
+            (tmp_path / "finish offline").touch()
+            await shows(page, "offline", rf"Process \d+ counts: {WHOLE_COUNT} \[completed\]$")
 
 
 async def test_the_page_in_the_guide_works_with_the_server_in_the_readme(

@@ -503,6 +503,16 @@ test("a topic of turns refuses a short history, whoever created it", async () =>
     await rejects(client.admin.setTopic(name, { history: 60_000 }), /holds turns/);
 });
 
+test("watchers are told of an operator's suspension", async (t) => {
+  const { topic, turns, serve, sees } = await setUp(t);
+  serve(echo);
+  await sees(await turns.send("c", "hang", { id: "a" }), { text: "hang" });
+  await client.suspend("c", Infinity, { topic });
+  deepEqual(await turns.read("c"), [await sees("a", { suspended: true })]);
+  await client.resume("c", { topic });
+  ok(!("suspended" in (await sees("a", { attempt: 2 }))));
+});
+
 async function outputsIn(topic: string): Promise<string[]> {
   const names = [];
   for await (const { name, exists } of client.channels("", { topic: `${topic}.output` }))
@@ -618,6 +628,41 @@ test("a page waits for as long as Retry-After says, or gives up at once if that 
   ok(times[1]! - times[0]! >= 1_000);
   await rejects(page.send("?"), ({ retryAfterMs }) => retryAfterMs > 3_000_000);
   equal(times.length, 3);
+});
+
+test("a page keeps a message until it is among the turns, through a failure and reloads", async (t) => {
+  const { turns } = await setUp(t);
+  const [handle, items] = [fetchHandler(turns, OPEN), new Map<string, string>()];
+  const storage = { getItem: (key: string) => items.get(key) ?? null, setItem: items.set.bind(items) };
+  function load(post: (request: Request) => Promise<Response>): Conversation {
+    async function fetch(url: string, init: RequestInit): Promise<Response> {
+      const response = await (init.method ? post : handle)(new Request(`http://app${url}`, init));
+      return new Response(
+        response.body?.pipeThrough(new TransformStream(), { signal: init.signal! }),
+        response,
+      );
+    }
+    const page = new Conversation("/c", () => {}, { fetch, storage });
+    t.after(() => page.close());
+    return page;
+  }
+  const refusing = load(async () => Response.json({ detail: "too long" }, { status: 413 }));
+  await rejects(refusing.send("first", "a"));
+  const failed = { id: "a", content: "first", status: "failed", error: "too long" };
+  deepEqual(refusing.pending, [failed]);
+  refusing.close();
+  const frozen = load(() => new Promise(() => {}));
+  void frozen.send("second", "b");
+  deepEqual(frozen.pending, [failed, { id: "b", content: "second", status: "sending" }]);
+  frozen.close();
+
+  const page = load(handle);
+  equal(page.connection, "connecting");
+  await until(() => page.turns.length);
+  deepEqual([page.connection, page.pending], ["connected", [failed]]);
+  await page.send("first", "a");
+  await until(() => !page.pending.length);
+  deepEqual([page.turns.map(({ id }) => id), load(handle).pending], [["b", "a"], []]);
 });
 
 test("a page is not told of a refusal while an earlier attempt may still be stored", async (t) => {

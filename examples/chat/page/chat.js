@@ -1,41 +1,66 @@
-// The chat itself. `Conversation` reconnects and repeats requests, so the page only draws the turns.
+// The chat itself. `Conversation` reconnects and repeats requests, so the page only draws what it has.
 
 import { Conversation } from "/chat/browser.js";
 
 const $ = (selector, parent = document) => parent.querySelector(selector);
 location.hash ||= crypto.randomUUID().slice(0, 8);
 const name = location.hash.slice(1);
-const chat = new Conversation(`/chat/${encodeURIComponent(name)}`, draw);
+let [watchError, stopError, isStopOnItsWay] = ["", "", false];
+const chat = new Conversation(`/chat/${encodeURIComponent(name)}`, draw, {
+  onStatus: draw,
+  onError: (error) => (watchError = error.message),
+  storage: sessionStorage,
+});
 
-function draw(turns) {
-  const [log, scroller] = [$("#log"), $("#scroller")];
+function draw() {
+  const [log, scroller, rows] = [$("#log"), $("#scroller"), [...chat.turns, ...chat.pending]];
   const isAtEnd = scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < 60;
-  while (log.children.length > turns.length) log.lastChild.remove();
-  turns.forEach((turn, index) => {
+  while (log.children.length > rows.length) log.lastChild.remove();
+  rows.forEach((turn, index) => {
     const row = log.children[index] ?? log.appendChild($("#turn").content.firstElementChild.cloneNode(true));
-    row.dataset.status = turn.status;
+    row.dataset.status = turn.error ? "unsent" : turn.stopping ? "stopping" : turn.suspended ? "suspended" : turn.status;
     $(".question", row).textContent = turn.content;
-    $(".answer", row).textContent = turn.text;
+    $(".answer", row).textContent = turn.text ?? "";
     $(".note", row).textContent = noteOn(turn);
+    $(".retry", row).onclick = () => send(turn.content, turn.id);
+    $(".discard", row).onclick = () => chat.discard(turn.id);
   });
-  $("#stop").disabled = !chat.current;
+  if (!chat.current) stopError = "";
+  const notices = { connecting: "Connecting…", closed: `This conversation can't be opened: ${watchError}` };
+  $("#notice").textContent = notices[chat.connection] ?? stopError;
+  $("main").dataset.connection = chat.connection;
+  $("#stop").disabled = isStopOnItsWay || !chat.current;
   if (isAtEnd) scroller.scrollTop = scroller.scrollHeight;
 }
 
-function noteOn({ status, resumed, until }) {
+function noteOn({ status, resumed, until, stopping, suspended, error }) {
+  if (error) return `Sending failed: ${error}`;
+  if (stopping) return suspended ? "stopping, once an operator's suspension ends" : "stopping";
+  if (suspended) return "suspended by an operator";
   if (until) return `postponed until ${new Date(until).toLocaleTimeString()}`;
   return resumed ? `${status}, ${resumed} by another server` : status;
 }
 
-function showError(error) {
-  $("#connection").textContent = error.message;
+function send(content, id) {
+  // A message that fails stays in `chat.pending`, with its error.
+  chat.send(content, id).catch(() => {});
 }
 
 $("form").onsubmit = (event) => {
   event.preventDefault();
-  chat.send($("input").value).catch(showError);
+  if (!$("input").value.trim()) return;
+  send($("input").value);
   $("input").value = "";
   $("#scroller").scrollTop = $("#scroller").scrollHeight;
 };
-$("#stop").onclick = () => chat.stop().catch(showError);
+$("#stop").onclick = async (event) => {
+  // The second click of a double click would stop the next turn.
+  if (event.detail > 1) return;
+  [stopError, isStopOnItsWay] = ["", true];
+  draw();
+  await chat.stop().catch((error) => (stopError = `Stopping failed: ${error.message}`));
+  isStopOnItsWay = false;
+  draw();
+};
 addEventListener("hashchange", () => location.hash.slice(1) === name || location.reload());
+draw();

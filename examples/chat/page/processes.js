@@ -28,8 +28,9 @@ async function showStatus() {
       row.querySelector("span").textContent = role || state;
       for (const button of row.querySelectorAll("button")) button.disabled = state !== "up";
     }
+    $("#connection").textContent = "";
   } catch {
-    $("#connection").textContent = "The example has been stopped.";
+    $("#connection").textContent = "Reconnecting to the example…";
   }
   setTimeout(showStatus, STATUS_MS);
 }

@@ -23,6 +23,18 @@ export interface TurnState<Content = unknown> {
   until: number | null;
   /** Whether the turn has been stopped or interrupted, and has yet to end. */
   stopping: boolean;
+  /** Present only on the turn at which an operator has suspended the conversation. */
+  suspended?: true;
+}
+
+/** A message of this page that is not among its turns yet. */
+export interface PendingMessage<Content = unknown> {
+  id: string;
+  content: Content;
+  /** A message that has `failed` stays until it is sent again with its id, or discarded. */
+  status: "sending" | "sent" | "failed";
+  /** Why it has failed. */
+  error?: string;
 }
 
 export type TurnEvent<Content = unknown> =
@@ -32,6 +44,12 @@ export type TurnEvent<Content = unknown> =
   | { type: "heartbeat" };
 
 export interface ConversationOptions {
+  /** Is called when `pending` or `connection` has changed. */
+  onStatus?: () => void;
+  // This gains that a reload loses no message that was on its way. It is off because it leaves users' text in
+  // the browser, and sends it for whoever has the tab next. Turn it on in a chat (journal 1380).
+  /** Keeps `pending` through a reload, after which the messages are sent again. Pass `sessionStorage`. */
+  storage?: { getItem(key: string): string | null; setItem(key: string, value: string): void };
   /** Makes the requests. Pass your own to add an `Authorization` header, for example. */
   fetch?: (url: string, init: RequestInit) => Promise<Response>;
   /** Hears why watching was interrupted. It starts again, unless this is an `HttpError` that `isFinal`. */
@@ -48,6 +66,8 @@ const REPEAT_FOR_MS = 30_000;
 const SLOWEST_BYTES_PER_MS = 16;
 /** A stop waits this long for a message that is on its way, since it may be meant for that message's turn. */
 const STOP_WAIT_MS = 1_000;
+/** A hidden tab that has given up its connection loads the conversation this often. */
+const HIDDEN_POLL_MS = 10_000;
 const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "parked"];
 
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
@@ -106,10 +126,14 @@ export function applyEvent<Content>(
 export class Conversation<Content = unknown> {
   /** The turns, oldest first. Each change makes a new array. */
   turns: TurnState<Content>[] = [];
+  /** This page's messages that are not among the turns yet, oldest first. Each change makes a new array. */
+  pending: PendingMessage<Content>[] = [];
+  /** Until it is "connected", `turns` may be incomplete. It is "closed" after `close`, or a final error. */
+  connection: "connecting" | "connected" | "closed" = "connecting";
   readonly #url: string;
+  readonly #options: ConversationOptions;
   readonly #fetch: NonNullable<ConversationOptions["fetch"]>;
-  #isClosed = false;
-  #connection: AbortController | undefined;
+  #stream: AbortController | undefined;
   /** Requests are made one after another, so that they keep their order through retries. */
   #lastRequest: Promise<unknown> = Promise.resolve();
   /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
@@ -128,6 +152,14 @@ export class Conversation<Content = unknown> {
   ) {
     this.#url = url;
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
+    this.#options = options;
+    this.pending = JSON.parse(options.storage?.getItem(`runnel ${url}`) ?? "[]");
+    for (const { id, content, status } of this.pending) {
+      // An attempt from before the reload may have been stored.
+      this.#inDoubt.add(`messages ${id}`);
+      // A failure shows in `pending`.
+      if (status === "sending") this.send(content, id).catch(() => {});
+    }
     void this.#watch(onChange, options.onError ?? ((error) => console.warn("runnel:", error)));
   }
 
@@ -145,14 +177,23 @@ export class Conversation<Content = unknown> {
     this.#lastSent = id;
     try {
       const body = JSON.stringify({ id, content });
+      this.#setPending(id, { id, content, status: "sending" });
       await this.#inOrder(Infinity, () =>
-        this.#post("messages", id, body, (_, answer) => idIn(answer) === id),
+        this.#post("messages", id, body, (_, answer) => fieldOf(answer, "id") === id),
       );
     } catch (error) {
       if (!(error instanceof UnknownOutcome) && this.#lastSent === id) this.#lastSent = before;
+      if (this.#isPending(id))
+        this.#setPending(id, { id, content, status: "failed", error: (error as Error).message });
       throw error;
     }
+    if (this.#isPending(id)) this.#setPending(id, { id, content, status: "sent" });
     return id;
+  }
+
+  /** Takes a message out of `pending`. That does not call back one which is on its way. */
+  discard(id: string): void {
+    this.#setPending(id, undefined);
   }
 
   /**
@@ -178,8 +219,45 @@ export class Conversation<Content = unknown> {
 
   /** Stops watching. The answers go on without this reader. */
   close(): void {
-    this.#isClosed = true;
-    this.#connection?.abort();
+    this.#setConnection("closed");
+    this.#stream?.abort();
+  }
+
+  get #isClosed(): boolean {
+    return this.connection === "closed";
+  }
+
+  #isPending(id: string): boolean {
+    return this.pending.some((message) => message.id === id);
+  }
+
+  /** Replaces, adds or removes a pending message. */
+  #setPending(id: string, message: PendingMessage<Content> | undefined): void {
+    const put = message && !this.turns.some((turn) => turn.id === id) ? [message] : [];
+    if (this.#isPending(id)) this.pending = this.pending.flatMap((old) => (old.id === id ? put : [old]));
+    else this.pending = [...this.pending, ...put];
+    // A request that ends after `close` must not overwrite what a newer `Conversation` has stored.
+    const storage =
+      this.#isClosed && message && message.status !== "sending" ? undefined : this.#options.storage;
+    try {
+      const unsent = this.pending.filter(({ status }) => status !== "sent");
+      storage?.setItem(`runnel ${this.#url}`, JSON.stringify(unsent));
+    } catch (error) {
+      // A full storage must not keep a message from being sent.
+      console.warn("runnel: a reload would lose the pending messages:", error);
+    }
+    this.#tellStatus();
+  }
+
+  #setConnection(state: Conversation["connection"]): void {
+    if (this.#isClosed || this.connection === state) return;
+    this.connection = state;
+    this.#tellStatus();
+  }
+
+  /** It comes later, so that the callback never runs inside the constructor or breaks a request. */
+  #tellStatus(): void {
+    queueMicrotask(() => this.#options.onStatus?.());
   }
 
   async #watch(onChange: (turns: TurnState<Content>[]) => void, onError: (error: unknown) => void) {
@@ -189,12 +267,21 @@ export class Conversation<Content = unknown> {
           failures = 0;
           const before = this.turns;
           this.turns = events.reduce(applyEvent, before);
+          this.#setConnection("connected");
+          // A message that was sent and is not in a new snapshot is either about to follow, or has been deleted.
+          const isNew = events[0]?.type === "snapshot";
+          for (const { id, status } of this.pending)
+            if ((isNew && status === "sent") || this.turns.some((turn) => turn.id === id)) this.discard(id);
           if (this.turns !== before) onChange(this.turns);
+          if (mustYieldConnection(this.#url)) break;
         }
+        if (mustYieldConnection(this.#url)) await shownOrAfter(HIDDEN_POLL_MS);
+        else this.#setConnection("connecting");
       } catch (error) {
         if (this.#isClosed) return;
+        this.#setConnection(error instanceof HttpError && error.isFinal ? "closed" : "connecting");
         onError(error);
-        if (error instanceof HttpError && error.isFinal) return;
+        if (this.#isClosed) return;
         await sleep(Math.min(retryAfterOf(error), REPEAT_FOR_MS));
       }
     }
@@ -202,7 +289,7 @@ export class Conversation<Content = unknown> {
 
   /** Gives the events of one connection, in the batches in which they arrive. */
   async *#readEvents(): AsyncGenerator<TurnEvent<Content>[], void> {
-    const connection = (this.#connection = new AbortController());
+    const connection = (this.#stream = new AbortController());
     const giveUp = () => connection.abort(new Error("the server has been silent for too long"));
     let watchdog = setTimeout(giveUp, SILENCE_MS);
     try {
@@ -273,9 +360,33 @@ export class Conversation<Content = unknown> {
     // A browser's `fetch` throws if it is called as a method of another object.
     const request = this.#fetch;
     const response = await request(`${this.#url}/${route}`, init);
-    if (!response.ok) throw new HttpError(response.status, await response.text(), retryAfterIn(response));
-    return response;
+    if (response.ok) return response;
+    const body = await response.text();
+    const detail = fieldOf(body, "detail");
+    const message = typeof detail === "string" ? detail : body || `the server answered ${response.status}`;
+    throw new HttpError(response.status, message, retryAfterIn(response));
   }
+}
+
+/** The package is compiled without the DOM's types. Outside a page there is no `document`. */
+const { document } = globalThis as { document?: EventTarget & { hidden: boolean; baseURI: string } };
+
+/** Over HTTP/1.1 all of a browser's tabs share six connections to a host, so hidden tabs must not keep theirs. */
+function mustYieldConnection(url: string): boolean {
+  if (!document?.hidden) return false;
+  const root = new URL("/", new URL(url, document.baseURI)).href;
+  // What came from the cache names no protocol, so only a request that names a later one settles it.
+  const requests = performance.getEntries() as { name: string; nextHopProtocol?: string }[];
+  return !requests.some((it) => it.name.startsWith(root) && /^h[23]/.test(it.nextHopProtocol ?? ""));
+}
+
+async function shownOrAfter(ms: number): Promise<void> {
+  const waiting = new AbortController();
+  await new Promise((resolve) => {
+    document?.addEventListener("visibilitychange", resolve, { signal: waiting.signal });
+    setTimeout(resolve, ms);
+  });
+  waiting.abort();
 }
 
 function notFromRoutes({ url }: Response): string {
@@ -292,9 +403,9 @@ function retryAfterOf(error: unknown): number {
   return error instanceof HttpError ? error.retryAfterMs : 0;
 }
 
-function idIn(body: string): unknown {
+function fieldOf(body: string, name: string): unknown {
   try {
-    return JSON.parse(body).id;
+    return JSON.parse(body)[name];
   } catch {
     return undefined;
   }

@@ -159,8 +159,9 @@ export class Transcript<Content> {
   lastChecked = 0;
   #sizeOfMessages = 0;
   readonly #stopKeys = new Set<string>();
-  /** The turn at which the broker has parked the conversation. No record says so, only an inspect. */
-  #parked: TurnState<Content> | undefined;
+  /** The turn at which the conversation is parked or suspended. No record says so, only an inspect. */
+  #paused: TurnState<Content> | undefined;
+  #isParked = false;
   /** Nor does a record say that an operator has skipped a queued turn, until a later one brings a worker. */
   readonly #skipped = new Set<string>();
   /** The message of a turn that was stopped while it was postponed, until another turn starts. */
@@ -382,7 +383,7 @@ export class Transcript<Content> {
     const known = this.shared?.findMessage(message);
     const record = known?.record ?? decode<ConversationRecord>(message);
     const changed = record ? this.#applyRecord(record, known?.message ?? message, known?.size) : [];
-    if (changed.some((state) => state === this.#parked && !state.stopping)) this.#parked = undefined;
+    if (changed.some((state) => state === this.#paused && !state.stopping)) this.#paused = undefined;
     return changed.map((state) => ({ type: "turn", turn: this.#shown(state) }));
   }
 
@@ -439,9 +440,13 @@ export class Transcript<Content> {
   }
 
   #applyParking(info: ChannelInfo): TurnEvent<Content>[] {
-    const before = this.#parked;
-    this.#parked = info.groups.get(DEFAULT)?.paused.parked ? this.current?.state : undefined;
-    let changed = this.#parked === before ? [] : [before, this.#parked];
+    const [paused, before, wasParked] = [info.groups.get(DEFAULT)?.paused, this.#paused, this.#isParked];
+    this.#isParked = paused?.parked ?? false;
+    // A shorter suspension may be the end of a postponement, or a worker's pause.
+    const isSuspended = paused && paused.suspendedUntilMs > Date.now() + HEARTBEAT_MS;
+    this.#paused = this.#isParked || isSuspended ? this.current?.state : undefined;
+    let changed = this.#paused === before ? [] : [before, this.#paused];
+    if (!changed.length && this.#isParked !== wasParked) changed = [this.#paused];
     for (const skipped of this.#skippedIn(info) ?? []) {
       if (this.#skipped.has(skipped.id)) continue;
       this.#skipped.add(skipped.id);
@@ -453,7 +458,8 @@ export class Transcript<Content> {
   #shown(state: TurnState<Content>): TurnState<Content> {
     if (this.#skipped.has(state.id) && state.status === "queued")
       return { ...state, status: "failed", stopping: false };
-    return { ...state, status: state === this.#parked ? "parked" : state.status };
+    if (state !== this.#paused) return { ...state };
+    return this.#isParked ? { ...state, status: "parked" } : { ...state, suspended: true };
   }
 
   /** Returns the turns that the record has changed. */

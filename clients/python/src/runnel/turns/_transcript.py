@@ -53,7 +53,12 @@ TURN_BYTES = 512
 UNFINISHED_BYTES = 16 << 10
 
 
-class TurnState(TypedDict):
+class _Suspension(TypedDict, total=False):
+    # Present only on the turn at which an operator has suspended the conversation.
+    suspended: Literal[True]
+
+
+class TurnState(_Suspension):
     """One message and its answer, as watchers see them."""
 
     id: str
@@ -179,8 +184,9 @@ class Transcript:
         self.last_checked = 0
         self._size_of_messages = 0
         self._stop_keys: deque[str] = deque(maxlen=MAX_STOP_KEYS)
-        # The turn at which the broker has parked the conversation. No record says so, only an inspect.
-        self._parked: TurnState | None = None
+        # The turn at which the conversation is parked or suspended. No record says so, only an inspect.
+        self._paused: TurnState | None = None
+        self._is_parked = False
         # Nor does a record say that an operator has skipped a queued turn, until a later one brings a worker.
         self._skipped: set[str] = set()
         # The message of a turn that was stopped while it was postponed, until another turn starts.
@@ -439,8 +445,8 @@ class Transcript:
             for each in list(self._unsettled.values()):
                 if each.stop_status and each.message.position.seq >= seq:
                     changed.append(self._settle(each, each.stop_status))
-        if any(state is self._parked and not state["stopping"] for state in changed):
-            self._parked = None
+        if any(state is self._paused and not state["stopping"] for state in changed):
+            self._paused = None
         return [{"type": "turn", "turn": self._shown(state)} for state in changed]
 
     def _check_start(self, page: Followed) -> None:
@@ -470,9 +476,14 @@ class Transcript:
         return info
 
     def _apply_parking(self, info: ChannelInfo) -> list[Event]:
-        group, before = info.groups.get(DEFAULT), self._parked
-        self._parked = self.current.state if self.current and group and group.paused.parked else None
-        changed = [] if self._parked is before else [before, self._parked]
+        group, before, was_parked = info.groups.get(DEFAULT), self._paused, self._is_parked
+        self._is_parked = group is not None and group.paused.parked
+        # A shorter suspension may be the end of a postponement, or a worker's pause.
+        is_suspended = group and group.paused.suspended_until_ms > (time.time() + HEARTBEAT_SECONDS) * 1000
+        self._paused = self.current.state if self.current and (self._is_parked or is_suspended) else None
+        changed = [] if self._paused is before else [before, self._paused]
+        if not changed and self._is_parked != was_parked:
+            changed = [self._paused]
         for skipped in self._skipped_in(info) or []:
             if skipped["id"] not in self._skipped:
                 self._skipped.add(skipped["id"])
@@ -497,7 +508,9 @@ class Transcript:
     def _shown(self, state: TurnState) -> TurnState:
         if state["id"] in self._skipped and state["status"] == "queued":
             return {**state, "status": "failed", "stopping": False}
-        return {**state, "status": "parked"} if state is self._parked else state.copy()
+        if state is not self._paused:
+            return state.copy()
+        return {**state, "status": "parked"} if self._is_parked else {**state, "suspended": True}
 
     def _start(self, state: TurnState, record: Record) -> None:
         state.update({"status": "running", "text": record["text"], "resumed": None, "until": None})

@@ -14,6 +14,8 @@ const REPEAT_FOR_MS = 30_000;
 const SLOWEST_BYTES_PER_MS = 16;
 /** A stop waits this long for a message that is on its way, since it may be meant for that message's turn. */
 const STOP_WAIT_MS = 1_000;
+/** A hidden tab that has given up its connection loads the conversation this often. */
+const HIDDEN_POLL_MS = 10_000;
 const UNFINISHED = ["queued", "running", "postponed", "parked"];
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
@@ -63,10 +65,14 @@ export function applyEvent(turns, event) {
 export class Conversation {
     /** The turns, oldest first. Each change makes a new array. */
     turns = [];
+    /** This page's messages that are not among the turns yet, oldest first. Each change makes a new array. */
+    pending = [];
+    /** Until it is "connected", `turns` may be incomplete. It is "closed" after `close`, or a final error. */
+    connection = "connecting";
     #url;
+    #options;
     #fetch;
-    #isClosed = false;
-    #connection;
+    #stream;
     /** Requests are made one after another, so that they keep their order through retries. */
     #lastRequest = Promise.resolve();
     /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
@@ -80,6 +86,15 @@ export class Conversation {
     constructor(url, onChange, options = {}) {
         this.#url = url;
         this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
+        this.#options = options;
+        this.pending = JSON.parse(options.storage?.getItem(`runnel ${url}`) ?? "[]");
+        for (const { id, content, status } of this.pending) {
+            // An attempt from before the reload may have been stored.
+            this.#inDoubt.add(`messages ${id}`);
+            // A failure shows in `pending`.
+            if (status === "sending")
+                this.send(content, id).catch(() => { });
+        }
         void this.#watch(onChange, options.onError ?? ((error) => console.warn("runnel:", error)));
     }
     /** The oldest turn that is queued, running or postponed. */
@@ -95,14 +110,23 @@ export class Conversation {
         this.#lastSent = id;
         try {
             const body = JSON.stringify({ id, content });
-            await this.#inOrder(Infinity, () => this.#post("messages", id, body, (_, answer) => idIn(answer) === id));
+            this.#setPending(id, { id, content, status: "sending" });
+            await this.#inOrder(Infinity, () => this.#post("messages", id, body, (_, answer) => fieldOf(answer, "id") === id));
         }
         catch (error) {
             if (!(error instanceof UnknownOutcome) && this.#lastSent === id)
                 this.#lastSent = before;
+            if (this.#isPending(id))
+                this.#setPending(id, { id, content, status: "failed", error: error.message });
             throw error;
         }
+        if (this.#isPending(id))
+            this.#setPending(id, { id, content, status: "sent" });
         return id;
+    }
+    /** Takes a message out of `pending`. That does not call back one which is on its way. */
+    discard(id) {
+        this.#setPending(id, undefined);
     }
     /**
      * Stops a turn, by default the oldest unfinished one that is not stopping already. If this reader sees no
@@ -126,8 +150,43 @@ export class Conversation {
     }
     /** Stops watching. The answers go on without this reader. */
     close() {
-        this.#isClosed = true;
-        this.#connection?.abort();
+        this.#setConnection("closed");
+        this.#stream?.abort();
+    }
+    get #isClosed() {
+        return this.connection === "closed";
+    }
+    #isPending(id) {
+        return this.pending.some((message) => message.id === id);
+    }
+    /** Replaces, adds or removes a pending message. */
+    #setPending(id, message) {
+        const put = message && !this.turns.some((turn) => turn.id === id) ? [message] : [];
+        if (this.#isPending(id))
+            this.pending = this.pending.flatMap((old) => (old.id === id ? put : [old]));
+        else
+            this.pending = [...this.pending, ...put];
+        // A request that ends after `close` must not overwrite what a newer `Conversation` has stored.
+        const storage = this.#isClosed && message && message.status !== "sending" ? undefined : this.#options.storage;
+        try {
+            const unsent = this.pending.filter(({ status }) => status !== "sent");
+            storage?.setItem(`runnel ${this.#url}`, JSON.stringify(unsent));
+        }
+        catch (error) {
+            // A full storage must not keep a message from being sent.
+            console.warn("runnel: a reload would lose the pending messages:", error);
+        }
+        this.#tellStatus();
+    }
+    #setConnection(state) {
+        if (this.#isClosed || this.connection === state)
+            return;
+        this.connection = state;
+        this.#tellStatus();
+    }
+    /** It comes later, so that the callback never runs inside the constructor or breaks a request. */
+    #tellStatus() {
+        queueMicrotask(() => this.#options.onStatus?.());
     }
     async #watch(onChange, onError) {
         for (let failures = 0; !this.#isClosed; await pause(failures++)) {
@@ -136,15 +195,28 @@ export class Conversation {
                     failures = 0;
                     const before = this.turns;
                     this.turns = events.reduce(applyEvent, before);
+                    this.#setConnection("connected");
+                    // A message that was sent and is not in a new snapshot is either about to follow, or has been deleted.
+                    const isNew = events[0]?.type === "snapshot";
+                    for (const { id, status } of this.pending)
+                        if ((isNew && status === "sent") || this.turns.some((turn) => turn.id === id))
+                            this.discard(id);
                     if (this.turns !== before)
                         onChange(this.turns);
+                    if (mustYieldConnection(this.#url))
+                        break;
                 }
+                if (mustYieldConnection(this.#url))
+                    await shownOrAfter(HIDDEN_POLL_MS);
+                else
+                    this.#setConnection("connecting");
             }
             catch (error) {
                 if (this.#isClosed)
                     return;
+                this.#setConnection(error instanceof HttpError && error.isFinal ? "closed" : "connecting");
                 onError(error);
-                if (error instanceof HttpError && error.isFinal)
+                if (this.#isClosed)
                     return;
                 await sleep(Math.min(retryAfterOf(error), REPEAT_FOR_MS));
             }
@@ -152,7 +224,7 @@ export class Conversation {
     }
     /** Gives the events of one connection, in the batches in which they arrive. */
     async *#readEvents() {
-        const connection = (this.#connection = new AbortController());
+        const connection = (this.#stream = new AbortController());
         const giveUp = () => connection.abort(new Error("the server has been silent for too long"));
         let watchdog = setTimeout(giveUp, SILENCE_MS);
         try {
@@ -222,10 +294,32 @@ export class Conversation {
         // A browser's `fetch` throws if it is called as a method of another object.
         const request = this.#fetch;
         const response = await request(`${this.#url}/${route}`, init);
-        if (!response.ok)
-            throw new HttpError(response.status, await response.text(), retryAfterIn(response));
-        return response;
+        if (response.ok)
+            return response;
+        const body = await response.text();
+        const detail = fieldOf(body, "detail");
+        const message = typeof detail === "string" ? detail : body || `the server answered ${response.status}`;
+        throw new HttpError(response.status, message, retryAfterIn(response));
     }
+}
+/** The package is compiled without the DOM's types. Outside a page there is no `document`. */
+const { document } = globalThis;
+/** Over HTTP/1.1 all of a browser's tabs share six connections to a host, so hidden tabs must not keep theirs. */
+function mustYieldConnection(url) {
+    if (!document?.hidden)
+        return false;
+    const root = new URL("/", new URL(url, document.baseURI)).href;
+    // What came from the cache names no protocol, so only a request that names a later one settles it.
+    const requests = performance.getEntries();
+    return !requests.some((it) => it.name.startsWith(root) && /^h[23]/.test(it.nextHopProtocol ?? ""));
+}
+async function shownOrAfter(ms) {
+    const waiting = new AbortController();
+    await new Promise((resolve) => {
+        document?.addEventListener("visibilitychange", resolve, { signal: waiting.signal });
+        setTimeout(resolve, ms);
+    });
+    waiting.abort();
 }
 function notFromRoutes({ url }) {
     return `the answer from ${url || "the server"} is not the conversation's, and may be a login page`;
@@ -238,9 +332,9 @@ function retryAfterIn({ headers }) {
 function retryAfterOf(error) {
     return error instanceof HttpError ? error.retryAfterMs : 0;
 }
-function idIn(body) {
+function fieldOf(body, name) {
     try {
-        return JSON.parse(body).id;
+        return JSON.parse(body)[name];
     }
     catch {
         return undefined;
