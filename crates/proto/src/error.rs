@@ -63,7 +63,9 @@ impl Code {
             Code::HoldLost => "the hold has ended; attach again if the channel is still yours",
             Code::Unread => "the channel has unread messages; read them first, or force the deletion",
             Code::NothingUnread => "there is no unread message that could have failed",
-            Code::LimitReached => "a limit has been reached; let readers catch up, or raise the limit",
+            Code::LimitReached => {
+                "the channel has all the unread messages, or all the producers, that it may; let its readers catch up, or use fewer producers"
+            }
             Code::Overloaded => "the node has more work than it can take; try again shortly",
             Code::DiskFull => {
                 "the shard's disks are nearly full; sends and new channels resume once there is room"

@@ -19,6 +19,7 @@ use runnel_proto::{Code, Error, NodeId};
 pub use disks::Disks;
 pub use members::{MAX_MEMBERS, check_applicant};
 pub(crate) use review::{News, Sighting, review};
+pub(crate) use topics::limit_reached;
 
 use crate::placement;
 pub use crate::placement::REPLICAS;

@@ -79,6 +79,16 @@ fn find(cluster: &Cluster, name: &str) -> Result<usize, Code> {
     cluster.topics.iter().position(|topic| topic.name == name).ok_or(Code::UnknownTopic)
 }
 
+/// For a change that the log has refused for a limit. An outcome keeps only its code, so this names all three.
+pub(crate) fn limit_reached() -> Error {
+    let why = format!(
+        "a cluster can have {MAX_TOPICS} topics, with {MAX_GROUPS} groups each and {} KiB of names and settings in all, \
+         and no setting raises that; delete one, or let tenants share a topic with a prefix of names each",
+        MAX_TOPICS_BYTES >> 10
+    );
+    Error::new(Code::LimitReached, why)
+}
+
 fn check_size(cluster: &Cluster) -> Result<(), Code> {
     let bytes: usize = cluster.topics.iter().map(prost::Message::encoded_len).sum();
     if cluster.topics.len() > MAX_TOPICS || bytes > MAX_TOPICS_BYTES {

@@ -327,6 +327,9 @@ impl Leading<'_> {
                            you took it, or over HTTP the holder's `offset`";
                 self.refuse(connection, number, Error::new(Code::BadRequest, why));
             }
+            Outcome::Refused(Code::LimitReached) if self.leader.shard == ShardId::CONTROL => {
+                self.refuse(connection, number, control::limit_reached());
+            }
             _ => self.answer(connection, number, to_answer(outcome, &self.state.summary)),
         }
     }

@@ -228,3 +228,15 @@ async fn limits_refuse_new_sends_and_drop_no_old_ones() {
     assert_eq!(sent[3].seq, 4);
     assert_eq!(positions(&read_all(&client, channel).await), sent);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_refusal_of_one_topic_or_group_too_many_names_that_limit() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let groups =
+        TopicChange { add_groups: (0..32).map(|it| format!("group{it}")).collect(), ..topic("default") };
+    assert!(client.set_topic(groups).await.unwrap_err().error().message.contains("32 groups"));
+    let creations = Vec::from_iter((0..256).map(|it| client.create_topic(topic(&format!("tenant{it}")))));
+    let refusals = futures_util::future::join_all(creations).await.into_iter().filter_map(Result::err);
+    assert_eq!(refusals.filter(|refusal| refusal.error().message.contains("256 topics")).count(), 2);
+}
