@@ -51,8 +51,12 @@ spec:
   replicas: 3
   # Founders all wait for `runnel cluster init`, and nodes that restart at once wait for each other.
   podManagementPolicy: Parallel
-  # Time to catch up and take its shards back, before an upgrade stops the next pod.
-  minReadySeconds: 30
+  # A rolling update would delete a pod while another is down, whatever the disruption budget says. So a change of the
+  # template restarts nothing, and deploy/roll replaces each pod once the cluster can spare it.
+  updateStrategy:
+    type: OnDelete
+    # Without this, `kubectl apply` could not change a StatefulSet that has rolling updates.
+    rollingUpdate: null
   selector:
     matchLabels:
       app.kubernetes.io/name: runnel
@@ -150,6 +154,7 @@ spec:
             requests:
               cpu: "2"
               memory: 4Gi
+            # The node fits its default budgets to this.
             limits:
               memory: 4Gi
           securityContext:
