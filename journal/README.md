@@ -112,6 +112,7 @@ When you add an entry, add one line for it under its subject.
 - [215](215-moves-that-fit.md) Placement knows the shards' sizes and the nodes' room, and full nodes give replicas away.
 - [136](136-exchanging-voters.md) A move swaps two voters by joint consensus, so that losing a zone midway cannot stop the shard.
 - [137](137-moves-that-hung-on-a-zone.md) Three more changes of placement that the loss of one zone could have stopped.
+- [1364](1364-what-the-surroundings-do.md) Kubernetes replaces no pod by itself, and default budgets follow the memory limit.
 
 ## Worker pools
 

@@ -113,6 +113,8 @@ impl Config {
             problem.into()
         } else if let Err(error) = control::check_applicant(address, &self.zone) {
             error.message
+        } else if let Some(problem) = crate::loopback::problem(self) {
+            problem
         } else if self.is_exposed() && !self.insecure {
             format!(
                 "whoever reaches {} could read and change everything. Give --tls and --token-keys (see \

@@ -17,6 +17,7 @@ mod limits;
 mod link;
 mod lobby;
 mod log_queue;
+mod loopback;
 mod membership;
 mod network;
 mod overload;

@@ -9,6 +9,7 @@ mod demo;
 mod dev;
 mod exit;
 mod log;
+mod memory;
 mod migrate;
 mod output;
 mod serve;

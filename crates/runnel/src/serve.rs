@@ -20,11 +20,13 @@ use runnel_node::Limits;
 use runnel_tls::{Credentials, Files, NODE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tracing_subscriber::EnvFilter;
 
+use crate::memory;
+
 pub const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
-const DEFAULT_HTTP_CONNECTIONS: u32 = 50_000;
+pub const DEFAULT_HTTP_CONNECTIONS: u32 = 50_000;
 /// At `info` the index's library reports every checkpoint.
 const DEFAULT_LOG: &str = "info,lsm_tree=warn";
 /// Asked for where the system sets no ceiling, since macOS refuses "unlimited".
@@ -159,7 +161,7 @@ pub struct Settings {
     /// The most clients [default: 50000]
     #[arg(long, env = "RUNNEL_MAX_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     pub max_connections: Option<usize>,
-    /// The most HTTP connections [default: 50000]
+    /// The most HTTP connections [default: 50000, or fewer with under 8 GiB]
     #[arg(long, env = "RUNNEL_MAX_HTTP_CONNECTIONS", value_name = "N", help_heading = "Limits")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     pub max_http_connections: Option<u32>,
@@ -178,10 +180,10 @@ pub struct Settings {
     /// The largest frame from a client [default: 4MiB]
     #[arg(long, env = "RUNNEL_MAX_FRAME_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_frame_bytes: Option<ByteSize>,
-    /// The most in all frames that have arrived in part [default: 256MiB]
+    /// The most in all frames that have arrived in part [default: 256MiB, or less with under 8 GiB]
     #[arg(long, env = "RUNNEL_MAX_HALF_SENT_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_half_sent_bytes: Option<ByteSize>,
-    /// The most in all answers and deliveries that clients have yet to read [default: 768MiB]
+    /// The most in all answers and deliveries that clients have yet to read [default: 768MiB, or less with under 8 GiB]
     #[arg(long, env = "RUNNEL_MAX_BUFFERED_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_buffered_bytes: Option<ByteSize>,
     /// The most holds and loans on one connection [default: 1048576]
@@ -193,7 +195,7 @@ pub struct Settings {
     /// The most descriptions and new pools a second for one connection. A status or a renewal counts ten times [default: 1000]
     #[arg(long, env = "RUNNEL_MAX_QUESTIONS", value_name = "N", help_heading = "Limits")]
     pub max_questions: Option<u32>,
-    /// The most memory for clients' sessions and the outcomes that they remember. One subject gets a quarter [default: 1GiB]
+    /// The most memory for clients' sessions and the outcomes that they remember. One subject gets a quarter [default: 1GiB, or less with under 8 GiB]
     #[arg(long, env = "RUNNEL_MAX_SESSION_BYTES", value_name = "SIZE", help_heading = "Limits")]
     pub max_session_bytes: Option<ByteSize>,
 }
@@ -275,8 +277,12 @@ impl Settings {
             handshake_time: self.handshake_time.unwrap_or(usual.handshake_time),
             hello_bytes: self.max_hello_bytes.map_or(usual.hello_bytes, bytes),
             frame_bytes: self.max_frame_bytes.map_or(usual.frame_bytes, bytes),
-            half_sent_bytes: self.max_half_sent_bytes.map_or(usual.half_sent_bytes, bytes),
-            buffered_bytes: self.max_buffered_bytes.map_or(usual.buffered_bytes, bytes),
+            half_sent_bytes: self
+                .max_half_sent_bytes
+                .map_or(memory::fit(usual.half_sent_bytes as u64) as usize, bytes),
+            buffered_bytes: self
+                .max_buffered_bytes
+                .map_or(memory::fit(usual.buffered_bytes as u64) as usize, bytes),
         }
     }
 
@@ -357,6 +363,8 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&stop))?;
     }
+    // Operators send this after changing certificates, which the node takes up by itself.
+    signal_hook::flag::register(SIGHUP, Arc::default())?;
     let http = serve_http(settings, &config, stop.clone())?;
     let ended = runnel_node::run(config, stop.clone());
     stop.store(true, Ordering::Relaxed);
@@ -391,7 +399,10 @@ fn serve_http(
         client,
         token_keys: node.token_keys.clone(),
         open_metrics: settings.open_metrics,
-        max_connections: settings.max_http_connections.unwrap_or(DEFAULT_HTTP_CONNECTIONS) as usize,
+        max_connections: settings
+            .max_http_connections
+            .map_or(memory::fit(DEFAULT_HTTP_CONNECTIONS.into()), u64::from)
+            as usize,
         stop,
         tls: node.tls.clone(),
     };
@@ -418,6 +429,7 @@ fn give_memory_back_soon() {
 fn configure(settings: Settings) -> Result<runnel_node::Config> {
     // Templates leave a variable empty where they have nothing to say.
     let is_given = |address: &String| !address.is_empty();
+    let usual = runnel_core::config::Config::default();
     Ok(runnel_node::Config {
         tls: settings.credentials()?,
         insecure: settings.insecure,
@@ -437,8 +449,10 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         move_rate: settings.move_rate.map(|size| size.as_u64()),
         shards: settings.shards,
         vitals: Arc::default(),
-        cache_bytes: settings.cache_bytes.map(|size| size.as_u64()),
-        session_bytes: settings.max_session_bytes.map(|size| size.as_u64()),
+        cache_bytes: Some(settings.cache_bytes.map_or(memory::fit(usual.cache_bytes), |size| size.as_u64())),
+        session_bytes: Some(
+            settings.max_session_bytes.map_or(memory::fit(usual.session_bytes), |size| size.as_u64()),
+        ),
     })
 }
 

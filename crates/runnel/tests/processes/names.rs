@@ -123,3 +123,16 @@ async fn a_machine_that_wakes_after_it_was_replaced_stops() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_to_listen_on_a_name_that_is_loopback_only_for_itself() {
+    isolated(async |namespaces| {
+        let root = tempfile::tempdir().unwrap();
+        let hosts = root.path().join("hosts");
+        fs::write(&hosts, "127.0.1.1 one.test\n192.0.2.2 two.test\n").unwrap();
+        namespaces.use_hosts(&hosts);
+        let node = serve(root.path(), "one", &format!("--listen one.test:7401 --join {PEERS}"));
+        node.end().await.failed(1, "loopback address 127.0.1.1 on this machine, so two.test:7402 could not");
+    })
+    .await;
+}

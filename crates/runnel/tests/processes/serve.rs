@@ -35,6 +35,8 @@ async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
     let node = Running::start(&mut command);
     assert_eq!(shards_at(in_flag).await, 3);
     assert!(root.path().join("beside-the-file/log").is_dir());
+    node.signal(Signal::HUP);
+    assert_eq!(shards_at(in_flag).await, 3);
     node.signal(Signal::INT);
     assert_eq!(node.end().await.ok(), "");
 }
