@@ -14,7 +14,6 @@ use runnel_core::channel::{Eras, Key, RUN_LENGTH, Run, decode_run};
 use runnel_core::codec::{Malformed, Reader};
 use runnel_core::ids::SpaceId;
 use runnel_core::message::{Address, Location, Stored};
-use runnel_core::storage::{Done, Import, Job, JobId};
 use runnel_core::summary::Summary;
 use runnel_proto::Position;
 
@@ -27,7 +26,7 @@ use crate::keys::{self, IndexKey};
 use crate::options::Options;
 use crate::segments::{SegmentId, offset_of};
 use crate::store::Store;
-use crate::transfer::chunk::{ChunkWriter, Item};
+use crate::transfer::Loader;
 
 const TOPICS_FIELD: u32 = 11;
 const CENSUS_FIELD: u32 = 2;
@@ -92,8 +91,8 @@ impl Checkpoints {
         store: &Store,
         migrated: &mut Migrated,
     ) -> Result<(), Error> {
-        let mut sink = Sink { store, space, chunk: ChunkWriter::new(0, 0), chunks: 0 };
-        sink.push(Item::Summary(&summary.encode_to_vec()))?;
+        let mut loader = Loader::new(store, space);
+        loader.summary(summary)?;
         for entry in self.index.range(keys::replicated(space)) {
             let (key, value) = entry?;
             let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else { continue };
@@ -109,15 +108,14 @@ impl Checkpoints {
                 let message = self.message(space, key, &record, seq)?;
                 record.measure(seq, Stored::decode(&message).map_err(malformed)?.time, message.len());
             }
-            sink.push(Item::Record(key, &record.encode()))?;
+            loader.record(key, &record.encode())?;
             for seq in retained {
-                sink.push(Item::Message(seq, &self.message(space, key, &record, seq)?))?;
+                loader.message(seq, &self.message(space, key, &record, seq)?)?;
                 migrated.messages += 1;
             }
             migrated.channels += u64::from(settled.exists());
         }
-        sink.chunk.push(Item::End);
-        sink.flush()
+        loader.finish()
     }
 
     /// A message lies where it was first written while that segment is needed, and then where its moved entry says.
@@ -156,35 +154,6 @@ impl Checkpoints {
         }
         let mut bytes = vec![0; length as usize];
         self.open[&segment].read_exact_at(&mut bytes, offset_of(address).into()).map(|()| bytes)
-    }
-}
-
-/// Gathers a space's items into chunks, and imports each as it fills.
-struct Sink<'a> {
-    store: &'a Store,
-    space: SpaceId,
-    chunk: ChunkWriter,
-    chunks: u64,
-}
-
-impl Sink<'_> {
-    fn push(&mut self, item: Item) -> Result<(), Error> {
-        self.chunk.push(item);
-        if self.chunk.bytes() >= Options::default().chunk_bytes { self.flush() } else { Ok(()) }
-    }
-
-    fn flush(&mut self) -> Result<(), Error> {
-        self.chunks += 1;
-        let chunk = std::mem::replace(&mut self.chunk, ChunkWriter::new(0, self.chunks)).finish();
-        let import = Import { space: self.space, replaces: self.space, may_have_last_copy: false, chunk };
-        let mut done = Vec::new();
-        self.store.run(Job::Import(JobId(0), import), &mut done)?;
-        // The chunks are well formed, so the store refuses one only for lack of room.
-        if !matches!(done[..], [Done::Imported(_, Ok(_))]) {
-            return Err(std::io::Error::other("the disk has no room for the new folder").into());
-        }
-        while self.store.compact()? {}
-        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 //! A transfer carries one checkpoint: the summary, the sessions, the records that are not vacant,
 //! and the messages that they hold. The copy appears at once and whole, when the last chunk is stored.
 
-pub(crate) mod chunk;
+mod chunk;
 mod export;
 mod import;
 mod load;
