@@ -136,6 +136,21 @@ tests:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "One sync in a hundred takes over 50 ms on a" }
 
+  - name: reads that keep waiting or being refused, and not one short drain
+    interval: 1m
+    input_series:
+      - { series: 'runnel_read_wait_seconds{instance="a"}', values: 8x12 }
+      - { series: 'runnel_read_wait_seconds{instance="b"}', values: 0x7 8 8 0 0 }
+      - { series: 'runnel_late_reads_total{instance="c"}', values: 0+5x12 }
+    alert_rule_test:
+      - alertname: RunnelReadsBehind
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "Backlogs and replays wait for the disk of a" }
+          - exp_labels: { severity: warning, instance: c }
+            exp_annotations: { summary: "Backlogs and replays wait for the disk of c" }
+
   - name: a follower is named once, whoever leads
     interval: 1m
     input_series:

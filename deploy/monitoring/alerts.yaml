@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "One sync in a hundred takes over 50 ms on {{ $labels.instance }}"
 
+      - alert: RunnelReadsBehind
+        expr: runnel_read_wait_seconds >= 3 or rate(runnel_late_reads_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Backlogs and replays wait for the disk of {{ $labels.instance }}"
+
       - alert: RunnelReplicaLagging
         expr: max by (job, follower) (runnel_replica_lag_entries) > 10000
         for: 10m

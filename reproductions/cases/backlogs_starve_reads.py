@@ -39,6 +39,8 @@ async def main():
     for n in range(HOLDS):
         for _ in range(10):
             await client.append(f"backlog{n}", [os.urandom(500)] * 1000)
+    # Until the backlogs have left the node's memory.
+    await asyncio.sleep(11)
     say("Before the drain, a read takes", await timed_read(client))
     taken = 0
 

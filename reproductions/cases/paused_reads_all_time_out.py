@@ -26,7 +26,7 @@ async def main():
     cluster = Cluster(3, shards=1, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"})
     clients = [await runnel.Client(cluster.servers) for _ in range(CLIENTS)]
     await clients[0].append("answer", [b"word"] * 1000)
-    await asyncio.sleep(10)
+    await asyncio.sleep(11)
     began, served, failures = time.time(), [], 0
 
     async def read(client):

@@ -7,6 +7,8 @@ CONNECTIONS, ATTACKERS = 1_000, 4
 cluster = secure_cluster(nodes=1)
 Http(1, admin())("POST", URL, b"x" * 1_000_000, TEXT)
 Http(1, admin())("POST", "/v1/topics/chat/alice", b"hello", TEXT)
+# Until both have left the node's memory.
+time.sleep(11)
 access, (shard, leader) = token("mallory", "read", "chat", channel=CHANNEL), locate()
 where = dict(topic=b"chat", channel=CHANNEL.encode())
 first = Native(leader, access).open(shard).call(shard, inspect=pb.Empty(), **where).channel.first

@@ -104,6 +104,7 @@ export class Call<K extends CallKind = CallKind> implements Queued {
       untaken: false,
       onBehalfOf: NOTHING,
       leaseCondition: undefined,
+      timeout: 0,
       kind,
     };
   }

@@ -50,7 +50,7 @@ const CLIENT_OPTIONS = [
 ];
 // A send reaches every group and `inspect` describes them all, so both accept the `group` of a shared options object.
 const SEND_OPTIONS = [...limits.GROUP_OPTIONS, "headers"];
-const READ_OPTIONS = [...limits.CHANNEL_OPTIONS, "start", "last", "limit"];
+const READ_OPTIONS = [...limits.CHANNEL_OPTIONS, "start", "last", "limit", "mayEndEarly"];
 const CHANNEL_FOLLOW_OPTIONS = [...FOLLOW_OPTIONS, "topic"];
 
 /** `host:port` of one or more nodes, as a list or with commas. The client learns the rest. */
@@ -96,6 +96,13 @@ export interface ReadOptions extends ChannelOptions {
   last?: number | undefined;
   /** Of messages in a page, which never has more than 1,000, or much more than 1 MiB. */
   limit?: number | undefined;
+  // `mayEndEarly` keeps a page within its timeout on any disk. It is off because a caller who asks for the last 50
+  // messages expects all 50. Turn it on in a loop over `nextStart`, as `replay` does (journal 1351).
+  /**
+   * A slow disk gives what it has read in half a second, and at least one message. Only the page's `nextStart` then
+   * tells whether there is more.
+   */
+  mayEndEarly?: boolean | undefined;
 }
 
 export interface LeaseOptions extends GroupOptions {
@@ -301,9 +308,10 @@ export class Client implements AsyncDisposable {
       // On the wire, 0 means a full page.
       const limit =
         options.limit === undefined ? 0 : limits.integer("a limit", options.limit, 1, limits.MAX_UINT32);
+      const mayEndEarly = limits.flag("mayEndEarly", options.mayEndEarly ?? false);
       return this.#ask(
         channel,
-        { $case: "read", value: { start: startOf(options), limit } },
+        { $case: "read", value: { start: startOf(options), limit, mayEndEarly } },
         pageFrom,
         options,
       );
@@ -312,8 +320,9 @@ export class Client implements AsyncDisposable {
 
   /** Like `read`, but goes on page by page until it has reached the channel's end. */
   async *replay(channel: string, options: ReadOptions = {}): AsyncGenerator<Message, void> {
+    limits.checkOptions(options, READ_OPTIONS);
     for (;;) {
-      const page = await this.read(channel, options);
+      const page = await this.read(channel, { mayEndEarly: true, ...options });
       yield* page.messages;
       if (!page.nextStart) return;
       options = { ...options, start: page.nextStart, last: undefined };

@@ -28,6 +28,8 @@ import type * as wire from "./wire/runnel.js";
 const STUCK_SWEEPS = 8;
 /** How often a client that is closing looks whether its calls have ended. */
 const CLOSING_POLL_MS = 5;
+/** These tell the node their timeouts, so that its disk does no work for a caller who has gone. */
+const MAY_NEED_DISK = new Set(["read", "list", "follow"]);
 
 export interface Settings {
   readonly servers: readonly string[];
@@ -108,6 +110,7 @@ export class Engine implements Owner {
     this.#checkRoom(call, this.#queued[count]);
     const record = this.settings.recorder?.begin(call, tape);
     const unwatch = signal && onAbort(signal, () => this.#expire(call, signal));
+    if (MAY_NEED_DISK.has(call.kind.$case)) call.wire.timeout = Math.ceil(delay);
     const timer = setTimeout(() => this.#expire(call), delay);
     this.#queued[count]++;
     call.isCounted = count === "calls";

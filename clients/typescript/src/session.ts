@@ -80,6 +80,7 @@ class Release implements Queued {
     untaken: false,
     onBehalfOf: new Uint8Array(),
     leaseCondition: undefined,
+    timeout: 0,
     kind: { $case: "release", value: {} },
   };
   readonly size = 0;

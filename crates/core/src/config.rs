@@ -101,12 +101,10 @@ pub struct Config {
     pub move_bytes_per_second: u64,
     /// About how many channels a pool keeps in memory in each shard. The rest wait in the index.
     pub pool_channels: usize,
-    /// How much of the newest messages that wait for pools a leader keeps in memory in each shard.
-    pub pool_bytes: usize,
-    /// The same without pools, for messages that come just ahead of their holder.
+    /// How much memory a node's replicas may together use for their newest messages, which are then read without the disk.
     pub recent_bytes: usize,
-    /// And of the newest messages of channels that are being followed.
-    pub follow_bytes: usize,
+    /// They keep none for longer than this.
+    pub recent_age: Duration,
     /// A holder that has lost its connection, or its leader, has this long before a pool may take its channels.
     pub absence: Duration,
     /// A pool worker whose end of a connection has closed is taken for dead unless it is back within this time.
@@ -154,9 +152,8 @@ impl Default for Config {
             commit_delay: millis(5),
             move_bytes_per_second: 64 << 20,
             pool_channels: 4_096,
-            pool_bytes: 256 << 10,
-            recent_bytes: 32 << 10,
-            follow_bytes: 1 << 20,
+            recent_bytes: 128 << 20,
+            recent_age: Duration::from_secs(10),
             absence: Duration::from_secs(3),
             reconnect_grace: millis(500),
             invitation_batch: 16,

@@ -39,6 +39,10 @@ counters! {
     backlog_deliveries,
     /// Those of them that were still in memory.
     kept_deliveries,
+    /// Reads that the disk was spared, because nobody awaited them any more or it was too late.
+    cancelled_reads,
+    /// Reads, listings and follows that were refused because the disk could not do them within their timeouts.
+    late_reads,
     /// Suspensions, on the leader.
     suspensions,
     /// `fail` calls, on the leader.

@@ -1,7 +1,7 @@
 //! What a broker needs of whoever runs it. The server and the simulator each implement [`Driver`], and
 //! [`Node::step`] alone decides in what order they are called.
 
-use crate::ids::SubjectId;
+use crate::read_queue::Ticket;
 use crate::storage::{Job, Log, Mark};
 use crate::{Chore, Node};
 
@@ -28,8 +28,8 @@ pub trait Driver {
         chores.iter_mut().for_each(Chore::run);
     }
 
-    /// Starts work on the disk. A read for a client comes with the subject of that client's access token.
-    fn start_job(&mut self, job: Job, subject: Option<SubjectId>);
+    /// Starts work on the disk. A read for a client comes with a ticket, which says how to queue it.
+    fn start_job(&mut self, job: Job, ticket: Option<Ticket>);
 }
 
 /// The broker has found that its disk can't be trusted. [`Node::distrust`] says why.

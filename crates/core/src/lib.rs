@@ -38,6 +38,7 @@ pub mod notes;
 pub mod offline;
 pub mod peer;
 pub mod placement;
+pub mod read_queue;
 mod shard;
 pub mod shares;
 mod state;

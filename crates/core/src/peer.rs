@@ -373,6 +373,9 @@ pub struct Health {
     /// While it is reluctant only because its syncs or its witnesses are slow, how long its longest recent sync took.
     #[prost(uint32, optional, tag = "1101")]
     pub longest_sync_millis: Option<u32>,
+    /// Its disk was very slow when it last read messages for clients.
+    #[prost(bool, tag = "1350")]
+    pub reads_crawl: bool,
 }
 
 /// One replica, in a beat.

@@ -4,8 +4,6 @@
 //! [`Done::Synced`] when they are durable. Everything else is a [`Job`], which the driver runs on
 //! another thread. The broker hands out a job only when all that it refers to in the log is durable.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use runnel_proto::{Position, id, wire};
 
@@ -152,9 +150,11 @@ pub enum Done {
     Measured(JobId, Extent),
     /// Stored records in the order of their names, settled or not. Fewer than `limit` only at the end.
     Listed(JobId, Records),
-    /// A read or a listing has made progress but taken long, and must be run again for the rest. So a slow disk
+    /// A read or a listing has used up its slice of time, and can be run again for the rest. So a slow disk
     /// does not pass for one that hangs, and other jobs get their turns.
     Unfinished(JobId, Job),
+    /// From the driver: a job was [cancelled](crate::read_queue::Ticket::skipped), and has not been run.
+    Skipped(JobId),
     /// The entries' data. A slow disk gives only the first few.
     Entries(JobId, Result<Vec<Bytes>, Missing>),
     /// The checkpoint is durable, and every job that starts from now on sees it.
@@ -244,23 +244,12 @@ pub struct Read {
     pub limit: u32,
     /// Stops once the messages' window costs add up to this.
     pub budget: u32,
-    /// On a slow disk it gives what it has, instead of pausing.
+    /// Its caller can do with the first few messages, so those before a lost one are still given.
     pub may_end_early: bool,
     /// Locations that the index may not have yet, by rising seq.
     pub known: Vec<(u64, Location)>,
     /// What an [unfinished](Done::Unfinished) job has read so far. It counts towards `limit`, but not `budget`.
     pub so_far: Vec<wire::Message>,
-    /// How fast an [unfinished](Done::Unfinished) job has gone so far.
-    pub pace: Pace,
-}
-
-/// How fast a [`Read`] goes. The store keeps it up to date.
-#[derive(Debug, Default)]
-pub struct Pace {
-    /// When its first turn began, on the store's clock.
-    pub began: Option<Duration>,
-    /// It has paused only because it will still end in time. Reads that wait behind it may not.
-    pub is_slow: bool,
 }
 
 /// Lists stored records of one topic.

@@ -42,6 +42,8 @@ const COUNTERS: &[(&str, &str)] = &[
     ("abandoned_loans", "Loans ended because their workers had died."),
     ("repeats", "Retries that were answered with their first outcome."),
     ("shed", "Calls refused for overload or a full disk."),
+    ("cancelled_reads", "Reads that the disk was spared, because nobody awaited them or it was too late."),
+    ("late_reads", "Reads, listings and follows refused because the disk could not do them in time."),
     ("refused_tokens", "Connections and renewals refused for a missing, bad or expired access token."),
     ("forbidden", "Calls that an access token did not grant."),
     ("relays", "Clients' connections that this node has relayed to another."),
@@ -71,6 +73,8 @@ const SIZES: &[(&str, &str, &str)] = &[
     ),
     ("holds", "holds", "Channels that have a holder, for each group."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
+    ("waiting_reads", "waiting_reads", "Clients' reads that are queued for the disk, or running."),
+    ("recent_bytes", "recent_bytes", "Memory taken by the messages of the last seconds."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
     (
         "refuses_subjects",
@@ -209,6 +213,10 @@ impl Page<'_> {
         }
         for (name, source, help) in SIZES {
             status.counters.get(*source).map_or(Ok(()), |&size| self.gauge(name, help, size as f64))?;
+        }
+        if let Some(&millis) = status.counters.get("read_wait_millis") {
+            let help = "The longest that a client's read has now waited for the disk.";
+            self.gauge("read_wait_seconds", help, millis as f64 / 1e3)?;
         }
         for (name, figure, help) in CENSUS {
             self.gauges(

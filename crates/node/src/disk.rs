@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use parking_lot::Mutex;
-use runnel_core::ids::SubjectId;
+use runnel_core::read_queue::Ticket;
 use runnel_core::storage::{Done, Job};
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
@@ -36,12 +36,17 @@ const SCRUB_AFTER_BYTES: u64 = 512 << 10;
 /// When a thread began the read or the listing that it is running, if it is running one.
 type ReadStart = Arc<Mutex<Option<Instant>>>;
 
+/// Only a client's read has a ticket.
+type ReadQueue = Queue<(Job, Option<Ticket>)>;
+
 pub struct Disk {
     log: Arc<LogQueue>,
-    loads: Arc<Queue<Job>>,
-    reads: Arc<Queue<Job>>,
+    loads: Arc<ReadQueue>,
+    /// Clients' reads of a few messages, which thus never wait for a long one.
+    small_reads: Arc<ReadQueue>,
+    reads: Arc<ReadQueue>,
     /// The node's own reads: entries for followers, chunks of transfers, and leaders' sweeps.
-    own_reads: Arc<Queue<Job>>,
+    own_reads: Arc<ReadQueue>,
     writes: Sender<Job>,
     /// One for each thread that reads.
     read_starts: Vec<ReadStart>,
@@ -61,11 +66,12 @@ impl Disk {
     ) -> io::Result<Disk> {
         let log = Arc::new(LogQueue::new(buffer));
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
-        let [loads, reads, own_reads] = [(); 3].map(|()| Arc::new(Queue::new()));
+        let [loads, small_reads, reads, own_reads] = [(); 4].map(|()| Arc::new(Queue::new()));
         // If a thread can't be started, dropping this ends those before it.
         let mut disk = Disk {
             log: Arc::clone(&log),
             loads,
+            small_reads,
             reads,
             own_reads,
             writes,
@@ -105,11 +111,18 @@ impl Disk {
             }
         };
         spawn("log", Box::new(sync))?;
-        let queues = [("load", &disk.loads), ("read", &disk.reads), ("own-read", &disk.own_reads)];
+        let queues = [
+            ("load", &disk.loads),
+            ("small-read", &disk.small_reads),
+            ("read", &disk.reads),
+            ("own-read", &disk.own_reads),
+        ];
         for (name, jobs) in std::iter::repeat_n(queues, READERS).flatten() {
             let (worker, jobs, start) = (worker.clone(), Arc::clone(jobs), ReadStart::default());
             disk.read_starts.push(start.clone());
-            let read = move || std::iter::from_fn(|| jobs.take()).for_each(|job| worker.read(job, &start));
+            let read = move || {
+                std::iter::from_fn(|| jobs.take()).for_each(|(job, ticket)| worker.read(job, ticket, &start))
+            };
             spawn(name, Box::new(read))?;
         }
         let saver = worker.clone();
@@ -147,21 +160,22 @@ impl Disk {
         &self.log
     }
 
-    /// Subjects take turns at reading, so that one with thousands of large reads delays nobody else's.
-    /// A job without a subject is the node's own. A failover can depend on one, so it waits for no client's.
-    pub fn run(&self, job: Job, subject: Option<SubjectId>) {
-        match (&job, subject) {
+    /// A job without a ticket is the node's own. A failover can depend on one, so it waits for no client's.
+    pub fn run(&self, job: Job, ticket: Option<Ticket>) {
+        match (&job, ticket) {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
-            (Job::Load(..), _) => self.loads.push(job),
+            (Job::Load(..), _) => self.loads.push((job, None)),
             (Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..), _) => {
                 self.writes.send(job).expect("the disk's threads outlive this")
             }
-            (_, Some(subject)) if job.has_paused() => self.reads.resume_for(subject.0, job),
-            (_, Some(subject)) => self.reads.push_for(subject.0, job),
+            (_, Some(ticket)) if ticket.is_small => {
+                self.small_reads.push_at(ticket.place, (job, Some(ticket)))
+            }
+            (_, Some(ticket)) => self.reads.push_at(ticket.place, (job, Some(ticket))),
             // Each kind is an owner, so that entries wait for one chunk and one sweep at most.
-            (Job::Entries(..), None) => self.own_reads.push_for(0, job),
-            (Job::Export(..), None) => self.own_reads.push_for(1, job),
-            (_, None) => self.own_reads.push_for(2, job),
+            (Job::Entries(..), None) => self.own_reads.push_for(0, (job, None)),
+            (Job::Export(..), None) => self.own_reads.push_for(1, (job, None)),
+            (_, None) => self.own_reads.push_for(2, (job, None)),
         }
     }
 
@@ -174,6 +188,7 @@ impl Disk {
     /// Starts this turn's lookups and reads, on fewer threads if another turn will come `soon`.
     pub fn wake(&self, soon: bool) {
         self.loads.wake(soon);
+        self.small_reads.wake(soon);
         self.reads.wake(soon);
         self.own_reads.wake(soon);
     }
@@ -183,6 +198,7 @@ impl Drop for Disk {
     fn drop(&mut self) {
         self.log.close();
         self.loads.close();
+        self.small_reads.close();
         self.reads.close();
         self.own_reads.close();
     }
@@ -200,7 +216,10 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
     }
 
     /// Runs a job, and times it if it is a leader's read. Reporting the result can wait for the engine, and is not timed.
-    fn read(&self, job: Job, start: &ReadStart) {
+    fn read(&self, job: Job, ticket: Option<Ticket>, start: &ReadStart) {
+        if let Some(skipped) = ticket.and_then(|ticket| ticket.skipped()) {
+            return (self.report)(Ok(skipped));
+        }
         if !matches!(job, Job::Read(..) | Job::Measure(..) | Job::List(..)) {
             return self.run(job);
         }
@@ -242,6 +261,7 @@ fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() ->
 #[cfg(test)]
 mod tests {
     use runnel_core::ids::{SpaceId, TopicId};
+    use runnel_core::read_queue::Place;
     use runnel_core::storage::{JobId, List};
     use runnel_store::memory::Drive;
     use runnel_store::{Opened, Options};
@@ -253,27 +273,36 @@ mod tests {
         Job::List(id, List { space, topic, prefix, after, limit: 1, unread_by: None, so_far })
     }
 
-    #[test]
-    fn entries_for_a_follower_wait_for_no_client_s_read() {
+    /// Whether a job is done while all threads for clients' long reads are busy.
+    fn passes_long_reads(job: Job, ticket: Option<Ticket>) -> bool {
         let Opened { store, buffer, writer, .. } = Drive::new(0).open(Options::default()).unwrap();
-        let ((release, released), (fetch, fetched)) = (unbounded::<()>(), unbounded());
+        let ((release, released), (pass, passed)) = (unbounded::<()>(), unbounded());
         let report = move |done| match done {
+            Ok(Done::Listed(JobId(9), _) | Done::Entries(..)) => _ = pass.send(()),
             Ok(Done::Listed(..)) => _ = released.recv(),
-            Ok(Done::Entries(..)) => _ = fetch.send(()),
             _ => {}
         };
-        let result = std::thread::scope(|scope| {
+        std::thread::scope(|scope| {
             let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
             for id in (0..READERS as u64).map(JobId) {
-                disk.run(listing(id), Some(SubjectId::NO_TOKEN));
+                disk.run(listing(id), Some(Ticket::new(id, Place::default(), false)));
             }
-            disk.run(Job::Entries(JobId(9), Vec::new()), None);
+            disk.run(job, ticket);
             disk.wake(false);
-            let result = fetched.recv_timeout(Duration::from_secs(30));
+            let result = passed.recv_timeout(Duration::from_secs(30));
             drop(release);
-            result
-        });
-        assert_eq!(result, Ok(()));
+            result.is_ok()
+        })
+    }
+
+    #[test]
+    fn entries_for_a_follower_wait_for_no_client_s_read() {
+        assert!(passes_long_reads(Job::Entries(JobId(9), Vec::new()), None));
+    }
+
+    #[test]
+    fn a_small_read_waits_for_no_long_one() {
+        assert!(passes_long_reads(listing(JobId(9)), Some(Ticket::new(JobId(9), Place::default(), true))));
     }
 
     #[test]
@@ -295,7 +324,7 @@ mod tests {
         std::thread::scope(|scope| {
             let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
             let (hang, began) = (HANG.lock(), Instant::now());
-            disk.run(listing(JobId(1)), Some(SubjectId::NO_TOKEN));
+            disk.run(listing(JobId(1)), None);
             disk.wake(false);
             while disk.longest_read() < Duration::from_millis(20) {
                 assert!(began.elapsed() < Duration::from_secs(30), "a read that hangs is not timed");

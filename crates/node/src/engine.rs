@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
-use runnel_core::ids::SubjectId;
+use runnel_core::read_queue::Ticket;
 use runnel_core::storage::{Done, Job, Mark};
 use runnel_core::{Chore, Distrusted, Driver, Node, Start, StartError};
 use runnel_proto::wire::Cluster;
@@ -100,8 +100,8 @@ impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
         self.crew.run(chores, self.has_spare_cores);
     }
 
-    fn start_job(&mut self, job: Job, subject: Option<SubjectId>) {
-        self.disk.run(job, subject);
+    fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {
+        self.disk.run(job, ticket);
     }
 }
 
@@ -126,6 +126,7 @@ pub fn run(
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_core::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
+    limits.recent_bytes = (limits.cache_bytes / 8) as usize;
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
@@ -278,6 +279,8 @@ impl Engine<'_> {
     fn keep_house(&mut self) -> Result<(), Error> {
         self.network.sweep(&mut self.broker);
         self.broker.set_longest_read(self.disk.longest_read());
+        let (messages, took) = self.store.read_totals();
+        self.broker.set_read_totals(messages, took);
         if let Some(entry) = self.broker.unreadable() {
             return Err(runnel_store::Error::Unreadable(entry).into());
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use runnel_core::storage::Done;
+use runnel_core::storage::{Done, Job, Read};
 use runnel_proto::limits::message_bytes;
 use runnel_proto::wire::{Header, Message};
 
@@ -30,7 +30,10 @@ impl Untaken {
                 + message_bytes(&it.body, &it.headers)
         };
         let size = match done {
-            Done::Read(_, Ok(messages)) => messages.iter().map(memory).sum(),
+            Done::Read(_, Ok(messages))
+            | Done::Unfinished(_, Job::Read(_, Read { so_far: messages, .. })) => {
+                messages.iter().map(memory).sum()
+            }
             Done::Listed(_, records) => records.bytes(),
             _ => return None,
         };

@@ -91,7 +91,7 @@ pub fn asked(operation: &Operation, group: Option<&Name>) -> Option<Vec<Line>> {
         Operation::Resume(_) => Line::Resume { by, outcome: Unknown },
         Operation::Inspect(_) => Line::Inspect { outcome: Unknown },
         Operation::Delete { force, .. } => Line::Delete { force, outcome: Unknown },
-        Operation::Read(_, start, limit) => {
+        Operation::Read(_, start, limit) | Operation::ReadSome(_, start, limit) => {
             let start = match start {
                 Start::Oldest => ReadStart::Oldest,
                 Start::From(position) => ReadStart::From(position),

@@ -24,46 +24,33 @@ use crate::parts::Parts;
 use crate::repair;
 
 /// A read or a listing pauses after this long. See [`runnel_core::storage::Done::Unfinished`].
-const TURN: Duration = Duration::from_millis(100);
-/// A turn reads at least so many items, so that a disk which hardly moves is still found to have stalled.
-const LEAST_ITEMS: u32 = 8;
-/// A page that is slower than this, or whose rest would outlast [`PATIENCE`], pauses only if it will end within
-/// [`LONGEST_SLOW_PAGE`]. Otherwise a pause would hide the stall by which its node hands its shards to a better disk.
-const SLOWEST_ITEM: Duration = Duration::from_millis(15);
-/// With the 3 s in which a stall is found, this stays within the 10 s that callers wait by default.
-const PATIENCE: Duration = Duration::from_secs(6);
-/// With the 3 s for which a read can wait behind slow pages before that is a stall, this too stays within those 10 s.
-const LONGEST_SLOW_PAGE: Duration = Duration::from_secs(7);
+const SLICE: Duration = Duration::from_millis(20);
+/// Entries and sizes end early after this long. The rest of those costs a round trip or a log entry.
+const LONG_SLICE: Duration = Duration::from_millis(100);
 
-/// One turn of a read or a listing at the disk.
-struct Turn {
+/// One job's time at the disk.
+struct Slice {
     clock: fn() -> Duration,
     began: Duration,
     took: Duration,
-    items: u32,
 }
 
-impl Turn {
-    fn begin(parts: &Parts) -> Turn {
+impl Slice {
+    fn begin(parts: &Parts) -> Slice {
         let clock = parts.options.clock;
-        Turn { clock, began: clock(), took: Duration::ZERO, items: 0 }
+        Slice { clock, began: clock(), took: Duration::ZERO }
     }
 
-    /// Call after each item, with how many more the caller needs before it gets anything.
-    fn is_over(&mut self, needed: u32) -> bool {
-        self.took = (self.clock)() - self.began;
-        self.items += 1;
-        let pace = self.took / self.items;
-        self.is_long() && (needed == 0 || pace <= SLOWEST_ITEM && pace * needed <= PATIENCE)
+    /// Call after each item. Gives how long that took.
+    fn lap(&mut self) -> Duration {
+        let before = std::mem::replace(&mut self.took, (self.clock)() - self.began);
+        self.took - before
     }
 
-    fn is_long(&self) -> bool {
-        self.took >= TURN && self.items >= LEAST_ITEMS
-    }
-
-    /// Whether a page that `began` then will end in time. Its waits between turns count, so a crowd of them does not.
-    fn ends_in_time(&self, began: Duration, done: u32, needed: u32) -> bool {
-        (self.began + self.took - began) / done * (done + needed) <= LONGEST_SLOW_PAGE
+    /// Call after each item, in place of [`Slice::lap`].
+    fn has_lasted(&mut self, span: Duration) -> bool {
+        self.lap();
+        self.took >= span
     }
 }
 
@@ -86,7 +73,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
         Some(group) => IndexKey::Unread(space, group, name),
         None => IndexKey::Record(space, Key { topic, name }),
     };
-    let (mut records, mut turn) = (take(&mut list.so_far), Turn::begin(parts));
+    let (mut records, mut slice) = (take(&mut list.so_far), Slice::begin(parts));
     for entry in index.range(keys::names(key, &list.prefix, &list.after)).take(list.limit as usize) {
         let (key, value) = entry?;
         let name = match IndexKey::decode(&key) {
@@ -102,7 +89,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
             _ => return Err(Error::malformed("key")),
         };
         list.limit -= 1;
-        if turn.is_over(list.limit.max(1)) {
+        if slice.has_lasted(SLICE) {
             (list.after, list.so_far) = (Bytes::copy_from_slice(name), records);
             return Ok(None);
         }
@@ -115,7 +102,7 @@ pub fn entries(
     parts: &Parts,
     wanted: &[(EntryHeader, Location)],
 ) -> Result<Result<Vec<Bytes>, Missing>, Fault> {
-    let (mut entries, mut turn) = (Vec::with_capacity(wanted.len()), Turn::begin(parts));
+    let (mut entries, mut slice) = (Vec::with_capacity(wanted.len()), Slice::begin(parts));
     for (header, location) in wanted {
         let with_trailer = Location { length: location.length + ENTRY_TRAILER_BYTES, ..*location };
         let Some(bytes) = parts.segments.read(with_trailer)? else {
@@ -124,7 +111,7 @@ pub fn entries(
         let damaged = |_| damage(parts, "an entry", *location);
         entries.push(strip_entry_trailer(header, bytes).map_err(damaged)?);
         // Thousands of small entries would keep the thread from a leader's sweep, which then passes for a hang.
-        if turn.is_over(0) {
+        if slice.has_lasted(LONG_SLICE) {
             break;
         }
     }
@@ -159,8 +146,8 @@ pub fn messages(
         }
     }
 
-    let (mut messages, mut cost, mut turn) = (take(&mut read.so_far), 0, Turn::begin(parts));
-    let began = *read.pace.began.get_or_insert(turn.began);
+    let (mut messages, mut cost, mut slice) = (take(&mut read.so_far), 0, Slice::begin(parts));
+
     for seq in first..=read.last {
         let Some(found) = message(seq)? else {
             return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
@@ -187,20 +174,14 @@ pub fn messages(
             message.map_err(|_| Fault::Space(read.space, format!("message {position} is malformed")))?;
         cost += u64::from(window_cost(&message.body, &message.headers));
         messages.push(message);
-        if messages.len() >= read.limit as usize || cost >= read.budget.into() {
+        parts.counters.message_reads.add(1);
+        parts.counters.message_read_micros.add(slice.lap().as_micros() as usize);
+        if seq == read.last || messages.len() >= read.limit as usize || cost >= read.budget.into() {
             break;
         }
-        let affordable = (u64::from(read.budget) - cost) * u64::from(turn.items + 1) / cost.max(1);
-        let left = affordable.min(read.last - seq).min(u64::from(read.limit) - messages.len() as u64);
-        let needed = if read.may_end_early { 0 } else { left.max(1) as u32 };
-        let is_over = turn.is_over(needed);
-        if is_over || turn.is_long() && turn.ends_in_time(began, messages.len() as u32, needed) {
-            if read.may_end_early {
-                break;
-            }
+        if slice.took >= SLICE {
             (read.first, read.since, read.so_far) = (position.next(), 0, messages);
             read.budget -= cost as u32;
-            read.pace.is_slow = !is_over;
             return Ok(None);
         }
     }
@@ -211,12 +192,12 @@ pub fn messages(
 pub fn measure(parts: &Parts, read: &Read) -> Result<Extent, Error> {
     let index = parts.ledger.view().index;
     let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
-    let (mut extent, mut turn) = (Extent::default(), Turn::begin(parts));
+    let (mut extent, mut slice) = (Extent::default(), Slice::begin(parts));
     for seq in read.first.seq..=read.last {
         let Some(length) = finder.length(parts, &*index, Position::new(read.first.life, seq))? else { break };
         extent.messages += 1;
         extent.bytes += u64::from(length);
-        if seq.is_multiple_of(RUN_LENGTH) && turn.is_over(0) {
+        if seq.is_multiple_of(RUN_LENGTH) && slice.has_lasted(LONG_SLICE) {
             break;
         }
     }

@@ -117,6 +117,12 @@ impl Store {
         })
     }
 
+    /// How many messages [`Job::Read`]s have read since the store was opened, and how long those took.
+    pub fn read_totals(&self) -> (u64, std::time::Duration) {
+        let counters = &self.parts.counters;
+        (counters.message_reads.get(), std::time::Duration::from_micros(counters.message_read_micros.get()))
+    }
+
     /// Runs a job, and adds its result to `done`, after any damage that it met.
     pub fn run(&self, job: Job, done: &mut Vec<Done>) -> Result<(), Error> {
         let parts = &*self.parts;

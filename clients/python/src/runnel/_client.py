@@ -328,14 +328,22 @@ class Client:
         *,
         last: int | None = None,
         limit: int | None = None,
+        may_end_early: bool = False,
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Page]:
         """Replays one page, and moves nothing: from a position, a time, the last so many, or the oldest.
 
         Refused with `NOT_HELD` if the start has gone. A page has at most 1,000 messages and about 1 MiB.
+
+        Args:
+            may_end_early: A slow disk gives what it has read in half a second, and at least one message.
+                Only the page's `next_start` then tells whether there is more.
         """
         read = pb.Read(last=None if last is None else limits.integer("last", last))
+        # `may_end_early` keeps a page within its timeout on any disk. It is off because a caller who asks for
+        # the last 50 messages expects all 50. Turn it on in a loop over `next_start` (journal 1351).
+        read.may_end_early = limits.flag("may_end_early", may_end_early)
         if limit is not None:
             # On the wire, 0 means a full page.
             read.limit = limits.integer("a limit", limit, 1, limits.MAX_UINT32)
@@ -359,7 +367,7 @@ class Client:
     ) -> AsyncGenerator[Iterable[Message], None]:
         """Like `read`, but goes on page by page until it has reached the channel's end."""
         while True:
-            page = await self.read(channel, start, last=last, topic=topic)
+            page = await self.read(channel, start, last=last, may_end_early=True, topic=topic)
             yield page.messages
             start, last = page.next_start, None
             if start is None:

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import os
 import time
 import weakref
@@ -20,7 +21,7 @@ from ._calls import AnyCall, Budget, Call, Detach
 from ._connection import SWEEP, Connection, Dialer, new_client_id, until_sweep
 from ._errors import Error, Refused, refusal
 from ._isolation import Isolation
-from ._limits import seconds
+from ._limits import MAX_UINT32, seconds
 from ._nodes import Description, Nodes, log
 from ._pipelines import Pipelines, SendFuture
 from ._session import Session
@@ -117,9 +118,10 @@ class Engine:
             future = self.loop.create_future()
             if kind == "delete":
                 self._pipelines.keep_ahead_of_delete((call.wire.topic, call.wire.channel))
-        timer = self.loop.call_later(
-            self.settings.timeout if timeout is None else timeout, self._expire, call
-        )
+        timeout = self.settings.timeout if timeout is None else timeout
+        if kind in ("read", "list", "follow"):
+            call.wire.timeout = math.ceil(min(timeout * 1000, MAX_UINT32))
+        timer = self.loop.call_later(timeout, self._expire, call)
         call.set_caller(future, timer, budget)
         if self.settings.recorder is not None:
             call.record = self.settings.recorder.begin(call.wire, tape)

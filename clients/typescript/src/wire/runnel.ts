@@ -477,6 +477,7 @@ export interface Call {
   untaken: boolean;
   onBehalfOf: Uint8Array;
   leaseCondition: LeaseCondition | undefined;
+  timeout: number;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -864,6 +865,7 @@ export interface Read {
     | { $case: "last"; value: bigint }
     | undefined;
   limit: number;
+  mayEndEarly: boolean;
 }
 
 export interface Page {
@@ -2482,6 +2484,7 @@ function createBaseCall(): Call {
     untaken: false,
     onBehalfOf: new Uint8Array(0),
     leaseCondition: undefined,
+    timeout: 0,
     kind: undefined,
   };
 }
@@ -2535,6 +2538,9 @@ export const Call: MessageFns<Call> = {
     }
     if (message.leaseCondition !== undefined) {
       LeaseCondition.encode(message.leaseCondition, writer.uint32(7842).fork()).join();
+    }
+    if (message.timeout !== 0) {
+      writer.uint32(10800).uint32(message.timeout);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -2719,6 +2725,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.leaseCondition = LeaseCondition.decode(reader, reader.uint32());
+            continue;
+          }
+          case 1350: {
+            if (tag !== 10800) {
+              break;
+            }
+
+            message.timeout = reader.uint32();
             continue;
           }
           case 8: {
@@ -5517,7 +5531,7 @@ export const Rejoin: MessageFns<Rejoin> = {
 };
 
 function createBaseRead(): Read {
-  return { start: undefined, limit: 0 };
+  return { start: undefined, limit: 0, mayEndEarly: false };
 }
 
 export const Read: MessageFns<Read> = {
@@ -5541,6 +5555,9 @@ export const Read: MessageFns<Read> = {
     }
     if (message.limit !== 0) {
       writer.uint32(32).uint32(message.limit);
+    }
+    if (message.mayEndEarly !== false) {
+      writer.uint32(40).bool(message.mayEndEarly);
     }
     return writer;
   },
@@ -5588,6 +5605,14 @@ export const Read: MessageFns<Read> = {
             }
 
             message.limit = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.mayEndEarly = reader.bool();
             continue;
           }
         }

@@ -216,7 +216,7 @@ impl Judge {
                 Cause::Partition => conditions.has_cut_link(node),
                 Cause::SlowLinks => conditions.has_slow_link(node),
                 Cause::Clock => conditions.has_cut_link(node) || conditions.has_slow_link(node),
-                Cause::Overload | Cause::Joining | Cause::Unknown => false,
+                Cause::Overload | Cause::ReadsBehind | Cause::Joining | Cause::Unknown => false,
             }
         };
         let mut blamed =

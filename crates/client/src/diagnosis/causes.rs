@@ -39,6 +39,8 @@ pub enum Cause {
     Down,
     /// A leader has more work than it can do.
     Overload,
+    /// A node's disk has more reads waiting than it can do, so backlogs and replays are slow.
+    ReadsBehind,
     /// A node did not answer the asker, but is not known to be down.
     Unreachable,
     /// A node waits to be admitted to the cluster.
@@ -62,6 +64,7 @@ impl Cause {
             Cause::SlowLinks => "slow_links",
             Cause::Down => "down",
             Cause::Overload => "overload",
+            Cause::ReadsBehind => "reads_behind",
             Cause::Unreachable => "unreachable",
             Cause::Joining => "joining",
             Cause::Unknown => "unknown",
@@ -164,7 +167,8 @@ impl<'a> Nodes<'a> {
                 Some(status) if has_full_disk(status) => Some(Cause::DiskFull),
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
                 Some(status) if are_subjects_refused && status.shows("disk_short") => Some(Cause::DiskFull),
-                Some(status) => (status.state() == State::CatchingUp).then_some(Cause::CatchingUp),
+                Some(status) if status.state() == State::CatchingUp => Some(Cause::CatchingUp),
+                Some(status) => status.shows("reads_behind").then_some(Cause::ReadsBehind),
             });
             blame(&mut faults, fault, [node]);
         }

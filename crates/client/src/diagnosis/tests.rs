@@ -148,6 +148,15 @@ fn a_stall_is_blamed_on_witnesses_that_are_late_but_not_lacking() {
     assert_eq!(slow_disks, [(Cause::SlowDisk, [4, 5].into())].into());
 }
 
+#[test]
+fn a_node_whose_reads_are_behind_is_named_although_its_shards_serve() {
+    let (cluster, mut statuses) = (cluster(), statuses());
+    statuses[1].counters.insert("reads_behind".into(), 1);
+    let diagnosis = Diagnosis::new(&cluster, &statuses);
+    assert!(!diagnosis.is_healthy() && diagnosis.shards.iter().all(|it| it.state == ShardState::Serving));
+    assert_eq!(diagnosis.problems[0].causes, [(Cause::ReadsBehind, [2].into())].into());
+}
+
 /// These round trips are too short to make a witness late, so only the links between the voters can explain the stall.
 #[test]
 fn a_stall_is_blamed_on_slow_links_between_voters_that_are_no_fault_while_they_serve() {

@@ -95,6 +95,9 @@ fn reason(cause: Cause, ids: &BTreeSet<u32>) -> String {
         Cause::SlowLinks => ("has slow links to other nodes", "have slow links to other nodes"),
         Cause::Down => ("is down", "are down"),
         Cause::Overload => ("is overloaded", "are overloaded"),
+        Cause::ReadsBehind => {
+            ("is behind with reads from its disk", "are behind with reads from their disks")
+        }
         Cause::Unreachable => ("cannot be reached from here", "cannot be reached from here"),
         Cause::Joining => ("is waiting to join", "are waiting to join"),
         Cause::Unknown => ("has an unknown fault", "have an unknown fault"),
@@ -137,6 +140,11 @@ fn remedies(cause: Cause, ids: &BTreeSet<u32>, nodes: &Nodes) -> Vec<String> {
         Cause::Down => format!("Start {those} with `runnel serve`, or mend the network there."),
         Cause::Overload => format!(
             "Send less, or add nodes with `runnel serve --join {}`. Check the CPU and the disk of {those}.",
+            nodes.address(first)
+        ),
+        Cause::ReadsBehind => format!(
+            "Backlogs and replays wait for the disk of {those}, and live messages do not. This passes once they have been \
+             read. If it lasts, give the nodes more memory or faster disks, or add nodes with `runnel serve --join {}`.",
             nodes.address(first)
         ),
         Cause::Unreachable => format!("Check the network from here to {those}, or ask from another machine."),

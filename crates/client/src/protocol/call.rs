@@ -50,8 +50,14 @@ impl Call {
         matches!(self.wire.kind, Some(Kind::Follow(follow)) if follow.wait != 0)
     }
 
-    /// Leaves a follow only what is left of its wait.
-    pub fn shorten_wait(&mut self, now: Instant) {
+    /// Leaves a follow only what is left of its wait, and says in a call that may need the disk what is left of its timeout.
+    pub fn update_times(&mut self, now: Instant) {
+        if let (Some(Kind::Read(_) | Kind::List(_) | Kind::Follow(_)), Some(caller)) =
+            (&self.wire.kind, self.caller)
+        {
+            let left = caller.deadline.saturating_duration_since(now).as_millis();
+            self.wire.timeout = left.clamp(1, u32::MAX.into()) as u32;
+        }
         if let (Some(Kind::Follow(follow)), Some(until)) = (&mut self.wire.kind, self.waits_until) {
             follow.wait = until.saturating_duration_since(now).as_nanos().div_ceil(1_000_000) as u32;
         }

@@ -45,6 +45,8 @@ pub enum Operation {
     FailLease(Channel, Token, String, Option<u64>),
     /// Reads a page of at most so many messages.
     Read(Channel, Start, u32),
+    /// The same, but the page may end early on a slow disk.
+    ReadSome(Channel, Start, u32),
     /// Describes the channel.
     Inspect(Channel),
     /// Removes a channel.
@@ -203,7 +205,8 @@ impl Operation {
                 let call = leased(channel, token, LeaseOperation::Hold(HoldOperation::Fail))?;
                 return Ok(wire::Call { kind: Some(fail(&reason, round)), ..call });
             }
-            Operation::Read(channel, start, limit) => (channel, read(start, limit)),
+            Operation::Read(channel, start, limit) => (channel, read(start, limit, false)),
+            Operation::ReadSome(channel, start, limit) => (channel, read(start, limit, true)),
             Operation::Inspect(channel) => (channel, Kind::Inspect(Empty {})),
             Operation::Delete { channel, force } => (channel, Kind::Delete(wire::Delete { force })),
             Operation::List { shard, topic, prefix, after, unread_by } => {
@@ -272,14 +275,14 @@ fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<w
     Ok(wire::Call { token: token.0, ..channel.into_call(kind) })
 }
 
-fn read(start: Start, limit: u32) -> Kind {
+fn read(start: Start, limit: u32, may_end_early: bool) -> Kind {
     let start = match start {
         Start::Oldest => None,
         Start::From(position) => Some(read::Start::From(position)),
         Start::Since(time) => Some(read::Start::Since(time)),
         Start::Last(count) => Some(read::Start::Last(count)),
     };
-    Kind::Read(wire::Read { start, limit })
+    Kind::Read(wire::Read { start, limit, may_end_early })
 }
 
 fn list(

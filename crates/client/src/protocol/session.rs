@@ -143,7 +143,7 @@ impl Session {
         self.state = State::Open(connection);
         self.term = self.term.max(opened.term);
         self.unsent = CallNumber(0);
-        self.follows.values_mut().for_each(|follow| follow.shorten_wait(now));
+        self.calls.values_mut().chain(self.follows.values_mut()).for_each(|call| call.update_times(now));
         self.id.replace(opened.session).is_some_and(|earlier| earlier != opened.session)
     }
 

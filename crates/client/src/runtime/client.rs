@@ -343,6 +343,12 @@ impl Client {
         self.call(Operation::Read(channel.into(), start, limit), PAGE)
     }
 
+    /// Like [`Client::read`], but a slow disk gives what it has read in half a second, and at least one message. So
+    /// only [`Page::next_start`] tells whether there is more. Prefer this in a loop, since no page outlasts its timeout.
+    pub fn read_some(&self, channel: impl Into<Channel>, start: Start, limit: u32) -> Pending<Page> {
+        self.call(Operation::ReadSome(channel.into(), start, limit), PAGE)
+    }
+
     /// Describes a channel as it is now, whether it exists or not. This does not count as activity.
     pub fn inspect(&self, channel: impl Into<Channel>) -> Pending<ChannelInfo> {
         self.call(Operation::Inspect(channel.into()), CHANNEL)

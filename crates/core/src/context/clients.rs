@@ -1,8 +1,9 @@
 //! The node's client connections, each with its output and its ready set.
 //!
-//! A connection's ready set holds what has something to send from disk and waits for its turn. It is
-//! served first come, first served, a bounded piece at a time, and only while the connection has
-//! room. So a frozen client costs its own queue and nothing else, and no channel is ever polled.
+//! A connection's ready set holds what has something to send and waits for its turn. It is served first come, first
+//! served, a bounded piece at a time, and only while the connection has room. So a frozen client costs its own queue and
+//! nothing else, and no channel is ever polled. What needs the disk waits apart for a slot of its [kind](ReadKind), so
+//! a connection's backlogs hold up neither its pages nor its holds that are nearly caught up.
 //!
 //! Holds whose suspension or back-off has ended enter the ready sets at a limited pace, because thousands can be due at
 //! one instant. They enter one connection at a time, so that their messages and commits share packets.
@@ -22,10 +23,8 @@ use crate::ids::{ConnectionId, Map, SubjectId};
 use crate::shares::Shares;
 use crate::state::HoldId;
 
-/// The most reads from disk that one connection may have under way.
-const MAX_READS: u32 = 16;
-/// The most of those that may be for a `read`, a `list` or a first follow, so that a flood of them leaves room for deliveries.
-const MAX_READS_FOR_PAGES: u32 = 4;
+/// Turns wait for the engine's next iteration once this one has served so much from memory, so live messages go between.
+const MAX_COPIED_BYTES: usize = 2 << 20;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
 const MAX_TURN_BYTES: usize = 64 << 20;
@@ -53,6 +52,36 @@ pub enum Turn {
         number: u32,
         goes_on: bool,
     },
+}
+
+/// What a read from disk is for. A connection has some slots for each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadKind {
+    /// A hold, or a follow that goes on, that is nearly caught up.
+    Near,
+    /// A `read`, a `list` or a first follow.
+    Page,
+    /// A hold, or a follow that goes on, that is far behind.
+    Backlog,
+}
+
+impl ReadKind {
+    const ALL: [ReadKind; 3] = [ReadKind::Near, ReadKind::Page, ReadKind::Backlog];
+
+    /// How many such reads one connection may have under way.
+    fn slots(self) -> u32 {
+        match self {
+            ReadKind::Near | ReadKind::Backlog => 16,
+            ReadKind::Page => 4,
+        }
+    }
+}
+
+/// A connection's reads of one kind.
+#[derive(Default)]
+struct Slots {
+    taken: u32,
+    waiting: VecDeque<(ShardId, Turn)>,
 }
 
 /// What waits for the verdict on an access token.
@@ -109,12 +138,11 @@ pub struct Connection {
     /// Bytes that the driver has taken and the socket has not.
     backlog: usize,
     ready: VecDeque<(ShardId, Turn)>,
-    pages: VecDeque<(ShardId, Turn)>,
+    /// For each [`ReadKind`].
+    slots: [Slots; 3],
     /// Holds whose pause has ended, and that wait to enter `ready`.
     resumed: VecDeque<(ShardId, HoldId)>,
-    reads: u32,
-    /// Those of `reads` that count against [`MAX_READS_FOR_PAGES`].
-    page_reads: u32,
+
     listed: bool,
 }
 
@@ -123,8 +151,26 @@ impl Connection {
         self.holds + self.follows + self.waiting_pages
     }
 
+    fn turn_queues(&self) -> impl Iterator<Item = &VecDeque<(ShardId, Turn)>> {
+        self.slots.iter().map(|slots| &slots.waiting).chain([&self.ready])
+    }
+
+    fn has_free_slot(&self, kind: ReadKind) -> bool {
+        self.slots[kind as usize].taken < kind.slots()
+    }
+
+    /// What has waited for a slot comes first, so that no new turn takes it.
+    fn next_turn(&mut self) -> Option<(ShardId, Turn)> {
+        let may_go =
+            |&kind: &ReadKind| self.has_free_slot(kind) && !self.slots[kind as usize].waiting.is_empty();
+        match ReadKind::ALL.into_iter().find(may_go) {
+            Some(kind) => self.slots[kind as usize].waiting.pop_front(),
+            None => self.ready.pop_front(),
+        }
+    }
+
     fn has_too_many_turns(&self) -> bool {
-        self.ready.len() + self.pages.len() > 2 * self.turn_users() + MAX_STALE_TURNS
+        self.turn_queues().map(VecDeque::len).sum::<usize>() > 2 * self.turn_users() + MAX_STALE_TURNS
     }
 }
 
@@ -145,6 +191,8 @@ pub struct Clients {
     waiting_reads: Shares,
     /// All output that the driver has yet to take.
     gathered: usize,
+    /// How much of that is messages that had waited, and were still in memory.
+    copied: usize,
     with_output: Vec<ConnectionId>,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
@@ -167,6 +215,7 @@ impl Clients {
             by_relay_id: Map::default(),
             probes: Map::default(),
             gathered: 0,
+            copied: 0,
             with_output: Vec::new(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
@@ -277,7 +326,7 @@ impl Clients {
     /// The memory of a connection's ready set, beyond what its holds, follows and pages account for.
     pub fn stale_bytes(&self, id: ConnectionId) -> usize {
         let Some(connection) = self.all.get(&id) else { return 0 };
-        let turns = connection.ready.capacity() + connection.pages.capacity();
+        let turns: usize = connection.turn_queues().map(VecDeque::capacity).sum();
         turns.saturating_sub(2 * (connection.turn_users() + MODEST)) * size_of::<(ShardId, Turn)>()
     }
 
@@ -290,8 +339,29 @@ impl Clients {
         }
         self.update(id, |connection| match turn {
             Turn::Hold(_) | Turn::Follow { goes_on: true, .. } => connection.ready.push_back((shard, turn)),
-            Turn::Page | Turn::Follow { .. } => connection.pages.push_back((shard, turn)),
+            Turn::Page | Turn::Follow { .. } => {
+                connection.slots[ReadKind::Page as usize].waiting.push_back((shard, turn))
+            }
         });
+    }
+
+    /// Whether a turn that is being served may begin a read. If not, it is served again once a slot is free.
+    pub fn claims_slot(&mut self, id: ConnectionId, kind: ReadKind, shard: ShardId, turn: Turn) -> bool {
+        let connection = self.all.get_mut(&id).expect("it is having its turn");
+        let is_free = connection.has_free_slot(kind);
+        if !is_free {
+            connection.slots[kind as usize].waiting.push_back((shard, turn));
+        }
+        is_free
+    }
+
+    /// Whether this iteration of the engine may serve more messages from memory.
+    pub fn may_copy(&self) -> bool {
+        self.copied < MAX_COPIED_BYTES
+    }
+
+    pub fn count_copied(&mut self, bytes: u32) {
+        self.copied += bytes as usize;
     }
 
     /// Queues a hold whose suspension or back-off has ended.
@@ -335,24 +405,18 @@ impl Clients {
         self.update(id, |connection| connection.backlog = bytes);
     }
 
-    pub fn read_started(&mut self, id: ConnectionId, is_page: bool) {
-        self.update(id, |connection| {
-            connection.reads += 1;
-            connection.page_reads += u32::from(is_page);
-        });
+    pub fn read_started(&mut self, id: ConnectionId, kind: ReadKind) {
+        self.update(id, |connection| connection.slots[kind as usize].taken += 1);
     }
 
-    pub fn read_finished(&mut self, id: ConnectionId, is_page: bool) {
-        self.update(id, |connection| {
-            connection.reads -= 1;
-            connection.page_reads -= u32::from(is_page);
-        });
+    pub fn read_finished(&mut self, id: ConnectionId, kind: ReadKind) {
+        self.update(id, |connection| connection.slots[kind as usize].taken -= 1);
     }
 
     fn update(&mut self, id: ConnectionId, change: impl FnOnce(&mut Connection)) {
         if let Some(connection) = self.all.get_mut(&id) {
             change(connection);
-            let is_waiting = !connection.ready.is_empty() || !connection.pages.is_empty();
+            let is_waiting = connection.turn_queues().any(|turns| !turns.is_empty());
             if is_waiting && !std::mem::replace(&mut connection.listed, true) {
                 self.to_serve.push_back(id);
             }
@@ -371,20 +435,19 @@ impl Clients {
     /// The next turn that can be served now. Connections take theirs in rotation.
     pub fn next_turn(&mut self) -> Option<(ConnectionId, ShardId, Turn)> {
         loop {
-            let id = self.to_serve.pop_front_if(|_| self.gathered < ALL_TURN_BYTES)?;
+            let may_serve = self.gathered < ALL_TURN_BYTES && self.may_copy();
+            let id = self.to_serve.pop_front_if(|_| may_serve)?;
             let has_room = self.has_room(id);
             let Some(connection) = self.all.get_mut(&id) else { continue };
-            let may_read = has_room && connection.reads < MAX_READS;
-            let page =
-                connection.pages.pop_front_if(|_| may_read && connection.page_reads < MAX_READS_FOR_PAGES);
-            match page.or_else(|| connection.ready.pop_front_if(|_| may_read)) {
+            match has_room.then(|| connection.next_turn()).flatten() {
                 Some((shard, turn)) => {
                     self.to_serve.push_back(id);
                     return Some((id, shard, turn));
                 }
                 None => {
                     connection.listed = false;
-                    for turns in [&mut connection.ready, &mut connection.pages] {
+                    let waiting = connection.slots.iter_mut().map(|slots| &mut slots.waiting);
+                    for turns in waiting.chain([&mut connection.ready]) {
                         if turns.is_empty() {
                             turns.shrink_to(MODEST);
                         }
@@ -398,7 +461,7 @@ impl Clients {
     pub fn poll(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
         loop {
             let Some(id) = self.with_output.pop() else {
-                self.gathered = 0;
+                (self.gathered, self.copied) = (0, 0);
                 return None;
             };
             if let Some(connection) = self.all.get_mut(&id) {
@@ -512,25 +575,41 @@ mod tests {
     }
 
     #[test]
-    fn pages_and_backlogs_each_get_their_share_of_a_connection_s_reads() {
+    fn a_connection_s_backlogs_hold_up_neither_its_pages_nor_its_holds_that_are_nearly_caught_up() {
         let (mut clients, id) = (connected([ALICE]), ConnectionId(0));
-        let pages_started = |clients: &mut Clients| {
-            let mut pages = 0;
-            while let Some((_, _, turn)) = clients.next_turn() {
-                let is_page = matches!(turn, Turn::Page);
-                clients.read_started(id, is_page);
-                pages += u32::from(is_page);
+        // Holds from 100 on are nearly caught up.
+        let start_reads = |clients: &mut Clients| {
+            let mut started = Vec::new();
+            while let Some((_, shard, turn)) = clients.next_turn() {
+                let (kind, number) = match turn {
+                    Turn::Hold(HoldId(number @ ..100)) => (ReadKind::Backlog, number),
+                    Turn::Hold(HoldId(number)) => (ReadKind::Near, number),
+                    _ => (ReadKind::Page, 0),
+                };
+                if clients.claims_slot(id, kind, shard, turn) {
+                    clients.read_started(id, kind);
+                    started.push((kind, number));
+                }
             }
-            pages
+            started
         };
-        (0..100).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Follow { number, goes_on: true }));
-        assert_eq!(pages_started(&mut clients), 0);
+        (0..100).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Hold(HoldId(number))));
+        assert_eq!(start_reads(&mut clients).len(), 16);
         (0..100).for_each(|_| clients.enqueue(id, ShardId(1), Turn::Page));
-        let mut pages = 0;
-        for _ in 0..MAX_READS {
-            clients.read_finished(id, false);
-            pages += pages_started(&mut clients);
+        assert_eq!(start_reads(&mut clients), [(ReadKind::Page, 0); 4]);
+        for number in [0, 100] {
+            clients.enqueue(id, ShardId(1), Turn::Hold(HoldId(number)));
         }
-        assert_eq!((pages, clients.all[&id].reads), (MAX_READS_FOR_PAGES, MAX_READS));
+        clients.read_finished(id, ReadKind::Backlog);
+        assert_eq!(start_reads(&mut clients), [(ReadKind::Backlog, 16), (ReadKind::Near, 100)]);
+    }
+
+    #[test]
+    fn one_iteration_serves_only_so_much_from_memory() {
+        let mut clients = connected([ALICE]);
+        clients.enqueue(ConnectionId(0), ShardId(1), Turn::Page);
+        clients.count_copied(MAX_COPIED_BYTES as u32);
+        assert!(clients.next_turn().is_none() && clients.may_have_turns());
+        assert!(clients.poll().is_none() && clients.next_turn().is_some());
     }
 }

@@ -1,24 +1,24 @@
 //! The jobs that wait for the disk, and what each one's result is for.
 
 use std::collections::VecDeque;
+
 use std::time::Duration;
 
 use runnel_proto::{NodeId, ShardId};
 
+use super::ReadKind;
 use crate::config::{Instant, STALL};
-use crate::ids::{ConnectionId, Map, ReplicaId};
+use crate::ids::{ConnectionId, Map, ReplicaId, SubjectId};
 use crate::message::Address;
+use crate::read_queue::{Place, Ticket};
 use crate::storage::{Job, JobId};
-
-/// A disk that finishes this many of the watched reads within [`STALL`] is working off a queue, and does not hang.
-const READS_OF_A_WORKING_DISK: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
     /// A read for a client, which the shard's leader keeps track of.
     Client {
         connection: ConnectionId,
-        is_page: bool,
+        kind: ReadKind,
     },
     Follower(Fetch),
     /// A chunk for a node that pulls the shard.
@@ -42,22 +42,13 @@ impl Purpose {
     }
 }
 
-/// The leaders' reads that were under way at one moment. Watching these costs a read no timer of its own.
-#[derive(Default)]
-struct WatchedReads {
-    last_id: u64,
-    unfinished: usize,
-    /// How many have finished after `since`.
-    finished: usize,
-    since: Instant,
-}
-
-impl WatchedReads {
-    fn finish(&mut self, queued: u64) {
-        let was_watched = usize::from(queued <= self.last_id);
-        self.unfinished -= was_watched;
-        self.finished += was_watched;
-    }
+/// A job whose result a shard expects.
+struct Expected {
+    shard: ShardId,
+    purpose: Purpose,
+    /// Only a client's read has one.
+    ticket: Option<Ticket>,
+    is_suspended: bool,
 }
 
 /// A node's request for messages that it lacks, which came when this node's description was of `cluster_version`.
@@ -85,15 +76,17 @@ pub struct Jobs {
     /// Each waits until the append at its address is durable.
     waiting: Vec<(Address, Job)>,
     synced: Address,
-    /// Each with what `last_id` was when it last joined the queue.
-    purposes: Map<JobId, (ShardId, Purpose, u64)>,
+    expected: Map<JobId, Expected>,
     last_id: u64,
     /// How many are for followers, which are rationed so that catching up does not crowd out clients.
     pub for_followers: usize,
     /// The chunks that are being made, each as the node that pulls, the transfer and the chunk's number.
     exports: Vec<(NodeId, u64, u64)>,
     leaders_reads: usize,
-    watched: WatchedReads,
+    /// Whether one of the leaders' reads has ended or paused since the last tick.
+    has_progressed: bool,
+    /// The last tick at which that was so, or at which there was no such read.
+    progressed_at: Instant,
     /// For how long a thread has been at one of the leaders' reads without a pause, as the driver has said last.
     pub longest_read: Duration,
 }
@@ -104,7 +97,8 @@ impl Jobs {
         self.last_id += 1;
         self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
         self.leaders_reads += usize::from(purpose.is_leaders_read());
-        self.purposes.insert(JobId(self.last_id), (shard, purpose, self.last_id));
+        self.expected
+            .insert(JobId(self.last_id), Expected { shard, purpose, ticket: None, is_suspended: false });
         JobId(self.last_id)
     }
 
@@ -117,57 +111,79 @@ impl Jobs {
         Some(self.expect(shard, Purpose::Export { to, transfer, number }))
     }
 
-    /// The connection that awaits a job's result, if any does.
-    pub fn client_of(&self, id: JobId) -> Option<ConnectionId> {
-        match self.purposes.get(&id)? {
-            (_, Purpose::Client { connection, .. }, _) => Some(*connection),
-            _ => None,
-        }
+    /// The same for a client's read.
+    pub fn expect_read(
+        &mut self,
+        shard: ShardId,
+        client: (SubjectId, ConnectionId),
+        kind: ReadKind,
+        is_small: bool,
+    ) -> JobId {
+        let (subject, connection) = client;
+        let id = self.expect(shard, Purpose::Client { connection, kind });
+        let place =
+            Place { owner: (subject.0, kind == ReadKind::Page), flow: connection.0, has_begun: false };
+        self.expected.get_mut(&id).expect("it has just been added").ticket =
+            Some(Ticket::new(id, place, is_small));
+        id
+    }
+
+    /// How the driver should queue a job, if it is for a client.
+    pub fn ticket(&self, job: &Job) -> Option<Ticket> {
+        let (Job::Read(id, _) | Job::List(id, _)) = job else { return None };
+        let mut ticket = self.expected[id].ticket.clone()?;
+        ticket.place.has_begun = job.has_paused();
+        Some(ticket)
+    }
+
+    /// Has the driver skip a client's read, unless a thread is running it. Either way it still has one result.
+    pub fn cancel(&self, id: JobId) {
+        self.expected[&id].ticket.as_ref().expect("it is a client's").cancel();
+    }
+
+    pub fn shard_of(&self, id: JobId) -> ShardId {
+        self.expected[&id].shard
     }
 
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
-        let (shard, purpose, queued) = self.purposes.remove(&id).expect("a job has one result");
+        let Expected { shard, purpose, .. } = self.expected.remove(&id).expect("a job has one result");
         self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
         if let Purpose::Export { to, transfer, number } = purpose {
             self.exports.retain(|export| *export != (to, transfer, number));
         }
         if purpose.is_leaders_read() {
             self.leaders_reads -= 1;
-            self.watched.finish(queued);
+            self.has_progressed = true;
         }
         (shard, purpose)
     }
 
-    pub fn shard_of(&self, id: JobId) -> ShardId {
-        self.purposes[&id].0
-    }
-
     /// Stops watching a leader's read that waits for something other than the disk.
     pub fn suspend(&mut self, id: JobId) -> Purpose {
-        let (_, purpose, queued) = self.purposes[&id];
         self.leaders_reads -= 1;
-        self.watched.finish(queued);
-        purpose
+        self.has_progressed = true;
+        self.set_suspended(id, true)
     }
 
     /// Undoes that, before the read is queued again or gets its result.
     pub fn resume(&mut self, id: JobId) -> Purpose {
-        self.last_id += 1;
         self.leaders_reads += 1;
-        let (_, purpose, queued) = self.purposes.get_mut(&id).expect("the job has had no result");
-        *queued = self.last_id;
-        *purpose
+        self.set_suspended(id, false)
     }
 
-    /// Queues the rest of a leader's read. The part that is done counts as a read that has finished, even if it was
-    /// not watched, because the rest goes ahead of reads that are. A page on a slow disk is in time only itself, so its
-    /// parts excuse no read that waits behind it.
-    pub fn go_on(&mut self, id: JobId, rest: Job) {
-        self.last_id += 1;
-        let (.., queued) = self.purposes.get_mut(&id).expect("the job has had no result");
-        self.watched.unfinished -=
-            usize::from(std::mem::replace(queued, self.last_id) <= self.watched.last_id);
-        self.watched.finished += usize::from(!matches!(&rest, Job::Read(_, read) if read.pace.is_slow));
+    fn set_suspended(&mut self, id: JobId, is_suspended: bool) -> Purpose {
+        let expected = self.expected.get_mut(&id).expect("the job has had no result");
+        expected.is_suspended = is_suspended;
+        expected.purpose
+    }
+
+    pub fn is_suspended(&self, id: JobId) -> bool {
+        self.expected.get(&id).is_some_and(|expected| expected.is_suspended)
+    }
+
+    /// Queues the rest of a leader's read.
+    pub fn go_on(&mut self, rest: Job) {
+        self.has_progressed = true;
         self.push(rest);
     }
 
@@ -176,19 +192,15 @@ impl Jobs {
     /// Any caller can make its own reads queue for seconds, and must not move the node's leaderships by that. So a read
     /// that hangs beside others that go on is known only from the driver, which sees when each begins.
     pub fn has_stalled_read(&mut self, now: Instant) -> bool {
-        if self.watched.finished >= READS_OF_A_WORKING_DISK {
-            (self.watched.finished, self.watched.since) = (0, now);
-        }
-        if self.watched.unfinished == 0 {
-            let (last_id, unfinished) = (self.last_id, self.leaders_reads);
-            self.watched = WatchedReads { last_id, unfinished, finished: 0, since: now };
+        if std::mem::take(&mut self.has_progressed) || self.leaders_reads == 0 {
+            self.progressed_at = now;
         }
         self.is_stalled(now)
     }
 
     /// The same, between two ticks.
     pub fn is_stalled(&self, now: Instant) -> bool {
-        now >= self.watched.since + STALL || self.longest_read >= STALL
+        now >= self.progressed_at + STALL || self.longest_read >= STALL
     }
 
     pub fn push(&mut self, job: Job) {
@@ -219,13 +231,11 @@ impl Jobs {
 mod tests {
     use super::*;
     use crate::config::TICK;
-    use crate::ids::{SpaceId, TopicId};
-    use crate::storage::{Pace, Read};
 
     /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
     fn stalled_after(per_tick: usize) -> Instant {
         let mut jobs = Jobs::default();
-        let purpose = Purpose::Client { connection: ConnectionId(1), is_page: true };
+        let purpose = Purpose::Client { connection: ConnectionId(1), kind: ReadKind::Page };
         let ids = Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), purpose)));
         let (mut queue, mut now) = (ids.into_iter().skip(1), Instant::ZERO);
         while !jobs.has_stalled_read(now) {
@@ -261,40 +271,10 @@ mod tests {
         while !jobs.has_stalled_read(now) {
             assert!(now < 10 * STALL, "a read that hangs is hidden");
             for id in long.repeat(2) {
-                jobs.go_on(id, Job::Entries(id, Vec::new()));
+                jobs.go_on(Job::Entries(id, Vec::new()));
             }
             now += TICK;
             jobs.longest_read = now - Instant::ZERO;
-        }
-    }
-
-    #[test]
-    fn pages_on_a_slow_disk_are_no_stall_but_a_read_that_waits_behind_them_is() {
-        let rest = |id| {
-            let read = Read {
-                space: SpaceId(1),
-                topic: TopicId(1),
-                name: Default::default(),
-                first: Default::default(),
-                last: 0,
-                since: 0,
-                limit: 0,
-                budget: 0,
-                may_end_early: false,
-                known: Vec::new(),
-                so_far: Vec::new(),
-                pace: Pace { began: None, is_slow: true },
-            };
-            Job::Read(id, read)
-        };
-        for waiting in [0, 1] {
-            let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
-            let ids = Vec::from_iter((0..3 + waiting).map(|_| jobs.expect(ShardId(1), Purpose::Sweep)));
-            while now < 2 * STALL && !jobs.has_stalled_read(now) {
-                ids[..3].iter().for_each(|&id| jobs.go_on(id, rest(id)));
-                now += 5 * TICK;
-            }
-            assert_eq!(now, if waiting == 0 { 2 * STALL } else { STALL });
         }
     }
 
@@ -304,7 +284,7 @@ mod tests {
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
         while now < 3 * STALL {
             assert!(!jobs.has_stalled_read(now));
-            jobs.go_on(id, Job::Entries(id, Vec::new()));
+            jobs.go_on(Job::Entries(id, Vec::new()));
             now += 4 * TICK;
         }
         assert!(!jobs.has_stalled_read(now) && jobs.has_stalled_read(now + STALL));
@@ -317,7 +297,7 @@ mod tests {
         jobs.expect(ShardId(1), Purpose::Sweep);
         while now < 3 * STALL {
             assert!(!jobs.has_stalled_read(now));
-            jobs.go_on(id, Job::Entries(id, Vec::new()));
+            jobs.go_on(Job::Entries(id, Vec::new()));
             now += 2 * TICK;
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_proto::wire::Timings;
 use runnel_proto::{NodeId, ShardId};
 
-use super::{Clients, Jobs, Lane};
+use super::{Clients, Jobs, Lane, ReadPace};
 use crate::config::{Config, Instant};
 use crate::counters::Counters;
 use crate::ids::{Map, SessionId};
@@ -25,6 +25,7 @@ pub struct Local {
     /// When each node's last Raft message arrived, for any of the worker's shards.
     pub replicated_at: Map<NodeId, Instant>,
     pub jobs: Jobs,
+    pub read_pace: ReadPace,
     pub counters: Counters,
     pub timings: Timings,
     seed: u64,
@@ -38,6 +39,7 @@ impl Local {
             background_lane: Lane::new(BACKGROUND_BURST),
             replicated_at: Map::default(),
             jobs: Jobs::default(),
+            read_pace: ReadPace::default(),
             counters: Counters::default(),
             timings: Timings::default(),
             seed,

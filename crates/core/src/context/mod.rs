@@ -19,6 +19,7 @@ mod outbox;
 mod peers;
 mod probes;
 mod quotas;
+mod read_pace;
 mod room;
 mod timing;
 mod view;
@@ -26,7 +27,7 @@ mod writers;
 
 use runnel_proto::{Error, NodeId};
 
-pub use clients::{Clients, Connection, Turn, Verifying};
+pub use clients::{Clients, Connection, ReadKind, Turn, Verifying};
 pub use clock::{Clock, Leap, Reading, drift};
 #[cfg(test)]
 pub use fixture::Fixture;
@@ -37,6 +38,7 @@ pub use outbox::{NodeEvent, Outbox};
 pub use peers::{Peer, Peers};
 pub use probes::RELAY_PATIENCE;
 pub use quotas::Quotas;
+pub use read_pace::{Deadline, ReadPace};
 pub use room::DiskRoom;
 pub use timing::{Extremes, SyncTimes};
 pub use view::{Load, NodeView, Splits};

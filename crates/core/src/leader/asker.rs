@@ -1,5 +1,6 @@
 //! Who is waiting for an answer.
 
+use crate::context::Deadline;
 use crate::ids::{ConnectionId, SessionId};
 
 /// One call. Its answer is dropped if the session has been bound again since, as `generation` shows.
@@ -9,6 +10,7 @@ pub struct Asker {
     pub session: SessionId,
     pub generation: u64,
     pub number: u64,
+    pub deadline: Deadline,
 }
 
 /// A follow's connection, and a number that the leader will not soon use again.

@@ -19,6 +19,7 @@ use super::ration::{Caller, Need};
 use super::sessions::Bindings;
 use crate::channel::Key;
 use crate::command::{Action, Change, Command, EVERY_GROUP, Origin};
+use crate::context::Deadline;
 use crate::context::Load;
 use crate::control;
 use crate::fingerprint::Fingerprint;
@@ -49,7 +50,8 @@ impl Leading<'_> {
         if self.must_put_off_calls() || !self.leader.put_off.is_empty() {
             return self.put_off(connection, generation, call);
         }
-        let asker = Asker { connection, session, generation, number: call.number };
+        let deadline = Deadline::new(self.cx.now, call.timeout);
+        let asker = Asker { connection, session, generation, number: call.number, deadline };
         if call.number == 0 || call.awaited > MAX_AWAITED {
             return self.refuse(
                 connection,

@@ -17,14 +17,15 @@ use super::asker::Asker;
 use super::holds::{Holds, Wait};
 use super::pages::Reading;
 use super::queries::Wanted;
+use super::reads::is_near_end;
 use crate::channel::{Key, Record};
-use crate::context::Turn;
+use crate::context::{ReadKind, Turn};
 use crate::ids::{ConnectionId, GroupId, TopicId};
 use crate::message::Stored;
 use crate::state::{HoldId, Subject};
-use crate::storage::{JobId, Missing};
+use crate::storage::{JobId, Missing, Read};
 
-/// The most that a hold reads from disk in one turn, so that a long backlog shares its connection.
+/// The most that a hold gets in one turn, so that a long backlog shares its connection.
 const TURN_BYTES: i32 = 128 << 10;
 const TURN_MESSAGES: u32 = 512;
 
@@ -140,8 +141,8 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn appended(&mut self, subject: Subject, seq: u64, message: &[u8], entry: &Bytes) {
         let Subject { slot, record } = subject;
-        self.keep_for_follows(subject, seq, message);
-        let (mut next, mut is_taken) = (Holds::first(&self.state.table, slot), false);
+        self.stir_readers(slot);
+        let mut next = Holds::first(&self.state.table, slot);
         while let Some(id) = next {
             next = self.leader.holds.after(id);
             let hold = &self.leader.holds[id];
@@ -153,25 +154,10 @@ impl Leading<'_> {
                     Stored::decode(message).and_then(|stored| stored.to_wire(record.position(seq), entry));
                 self.push(id, message.expect("a leader encoded it"));
                 self.cx.local.counters.live_deliveries += 1;
-                is_taken = true;
             } else {
                 self.wake(id, record);
             }
         }
-        if !is_taken {
-            self.keep_untaken(subject, seq, message);
-        }
-    }
-
-    /// Spares an attach that is just behind its message a read from disk. A loan takes longer to come,
-    /// so pools have more kept, and only their own.
-    fn keep_untaken(&mut self, Subject { slot, record }: Subject, seq: u64, message: &[u8]) {
-        let limit = match &self.leader.pools {
-            pools if !pools.has_members() => self.cx.view.config.recent_bytes,
-            pools if pools.cover(self.state.table.get(slot).0) => self.cx.view.config.pool_bytes,
-            _ => return,
-        };
-        self.leader.untaken.keep(record.position(seq), message, limit);
     }
 
     #[inline]
@@ -298,19 +284,31 @@ impl Leading<'_> {
             Err(_) if record.is_closed() => self.rewake(id),
             Err(wait) => self.leader.holds.set_wait(id, wait),
             Ok(_) if !self.has_lease() => self.await_lease(id),
-            Ok(first) if let Some(kept) = self.leader.untaken.get(record.position(first)) => {
-                let message =
-                    Stored::decode(&kept).and_then(|stored| stored.to_wire(record.position(first), &kept));
-                self.push_waiting(id, message.expect("a leader encoded it"));
-                self.cx.local.counters.kept_deliveries += 1;
-                self.leader.holds.set_wait(id, Wait::Nothing);
-                self.wake(id, &record);
-            }
             Ok(first) => {
-                let mut read = self.plan_read(slot, &record, first, TURN_MESSAGES, 0);
-                read.budget = credit.min(TURN_BYTES) as u32;
-                let job = self.start_read(connection, Reading::Backlog(id, read.first), read);
-                self.leader.holds.set_wait(id, Wait::Disk(job.0 as u32));
+                let lent_until = record.cursor(self.leader.holds[id].group).map_or(0, |it| it.lent_until);
+                let limit = match lent_until {
+                    0 => TURN_MESSAGES,
+                    last => (last + 1 - first).min(TURN_MESSAGES.into()) as u32,
+                };
+                let budget = credit.min(TURN_BYTES) as u32;
+                if let Some(messages) = self.read_from_memory(&record, first, limit, budget) {
+                    self.cx.local.counters.kept_deliveries += messages.len() as u64;
+                    for message in messages {
+                        self.push_waiting(id, message);
+                    }
+                    self.leader.holds.set_wait(id, Wait::Nothing);
+                    return self.wake(id, &record);
+                }
+                let kind = if is_near_end(&record, first) { ReadKind::Near } else { ReadKind::Backlog };
+                if self.cx.local.clients.claims_slot(connection, kind, self.leader.shard, Turn::Hold(id)) {
+                    let read = Read {
+                        budget,
+                        may_end_early: true,
+                        ..self.plan_read(slot, &record, first, limit, 0)
+                    };
+                    let job = self.start_read(connection, kind, Reading::Backlog(id, read.first), read);
+                    self.leader.holds.set_wait(id, Wait::Disk(job.0 as u32));
+                }
             }
         }
     }

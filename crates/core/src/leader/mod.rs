@@ -26,7 +26,7 @@ mod pages;
 mod pools;
 mod queries;
 mod ration;
-mod recent;
+mod reads;
 mod recount;
 mod restamp;
 mod rights;
@@ -57,7 +57,7 @@ use crate::consensus::Consensus;
 use crate::context::{Context, Load, NodeEvent, ReadContext, drift};
 use crate::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
 use crate::state::State;
-use crate::storage::JobId;
+
 use batch::Batches;
 use departures::Departures;
 use follows::Follows;
@@ -66,7 +66,7 @@ use invitations::Invitations;
 use pools::Pools;
 use queries::Query;
 use ration::{Ration, TopicsRation};
-use recent::Recent;
+use reads::Reads;
 use recount::Recount;
 use restamp::{Restamp, Unsplit};
 use service::Evidence;
@@ -113,8 +113,7 @@ pub struct Leader {
     follows: Follows,
     pools: Pools,
     departures: Departures,
-    /// The newest messages that no holder took at once.
-    untaken: Recent,
+
     recount: Option<Recount>,
     /// The topics whose recounts have fallen so far behind their changes that they should get no more eras.
     pub topics_with_excess_eras: Vec<u32>,
@@ -131,8 +130,7 @@ pub struct Leader {
     deaths: Option<(u64, Instant)>,
     /// Outcomes that may not be told yet, each with the moment at which it was first put off.
     held_back: Vec<(Instant, Query)>,
-    /// The reads that are with the disk, each with the moment at which it began.
-    reads: Map<JobId, (pages::Reading, Instant)>,
+    reads: Reads,
     evidence: Evidence,
     active_at: Instant,
     proposed_at: Instant,
@@ -177,7 +175,7 @@ impl Leader {
             follows: Follows::default(),
             pools: Pools::default(),
             departures: Departures::default(),
-            untaken: Recent::default(),
+
             recount: None,
             topics_with_excess_eras: Vec::new(),
             restamp: None,
@@ -187,7 +185,7 @@ impl Leader {
             full: Map::default(),
             deaths: None,
             held_back: Vec::new(),
-            reads: Map::default(),
+            reads: Reads::default(),
             evidence: Evidence::default(),
             active_at: now,
             proposed_at: now,
@@ -223,6 +221,10 @@ impl Leader {
 
     pub fn follow_count(&self) -> usize {
         self.follows.len()
+    }
+
+    pub fn reads(&self) -> &Reads {
+        &self.reads
     }
 
     pub fn has_pools(&self) -> bool {
@@ -441,5 +443,6 @@ impl Leading<'_> {
         }
         self.release_followed();
         self.drop_restamp();
+        self.cancel_reads();
     }
 }

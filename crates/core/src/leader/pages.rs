@@ -10,9 +10,10 @@ use runnel_proto::{Code, Error, Position};
 
 use super::Leading;
 use super::asker::{Asker, FollowId};
+use super::reads::too_late;
 use super::sessions::Binding;
 use crate::channel::{Key, Record};
-use crate::context::{Purpose, Turn};
+use crate::context::{ReadKind, Turn};
 use crate::ids::{ConnectionId, GroupId, LogTime, TopicId};
 use crate::state::{HoldId, SlotId};
 use crate::storage::{self, Job, JobId, Missing, Records};
@@ -67,7 +68,7 @@ pub enum Reading {
     /// A hold, from a position.
     Backlog(HoldId, Position),
     /// A follow, from a position.
-    Follow(FollowId, Position),
+    Follow { id: FollowId, asker: Asker, kind: ReadKind, first: Position },
     /// A `read`, with the channel's name, the first message to consider and the channel's end.
     Messages { asker: Asker, topic: TopicId, name: Bytes, first: Position, end: Position, gone_since: bool },
     /// A `list`, with the records that the index did not have yet.
@@ -79,6 +80,18 @@ pub enum Reading {
         unsaved: Records,
         began: Began,
     },
+}
+
+impl Reading {
+    /// The call that waits for it. A hold makes none.
+    pub fn asker(&self) -> Option<Asker> {
+        match *self {
+            Reading::Backlog(..) => None,
+            Reading::Follow { asker, .. }
+            | Reading::Messages { asker, .. }
+            | Reading::Names { asker, .. } => Some(asker),
+        }
+    }
 }
 
 /// How things stood when a listing began.
@@ -149,18 +162,30 @@ impl Leading<'_> {
         if first < oldest || (gone_since && first > end) {
             return Err(not_held(oldest, end));
         }
-        if first > end {
+        let limit = page_limit(read.limit);
+        let at_hand = match read.start {
+            _ if first > end => Some(Vec::new()),
+            Some(read::Start::Since(_)) => None,
+            _ => self.read_from_memory(&record, first.seq, limit, PAGE_BYTES as u32),
+        };
+        if let Some(messages) = at_hand {
             self.answer(
                 asker.connection,
                 asker.number,
-                answer::Kind::Page(Page { messages: Vec::new(), end: Some(end) }),
+                answer::Kind::Page(Page { messages, end: Some(end) }),
             );
             return Ok(());
         }
-        let job = self.plan_read(slot, &record, first.seq, page_limit(read.limit), since);
+        let job = storage::Read {
+            may_end_early: read.may_end_early,
+            ..self.plan_read(slot, &record, first.seq, limit, since)
+        };
+        if self.sheds_read(asker, &job) {
+            return Err(too_late());
+        }
         let reading =
             Reading::Messages { asker, topic: job.topic, name: job.name.clone(), first, end, gone_since };
-        self.start_read(asker.connection, reading, job);
+        self.start_read(asker.connection, ReadKind::Page, reading, job);
         Ok(())
     }
 
@@ -186,49 +211,13 @@ impl Leading<'_> {
             known: self.state.known_locations(record, first, last),
             so_far: Vec::new(),
             may_end_early: false,
-            pace: Default::default(),
         }
-    }
-
-    pub(super) fn start_read(
-        &mut self,
-        connection: ConnectionId,
-        reading: Reading,
-        read: storage::Read,
-    ) -> JobId {
-        let may_end_early = !self.is_page(&reading);
-        let id = self.expect(connection, reading);
-        self.push_read(id, storage::Read { may_end_early, ..read });
-        id
-    }
-
-    pub(super) fn push_read(&mut self, id: JobId, read: storage::Read) {
-        // The followers may have committed a message that this node has not written yet.
-        let newest = read.known.iter().map(|(_, location)| location.address).max();
-        self.cx.local.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
-    }
-
-    /// Whether a caller asked for the whole of it. The others take their messages in turns of any size.
-    fn is_page(&self, reading: &Reading) -> bool {
-        match *reading {
-            Reading::Backlog(..) => false,
-            Reading::Follow(id, _) => !self.goes_on(id),
-            Reading::Messages { .. } | Reading::Names { .. } => true,
-        }
-    }
-
-    fn expect(&mut self, connection: ConnectionId, reading: Reading) -> JobId {
-        let is_page = self.is_page(&reading);
-        let id = self.cx.local.jobs.expect(self.leader.shard, Purpose::Client { connection, is_page });
-        self.cx.local.clients.read_started(connection, is_page);
-        self.leader.reads.insert(id, (reading, self.cx.now));
-        id
     }
 
     /// Takes a read's result. If messages that are held were not there, the replica is damaged, and
     /// this gives what is needed to say so to a client that has no other replica to go to.
     pub fn read_done(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) -> Option<Stranded> {
-        let Some((reading, _)) = self.leader.reads.remove(&job) else {
+        let Some(reading) = self.leader.reads.remove(job) else {
             self.restamp_read(job, result);
             return None;
         };
@@ -236,7 +225,7 @@ impl Leading<'_> {
             Reading::Backlog(id, first) => {
                 self.backlog_read(job, id, first, result).then_some(Stranded::Hold(id))
             }
-            Reading::Follow(id, first) => self.follow_read(id, first, result).map(Stranded::Read),
+            Reading::Follow { id, first, .. } => self.follow_read(id, first, result).map(Stranded::Read),
             Reading::Messages { asker, topic, name, first, end, gone_since } => {
                 let kind = match result {
                     // The oldest held message is late enough, so one that has gone may have been too.
@@ -299,6 +288,7 @@ impl Leading<'_> {
         }
         let id = self.expect(
             asker.connection,
+            ReadKind::Page,
             Reading::Names {
                 asker,
                 topic,
@@ -307,6 +297,7 @@ impl Leading<'_> {
                 unsaved,
                 began: self.began(topic),
             },
+            false,
         );
         self.cx.local.jobs.push(Job::List(
             id,
@@ -323,8 +314,8 @@ impl Leading<'_> {
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let Some((Reading::Names { asker, topic, unread_by, list, unsaved, began }, _)) =
-            self.leader.reads.remove(&job)
+        let Some(Reading::Names { asker, topic, unread_by, list, unsaved, began }) =
+            self.leader.reads.remove(job)
         else {
             self.recount_page(job, stored);
             self.restamp_page(job, stored);

@@ -134,9 +134,7 @@ impl Leader {
             Service::NoClock
         } else if is_stalled(evidence.lease_wanted_since) {
             Service::NoLease
-        } else if cx.local.jobs.is_stalled(now)
-            && is_stalled(self.reads.values().map(|&(_, began)| began).min())
-        {
+        } else if cx.local.jobs.is_stalled(now) && self.reads.longest_wait(&cx.local.jobs, now) >= STALL {
             Service::NotReading
         } else if self.ration.is_disk_full() || state.summary.disk_full {
             // A leader also stops refusing when the full node dies, so the shortage is over only once the log says so.
@@ -213,7 +211,7 @@ mod tests {
     #[test]
     fn a_leader_that_commits_is_not_serving_while_a_step_of_delivery_is_stalled() {
         let read = |leader: &mut Leader| {
-            leader.reads.insert(JobId(1), (Reading::Backlog(HoldId(1), Position::START), Instant::ZERO));
+            leader.reads.insert(JobId(1), Reading::Backlog(HoldId(1), Position::START), false, Instant::ZERO);
         };
         let stalls: [(Event, Service); 3] = [
             (|leader| leader.evidence.lease_wanted(Instant::ZERO), Service::NoLease),

@@ -33,6 +33,7 @@ const TIMERS: &[Timer] = &[
     },
     Timer { due: |leader, _, _| leader.holds.resumptions_due(), fire: |it| it.wake_due() },
     Timer { due: |leader, _, _| leader.follows.due(), fire: |it| it.tick_follows() },
+    Timer { due: |leader, _, _| leader.reads.review_due(), fire: |it| it.review_reads() },
     Timer { due: |leader, _, _| leader.holds.reminders.due(), fire: |it| it.tick_abandonments() },
     Timer {
         due: |leader, _, _| Due::review(!leader.holds.loans.is_empty()),

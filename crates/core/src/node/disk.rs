@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use super::Node;
+use crate::config::SILENCE;
+use crate::context::Peer;
 use crate::message::Address;
 use crate::storage::{Done, Mark};
 
@@ -11,6 +13,17 @@ impl Node {
     /// run. The broker alone cannot tell one that hangs from one that waits in a queue. Call it several times a second.
     pub fn set_longest_read(&mut self, took: Duration) {
         self.worker.local.jobs.longest_read = took;
+    }
+
+    /// Says how many messages the store has read for jobs since it was opened, and how long those took. Call it as often.
+    pub fn set_read_totals(&mut self, messages: u64, took: Duration) {
+        self.worker.local.read_pace.observe(messages, took);
+    }
+
+    /// Whether others should lead because this node's disk crawls. If theirs are known to crawl too, nothing would be gained.
+    pub(super) fn has_worse_disk(&self) -> bool {
+        let is_better = |peer: &Peer| peer.heard_within(self.now, SILENCE) && !peer.health.reads_crawl;
+        self.worker.local.read_pace.is_troubled(self.now) && self.view.peers.all.values().any(is_better)
     }
 
     /// Takes the result of a job, or other news from the disk.

@@ -183,8 +183,8 @@ impl Node {
         self.worker.do_chores(&self.view, self.now, |chores| driver.run_chores(chores));
         self.take_events();
         while let Some(job) = self.worker.local.jobs.poll() {
-            let subject = self.subject_awaiting(&job);
-            driver.start_job(job, subject);
+            let ticket = self.worker.local.jobs.ticket(&job);
+            driver.start_job(job, ticket);
         }
         Ok(())
     }
@@ -279,7 +279,9 @@ impl Node {
             || self.worker.shards.iter().any(|replica| replica.awaits_stalled_index(now));
         let reads_hang = has_stalled_read && now >= self.view.dazed_until;
         let cannot_repair = self.worker.shards.iter().any(|replica| replica.cannot_store_copies(now));
-        let is_unfit = self.stopping.is_some() || cannot_repair || reads_hang || doubts_time;
+        let is_unfit =
+            self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
+        self.view.health.reads_crawl = self.worker.local.read_pace.crawls();
         self.view.health.reluctant = is_unfit || is_slow || is_unwitnessed;
         self.view.is_only_slow = self.view.health.reluctant && !is_unfit;
         self.view.health.longest_sync_millis =

@@ -15,12 +15,11 @@ use super::relay::MAX_HOPS;
 use super::{Node, guard};
 use crate::channel::Evidence;
 use crate::command::ClientId;
-use crate::config::CLIENT_SILENCE;
+use crate::config::{CLIENT_SILENCE, STALL};
 use crate::context::Connection;
 use crate::control::salvage::GENERATION_LEAP;
 use crate::ids::{ConnectionId, SubjectId};
 use crate::shard::Shard;
-use crate::storage::Job;
 
 /// The most that a status says of the unread topics of single shards, so that it fits in a frame.
 const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 2;
@@ -48,12 +47,6 @@ impl Node {
     /// The subject of a connection's access token.
     pub fn subject_of(&self, id: ConnectionId) -> SubjectId {
         self.worker.local.clients.all.get(&id).map_or(SubjectId::NO_TOKEN, |connection| connection.subject)
-    }
-
-    /// The subject for which a job reads. The node's own work has none.
-    pub(super) fn subject_awaiting(&self, job: &Job) -> Option<SubjectId> {
-        let (Job::Read(id, _) | Job::List(id, _)) = job else { return None };
-        self.worker.local.jobs.client_of(*id).map(|connection| self.subject_of(connection))
     }
 
     /// A client's connection has ended, and with it its holds.
@@ -368,6 +361,14 @@ impl Node {
             false => detail,
         };
         let sum = |size: fn(&Shard) -> usize| self.worker.shards.iter().map(size).sum::<usize>() as u64;
+        let now = self.now;
+        let waits = self
+            .worker
+            .shards
+            .iter()
+            .filter_map(Shard::leader)
+            .map(|leader| leader.reads().longest_wait(&self.worker.local.jobs, now));
+        let read_wait = waits.max().unwrap_or_default();
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.len())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
@@ -377,7 +378,14 @@ impl Node {
             ("disk_nearly_full", self.view.health.nearly_full.into()),
             ("disk_short", self.view.health.subject_share.is_some().into()),
             ("refuses_subjects", refuses_subjects.into()),
-            ("disk_slow", self.slowness.was_slow(self.now).into()),
+            ("recent_bytes", sum(|replica| replica.state.recent.bytes())),
+            ("waiting_reads", sum(|replica| replica.leader().map_or(0, |leader| leader.reads().len()))),
+            ("read_wait_millis", read_wait.as_millis() as u64),
+            ("reads_behind", (read_wait >= STALL).into()),
+            (
+                "disk_slow",
+                (self.slowness.was_slow(now) || self.worker.local.read_pace.is_troubled(now)).into(),
+            ),
             ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),

@@ -85,13 +85,16 @@ impl State {
             self.begin_generation(entry.header.term);
         }
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
-        let verdicts = self.summary.verdicts.len();
+        let (verdicts, placed) = (self.summary.verdicts.len(), self.placed.len());
         match &membership {
             Some(change) => self.change_members(change, entry.header),
             None => self.apply_commands(&entry, observer),
         }
         if self.summary.verdicts.len() != verdicts {
             self.unsaved_parts.verdicts_changed(&self.summary.verdicts);
+        }
+        if self.placed.len() != placed {
+            self.recent.keep(entry.header.index, entry.address, &entry.data);
         }
         self.sessions.settle();
         (self.summary.index, self.summary.term) = (entry.header.index, entry.header.term);

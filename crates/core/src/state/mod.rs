@@ -6,6 +6,7 @@
 
 mod appending;
 mod apply;
+mod recent;
 mod sessions;
 mod table;
 mod unsaved;
@@ -19,6 +20,7 @@ use runnel_proto::wire::Cluster;
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
+pub use recent::Recent;
 pub use sessions::{Ledger, OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage};
 pub use table::{Eviction, HoldId, SlotId, Table};
 use unsaved::UnsavedParts;
@@ -46,6 +48,7 @@ pub struct State {
     pub summary: Summary,
     pub table: Table,
     pub sessions: Sessions,
+    pub recent: Recent,
     /// An entry that only another release can have made. Nothing more is applied, and the node must stop.
     pub unreadable: Option<u64>,
     /// The latest that the true time can have been at the entry that is being applied. Whatever lasts for a span is
@@ -77,6 +80,7 @@ impl State {
             summary,
             table: Table::new(seed),
             sessions: Sessions::default(),
+            recent: Recent::default(),
             unreadable: None,
             latest: 0,
             pending: VecDeque::new(),
@@ -291,7 +295,7 @@ impl State {
     /// The last changes that were taken are durable.
     pub fn saved(&mut self) {
         self.saved_index = self.saving_index;
-        self.saving_runs.clear();
+        self.recent.keep_runs(self.saved_index, std::mem::take(&mut self.saving_runs));
         self.table.saved();
     }
 

@@ -7,12 +7,12 @@ use crate::config::Instant;
 use crate::context::{Local, NodeEvent, NodeView, Purpose};
 use crate::ids::SpaceId;
 use crate::peer::{Chunk, Kind};
-use crate::storage::{Done, JobId, Missing};
+use crate::storage::{Done, Job, JobId, Missing};
 
 impl Worker {
     /// Passes a result to the shard that awaits it. Gives back any news that is for the node itself.
     pub fn handle_done(&mut self, done: Done, view: &NodeView, now: Instant) -> Option<Done> {
-        if let Done::Read(job, _) = done {
+        if let Done::Read(job, _) | Done::Skipped(job) = done {
             self.unrepaired_reads.forget(job);
         }
         let (shards, mut cx) = self.split(view, now);
@@ -75,7 +75,22 @@ impl Worker {
                     leading.measured(job, extent);
                 }
             }
-            Done::Unfinished(id, rest) => cx.local.jobs.go_on(id, rest),
+            Done::Unfinished(job, rest) => {
+                let leading = shards.get_mut(cx.local.jobs.shard_of(job)).and_then(|it| it.leading(&mut cx));
+                match (leading.is_some_and(|mut leading| leading.read_paused(job, &rest)), rest) {
+                    (true, Job::Read(_, read)) => {
+                        return self.handle_done(Done::Read(job, Ok(read.so_far)), view, now);
+                    }
+                    (_, rest) => cx.local.jobs.go_on(rest),
+                }
+            }
+            Done::Skipped(job) => {
+                let (shard, _) = finish(cx.local, job);
+                cx.local.counters.cancelled_reads += 1;
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.read_skipped(job);
+                }
+            }
             Done::Listed(job, records) => {
                 let (shard, _) = finish(cx.local, job);
                 if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
@@ -115,8 +130,8 @@ impl Worker {
 
 fn finish(local: &mut Local, job: JobId) -> (ShardId, Purpose) {
     let (shard, purpose) = local.jobs.finish(job);
-    if let Purpose::Client { connection, is_page } = purpose {
-        local.clients.read_finished(connection, is_page);
+    if let Purpose::Client { connection, kind } = purpose {
+        local.clients.read_finished(connection, kind);
     }
     (shard, purpose)
 }

@@ -22,7 +22,7 @@ use crate::context::{Context, Local, NodeView, Outbox, Quotas, ReadContext, Turn
 use crate::leader::Leading;
 use crate::message::Address;
 use crate::shard::{Chore, Shard};
-use crate::state::Eviction;
+use crate::state::{Eviction, Recent};
 use crate::storage::Log;
 
 /// Resumed holds cost the consumers more than the nodes, so the shards share one pace. A cluster with more shards than
@@ -189,6 +189,8 @@ impl Worker {
             }
             replica.tick(&mut cx, tick.retained);
         });
+        let mut recent = Vec::from_iter(shards.iter_mut().map(|replica| &mut replica.state.recent));
+        Recent::trim(&mut recent, view.config.recent_bytes, now.saturating_sub(view.config.recent_age), now);
         shards.iter().filter_map(|replica| replica.gives_up_at(cx.read())).filter(|&at| at > now).min()
     }
 

@@ -68,8 +68,8 @@ impl Worker {
         }
         let gives_up_at = earlier.map_or(now + PATIENCE, |it| it.gives_up_at);
         reads.insert(id, UnrepairedRead { shard, job: Some(job), gives_up_at, seen, last_try_at: None });
-        if let Purpose::Client { connection, is_page } = self.local.jobs.suspend(id) {
-            self.local.clients.read_finished(connection, is_page);
+        if let Purpose::Client { connection, kind } = self.local.jobs.suspend(id) {
+            self.local.clients.read_finished(connection, kind);
         }
         let (shards, mut cx) = self.split(view, now);
         shards.touch(shard).expect("it was just found").hasten_message_repair(&mut cx);
@@ -90,8 +90,8 @@ impl Worker {
                 }
                 Some(_) => continue,
             }
-            if let Purpose::Client { connection, is_page } = self.local.jobs.resume(id) {
-                self.local.clients.read_started(connection, is_page);
+            if let Purpose::Client { connection, kind } = self.local.jobs.resume(id) {
+                self.local.clients.read_started(connection, kind);
             }
             if let Some(job) = read.job.take().filter(|_| progress.is_some()) {
                 self.local.jobs.push(job);

@@ -181,7 +181,7 @@ pub async fn read(args: Read, connection: &Connection) -> Result<()> {
         let mut first_end = None;
         loop {
             let page =
-                client.read(args.named.channel(), start, left.min(MAX_PAGE_ITEMS.into()) as u32).await?;
+                client.read_some(args.named.channel(), start, left.min(MAX_PAGE_ITEMS.into()) as u32).await?;
             let end = *first_end.get_or_insert(page.end);
             for message in page.messages.iter().take_while(|message| message.position <= end) {
                 output::write(&render(message, args.raw, connection))?;

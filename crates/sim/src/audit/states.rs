@@ -180,15 +180,16 @@ fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<
 
 fn list(store: &Store, space: SpaceId, topic: TopicId, unread_by: Option<GroupId>) -> Result<Records, Error> {
     let (prefix, after, mut done) = (Bytes::new(), Bytes::new(), Vec::new());
-    store.run(
-        Job::List(
-            JobId(0),
-            List { space, topic, prefix, after, limit: u32::MAX, unread_by, so_far: Default::default() },
-        ),
-        &mut done,
-    )?;
-    let Some(Done::Listed(_, listed)) = done.pop() else { unreachable!("a list gives a listing") };
-    Ok(listed)
+    let list = List { space, topic, prefix, after, limit: u32::MAX, unread_by, so_far: Default::default() };
+    let mut job = Job::List(JobId(0), list);
+    loop {
+        store.run(job, &mut done)?;
+        match done.pop() {
+            Some(Done::Listed(_, listed)) => return Ok(listed),
+            Some(Done::Unfinished(_, rest)) => job = rest,
+            _ => unreachable!("a list gives a listing"),
+        }
+    }
 }
 
 /// What is replicated of every record that says anything, as it is stored. Settling could hide a difference for now.

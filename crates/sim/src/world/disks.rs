@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use runnel_core::read_queue::Ticket;
 use runnel_core::storage::{Done, Job};
 use runnel_proto::NodeId;
 use runnel_store::{Error, Store};
@@ -72,7 +73,7 @@ impl World {
     }
 
     /// Hands to the disk what a turn has left for it.
-    pub(super) fn start_disk_work(&mut self, id: NodeId, jobs: Vec<Job>) {
+    pub(super) fn start_disk_work(&mut self, id: NodeId, jobs: Vec<(Job, Option<Ticket>)>) {
         let process = self.process_mut(id).expect("it is running");
         let (broker, storage, mut events) = (&mut process.broker, &mut process.storage, Vec::new());
         if !storage.is_syncing
@@ -82,9 +83,13 @@ impl World {
                 (true, Some((batch, std::mem::take(&mut storage.unsealed))));
             events.push(DiskEvent::Sync);
         }
-        for job in jobs {
+        for (job, ticket) in jobs {
             match job {
                 Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => storage.writes.push_back(job),
+                _ if let Some(ticket) = ticket => {
+                    events.push(DiskEvent::TakeRead { is_small: ticket.is_small });
+                    storage.reads[usize::from(ticket.is_small)].push(ticket.place, (job, ticket));
+                }
                 _ => events.push(DiskEvent::Read(job)),
             }
         }
@@ -95,8 +100,9 @@ impl World {
     }
 
     pub(super) fn disk_event(&mut self, id: NodeId, process: ProcessId, event: DiskEvent) {
-        let is_hung =
-            self.node(id).is_hung || self.node(id).do_reads_hang && matches!(event, DiskEvent::Read(_));
+        let is_hung = self.node(id).is_hung
+            || self.node(id).do_reads_hang
+                && matches!(event, DiskEvent::Read(_) | DiskEvent::TakeRead { .. });
         let Some(process) = self.process_mut(id).filter(|running| running.id == process) else { return };
         if process.is_paused || is_hung {
             return process.storage.put_off.push(event);
@@ -111,6 +117,12 @@ impl World {
             }
             DiskEvent::Sync => (Work::Sync, self.sync(id, &mut done)),
             DiskEvent::Read(job) => (Work::Read, store.run(job, &mut done)),
+            DiskEvent::TakeRead { is_small } => {
+                let (job, ticket) =
+                    process.storage.reads[usize::from(is_small)].pop().expect("one is waiting");
+                done.extend(ticket.skipped());
+                (Work::Read, if done.is_empty() { store.run(job, &mut done) } else { Ok(()) })
+            }
             DiskEvent::Write => match process.storage.writes.pop_front().expect("one is waiting") {
                 job @ Job::Checkpoint(_) => (Work::Checkpoint, self.checkpoint(id, job, &mut done)),
                 job => (Work::Import, self.import(id, job, &mut done)),

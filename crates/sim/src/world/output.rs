@@ -1,8 +1,9 @@
 //! The simulator's side of [`Node::step`]. No simulated time passes within a step, so it only gathers what the
 //! broker gives, and the world sets that on its way afterwards.
 
-use runnel_core::ids::{ConnectionId, SubjectId};
+use runnel_core::ids::ConnectionId;
 use runnel_core::peer::Lane;
+use runnel_core::read_queue::Ticket;
 use runnel_core::storage::{Job, Mark};
 use runnel_core::{Distrusted, Driver, Node};
 use runnel_proto::NodeId;
@@ -24,7 +25,7 @@ pub struct ClientFrames {
 pub struct Output {
     pub to_nodes: Vec<(NodeId, Lane, Vec<u8>)>,
     pub to_clients: Vec<ClientFrames>,
-    pub jobs: Vec<Job>,
+    pub jobs: Vec<(Job, Option<Ticket>)>,
 }
 
 pub struct Gatherer<'a> {
@@ -61,7 +62,7 @@ impl<'a> Driver for Gatherer<'a> {
         }
     }
 
-    fn start_job(&mut self, job: Job, _: Option<SubjectId>) {
-        self.output.jobs.push(job);
+    fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {
+        self.output.jobs.push((job, ticket));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use runnel_core::read_queue::{FairQueue, Ticket};
 use runnel_core::storage::{Done, Job, Logged};
 use runnel_store::{Batch, LogBuffer, LogWriter, Store};
 
@@ -34,6 +35,10 @@ pub struct Trap {
 pub enum DiskEvent {
     Sync,
     Read(Job),
+    /// A thread takes the next of the clients' small reads, or of their others.
+    TakeRead {
+        is_small: bool,
+    },
     Write,
     Chore(Work),
     Report(Work, Vec<Done>),
@@ -50,14 +55,28 @@ pub struct Storage {
     pub put_off: Vec<DiskEvent>,
     pub writer: LogWriter,
     pub sealed: Option<(Batch, Vec<Logged>)>,
+    /// Clients' reads: first the queue of the large ones, then that of the small.
+    pub reads: [FairQueue<(Job, Ticket)>; 2],
     pub writes: VecDeque<Job>,
     pub is_writing: bool,
 }
 
 impl Storage {
     pub fn new(store: Arc<Store>, buffer: LogBuffer, writer: LogWriter) -> Storage {
-        let (spaces, unsealed, put_off, sealed, writes) = Default::default();
+        let (spaces, unsealed, put_off, sealed, reads, writes) = Default::default();
         let (is_syncing, is_writing) = (false, false);
-        Storage { store, buffer, spaces, unsealed, is_syncing, put_off, writer, sealed, writes, is_writing }
+        Storage {
+            store,
+            buffer,
+            spaces,
+            unsealed,
+            is_syncing,
+            put_off,
+            writer,
+            sealed,
+            reads,
+            writes,
+            is_writing,
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Follows and leases, turn by turn: what they cost a leader, and what may come between a read and its answer.
 
+use runnel_core::config::Config;
 use runnel_core::ids::ConnectionId;
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::follow::Start;
@@ -38,7 +39,10 @@ fn append(messages: usize, form: Form) -> Kind {
 
 impl Scene {
     fn new() -> Scene {
-        let mut node = Node::new();
+        Scene::on(Node::new())
+    }
+
+    fn on(mut node: Node) -> Scene {
         node.connect(BYSTANDER, 1);
         node.connect(READER, 2);
         node.call(BYSTANDER, "", "chat", append(1, Form::default()));
@@ -139,7 +143,7 @@ fn what_was_read_for_a_lease_is_judged_again_before_it_goes_out() {
     for ((is_the_holder_s, change, answers), goes_on) in
         cases.iter().flat_map(|case| [(case.clone(), true), (case.clone(), false)])
     {
-        let mut scene = Scene::new();
+        let mut scene = Scene::on(Node::with(Config { recent_bytes: 0, ..Config::default() }));
         scene.start(0, append(1, Form::default()));
         let token = scene.lease(60_000);
         scene.node.late_reads = Some(Vec::new());

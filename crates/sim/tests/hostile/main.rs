@@ -6,6 +6,7 @@ mod follows;
 mod frames;
 mod joiners;
 mod node;
+mod reads;
 mod requests;
 mod shares;
 mod strategies;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_core::config::Config;
-use runnel_core::ids::{ConnectionId, SubjectId};
+use runnel_core::ids::ConnectionId;
+use runnel_core::read_queue::Ticket;
 use runnel_core::storage::{Done, Job, Mark, RoomWanted};
 use runnel_core::{Distrusted, Driver, Start, control};
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
@@ -28,6 +29,8 @@ pub struct Node {
     pub late_listings: Option<Vec<Done>>,
     /// The same for messages.
     pub late_reads: Option<Vec<Done>>,
+    /// While this is set, clients' reads wait in it, and have not been run.
+    pub queued_reads: Option<Vec<(Job, Ticket)>>,
     /// What the last checkpoint told the store.
     pub room_wanted: RoomWanted,
     drive: Drive,
@@ -40,7 +43,7 @@ pub struct Node {
 struct Output<'a> {
     log: &'a mut LogBuffer,
     written: Vec<u8>,
-    jobs: Vec<Job>,
+    jobs: Vec<(Job, Option<Ticket>)>,
 }
 
 impl Driver for Output<'_> {
@@ -71,8 +74,8 @@ impl Driver for Output<'_> {
         }
     }
 
-    fn start_job(&mut self, job: Job, _: Option<SubjectId>) {
-        self.jobs.push(job);
+    fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {
+        self.jobs.push((job, ticket));
     }
 }
 
@@ -82,7 +85,13 @@ impl Node {
     }
 
     pub fn with(config: Config) -> Node {
-        Node::start(Drive::new(1), Duration::ZERO, config)
+        Node::start(Drive::new(1), Duration::ZERO, config, Options::default())
+    }
+
+    /// Its store goes by `clock`, and it keeps no message in memory.
+    pub fn with_store_clock(clock: fn() -> Duration) -> Node {
+        let config = Config { recent_bytes: 0, ..Config::default() };
+        Node::start(Drive::new(1), Duration::ZERO, config, Options { clock, ..Options::default() })
     }
 
     /// Starts again from the disk, with no connections.
@@ -91,14 +100,16 @@ impl Node {
     }
 
     pub fn restart_with(self, config: Config) -> Node {
-        Node::start(self.drive.clone(), self.now, config)
+        Node::start(self.drive.clone(), self.now, config, Options::default())
     }
 
-    fn start(drive: Drive, now: Duration, config: Config) -> Node {
-        let options = Options { segment_bytes: 64 << 10, min_free_bytes: 0, ..Options::default() };
+    fn start(drive: Drive, now: Duration, config: Config, options: Options) -> Node {
+        let options = Options { segment_bytes: 64 << 10, min_free_bytes: 0, ..options };
         let mut disk = drive.open(options).unwrap();
-        // So that records go through the index too.
-        let config = Config { cache_bytes: 64, checkpoint_age: Duration::from_millis(200), ..config };
+        // So that records go through the index too, and all but a few messages come from disk.
+        let recent_bytes = config.recent_bytes.min(32 << 10);
+        let config =
+            Config { recent_bytes, cache_bytes: 64, checkpoint_age: Duration::from_millis(200), ..config };
         let cluster = control::found(
             1,
             vec![runnel_proto::wire::Member {
@@ -123,6 +134,7 @@ impl Node {
             newest_token: 0,
             late_listings: None,
             late_reads: None,
+            queued_reads: None,
             room_wanted: RoomWanted::No,
             drive,
             disk,
@@ -159,11 +171,14 @@ impl Node {
         broker.step(&mut output).expect("its disk is trusted");
         let Output { written, jobs, .. } = output;
         let mut done = Vec::from_iter(buffer.seal(broker.mark()).map(|batch| writer.write(batch).unwrap()));
-        for job in jobs {
+        for (job, ticket) in jobs {
             if let Job::Checkpoint(checkpoint) = &job {
                 self.room_wanted = checkpoint.room_wanted;
             }
-            store.run(job, &mut done).unwrap();
+            match &mut self.queued_reads {
+                Some(queued) if let Some(ticket) = ticket => queued.push((job, ticket)),
+                _ => store.run(job, &mut done).unwrap(),
+            }
         }
         if let Some(late) = &mut self.late_listings {
             late.extend(done.extract_if(.., |done| matches!(done, Done::Listed(..))));
@@ -175,6 +190,20 @@ impl Node {
         assert_eq!((broker.distrust(), broker.counters().damaged_replicas), (None, 0));
 
         written
+    }
+
+    /// Takes one of the queued reads as a driver does.
+    pub fn take_read(&mut self, (job, ticket): (Job, Ticket)) {
+        let mut done = Vec::from_iter(ticket.skipped());
+        if done.is_empty() {
+            self.disk.store.run(job, &mut done).unwrap();
+        }
+        done.into_iter().for_each(|done| self.broker.handle_done(done));
+    }
+
+    /// How many messages the store has read.
+    pub fn messages_read(&self) -> u64 {
+        self.disk.store.read_totals().0
     }
 
     pub fn used_bytes(&self) -> u64 {

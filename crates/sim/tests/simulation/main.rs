@@ -24,6 +24,7 @@ mod old_news;
 mod pipelines;
 mod pools;
 mod quiet;
+mod recent;
 mod relays;
 mod replicas;
 mod restored;

@@ -185,43 +185,24 @@ fn a_read_or_a_list_on_a_slow_disk_pauses_and_gives_the_same_in_the_end() {
 }
 
 #[test]
-fn on_a_disk_that_crawls_a_page_shows_no_progress_and_a_delivery_ends_early() {
+fn a_page_on_a_disk_that_crawls_pauses_after_each_message_and_the_store_says_how_slow_it_was() {
     let options = Options { clock: crate::rig::slow_disk::<100>, ..TINY };
     let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
     for _ in 0..100 {
         rig.send("chat", 100);
     }
     rig.checkpoint().unwrap();
-    let read = |may_end_early| {
-        run(&rig.store, Job::Read(JobId(0), Read { may_end_early, ..rig.shard.read(SPACE, "chat") }))
-    };
-    assert!(matches!(read(false), Ok(Done::Read(_, Ok(messages))) if messages.len() == 100));
-    assert!(matches!(read(true), Ok(Done::Read(_, Ok(messages))) if messages.len() == 8));
-}
-
-#[test]
-fn a_page_on_a_slow_disk_shows_progress_while_it_will_end_in_time() {
-    let options = Options { clock: crate::rig::slow_disk::<20>, ..TINY };
-    let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
-    for _ in 0..300 {
-        rig.send("chat", 1);
-    }
-    rig.checkpoint().unwrap();
-    // How many turns the page takes, if it waits for as long as so many items take between them.
-    let turns = |wait: u32| {
-        let (mut job, mut turns) = (Job::Read(JobId(0), rig.shard.read(SPACE, "chat")), 1);
-        loop {
-            match run(&rig.store, job).unwrap() {
-                Done::Unfinished(_, rest) => (job, turns) = (rest, turns + 1),
-                Done::Read(_, Ok(messages)) if messages.len() == 300 => return turns,
-                done => panic!("{done:?}"),
-            }
-            assert!(matches!(&job, Job::Read(_, read) if read.pace.is_slow));
-            (0..wait).for_each(|_| _ = crate::rig::slow_disk::<20>());
+    let (mut job, mut slices, before) =
+        (Job::Read(JobId(0), rig.shard.read(SPACE, "chat")), 1, rig.store.read_totals());
+    loop {
+        match run(&rig.store, job).unwrap() {
+            Done::Unfinished(_, rest) => (job, slices) = (rest, slices + 1),
+            Done::Read(_, Ok(messages)) if messages.len() == 100 => break,
+            done => panic!("{done:?}"),
         }
-    };
-    assert_eq!(turns(0), 300u32.div_ceil(8));
-    assert_eq!(turns(100), 2, "a page that shares the disk with many hides that all will be late");
+    }
+    let (messages, took) = rig.store.read_totals();
+    assert_eq!((slices, messages - before.0, (took - before.1).as_millis()), (100, 100, 10_000));
 }
 
 #[test]

@@ -102,7 +102,6 @@ impl Shard {
             known: record.tail().collect(),
             so_far: Vec::new(),
             may_end_early: false,
-            pace: Default::default(),
         }
     }
 

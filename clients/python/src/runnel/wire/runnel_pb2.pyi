@@ -286,7 +286,7 @@ class Opened(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., session: _Optional[int] = ..., attempt: _Optional[int] = ..., last_call: _Optional[int] = ..., invites: bool = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "elapsed", "untaken", "on_behalf_of", "lease_condition", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "skip", "admin", "describe")
+    __slots__ = ("shard", "number", "awaited", "topic", "channel", "group", "token", "salt", "previous", "elapsed", "untaken", "on_behalf_of", "lease_condition", "timeout", "send", "commit", "attach", "reattach", "detach", "suspend", "resume", "fail", "read", "inspect", "delete", "list", "join", "extend", "append", "follow", "lease", "release", "skip", "admin", "describe")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     AWAITED_FIELD_NUMBER: _ClassVar[int]
@@ -300,6 +300,7 @@ class Call(_message.Message):
     UNTAKEN_FIELD_NUMBER: _ClassVar[int]
     ON_BEHALF_OF_FIELD_NUMBER: _ClassVar[int]
     LEASE_CONDITION_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     SEND_FIELD_NUMBER: _ClassVar[int]
     COMMIT_FIELD_NUMBER: _ClassVar[int]
     ATTACH_FIELD_NUMBER: _ClassVar[int]
@@ -334,6 +335,7 @@ class Call(_message.Message):
     untaken: bool
     on_behalf_of: bytes
     lease_condition: LeaseCondition
+    timeout: int
     send: Send
     commit: Position
     attach: Attach
@@ -355,7 +357,7 @@ class Call(_message.Message):
     skip: Position
     admin: _cluster_pb2.Admin
     describe: Empty
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., elapsed: _Optional[int] = ..., untaken: bool = ..., on_behalf_of: _Optional[bytes] = ..., lease_condition: _Optional[_Union[LeaseCondition, _Mapping]] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., elapsed: _Optional[int] = ..., untaken: bool = ..., on_behalf_of: _Optional[bytes] = ..., lease_condition: _Optional[_Union[LeaseCondition, _Mapping]] = ..., timeout: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed", "unknown")
@@ -768,15 +770,17 @@ class Rejoin(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ...) -> None: ...
 
 class Read(_message.Message):
-    __slots__ = ("since", "last", "limit")
+    __slots__ = ("since", "last", "limit", "may_end_early")
     FROM_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    MAY_END_EARLY_FIELD_NUMBER: _ClassVar[int]
     since: int
     last: int
     limit: int
-    def __init__(self, since: _Optional[int] = ..., last: _Optional[int] = ..., limit: _Optional[int] = ..., **kwargs) -> None: ...
+    may_end_early: bool
+    def __init__(self, since: _Optional[int] = ..., last: _Optional[int] = ..., limit: _Optional[int] = ..., may_end_early: bool = ..., **kwargs) -> None: ...
 
 class Page(_message.Message):
     __slots__ = ("messages", "end")

@@ -118,7 +118,7 @@ impl Machine {
         let caller = call.caller;
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
-        call.shorten_wait(now);
+        call.update_times(now);
         let session = self.sessions.entry(shard).or_default();
         if call.is_pipelined {
             call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());

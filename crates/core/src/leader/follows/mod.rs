@@ -19,7 +19,7 @@ use runnel_proto::{Code, Error, Token};
 use super::Leading;
 use super::asker::{Asker, FollowId};
 use super::queries::Query;
-use super::recent::Recent;
+
 use crate::channel::{Cursor, Key, Record, lease_slack};
 use crate::command::Command;
 use crate::config::{Instant, TICK};
@@ -64,7 +64,6 @@ pub struct Follows {
     all: BTreeMap<FollowId, Follow>,
     last_number: u32,
     parking: Parking,
-    recent: Recent,
 }
 
 impl Follows {
@@ -75,6 +74,10 @@ impl Follows {
 
     pub fn len(&self) -> usize {
         self.all.len()
+    }
+
+    pub fn contains(&self, id: FollowId) -> bool {
+        self.all.contains_key(&id)
     }
 }
 
@@ -262,6 +265,10 @@ impl Leading<'_> {
         self.answer(asker.connection, asker.number, answer);
     }
 
+    pub(super) fn refuse_follow(&mut self, id: FollowId, why: Error) {
+        self.end_follow(id, answer::Kind::Refused(why));
+    }
+
     fn drop_follow(&mut self, id: FollowId) -> Asker {
         let (Follows { all, parking, .. }, table) = (&mut self.leader.follows, &mut self.state.table);
         let follow = all.remove(&id).expect("it has just been looked at");
@@ -324,10 +331,10 @@ impl Leading<'_> {
             let Some(id) = self.leader.follows.parking.next_due(time, now) else { break };
             self.advance(id, Occasion::News);
         }
-        let Follows { parking, recent, .. } = &mut self.leader.follows;
+        let parking = &mut self.leader.follows.parking;
         parking.tidy(&mut self.state.table, now);
         if parking.is_empty() {
-            (*parking, *recent) = Default::default();
+            *parking = Parking::default();
         }
     }
 }

@@ -121,11 +121,6 @@ impl Pools {
         self.with_members().next().is_some()
     }
 
-    /// Whether one that has members is for a channel.
-    pub fn cover(&self, key: Key) -> bool {
-        self.with_members().any(|pool| pool.scope.covers(key))
-    }
-
     /// Whether that pool has members.
     pub fn has(&self, scope: &Scope) -> bool {
         self.with_members().any(|pool| pool.scope == *scope)

@@ -173,6 +173,7 @@ impl Session {
             salt: self.salt,
             previous: 0,
             elapsed: None,
+            timeout: 0,
             kind,
         }));
         self.last_number

@@ -1,0 +1,170 @@
+//! What becomes of a client's read between its call and the disk: it is cancelled, refused, paused or ended early.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use runnel_core::ids::ConnectionId;
+use runnel_proto::wire::call::Kind;
+use runnel_proto::wire::{self, Answer, Call, Open, answer, event, request};
+use runnel_proto::{Code, Position};
+
+use crate::node::{Node, SHARD};
+
+const READER: ConnectionId = ConnectionId(1);
+const MESSAGES: usize = 200;
+/// The number of the call that a test makes, which is above those of the set-up.
+const NUMBER: u64 = 1_000;
+
+/// Each message takes a whole slice to read.
+fn slow_disk() -> Duration {
+    thread_local!(static NOW: Cell<Duration> = Cell::default());
+    NOW.replace(NOW.get() + Duration::from_millis(20))
+}
+
+/// A node with a slow disk and one channel. A turn takes 10 ms.
+fn node() -> Node {
+    let mut node = Node::with_store_clock(slow_disk);
+    node.connect(READER, 1);
+    let messages = vec![wire::Send::default(); MESSAGES];
+    node.call(READER, "", "chat", Kind::Append(wire::Append { messages, ..Default::default() }.into()));
+    node
+}
+
+fn ask(node: &mut Node, kind: Kind, timeout: u32) {
+    let call = Call {
+        shard: SHARD,
+        number: NUMBER,
+        channel: "chat".into(),
+        timeout,
+        kind: Some(kind),
+        ..Call::default()
+    };
+    node.request(READER, request::Kind::Call(call));
+}
+
+fn answer_in(events: Vec<event::Kind>) -> Option<answer::Kind> {
+    events.into_iter().find_map(|event| match event {
+        event::Kind::Answer(Answer { number: NUMBER, kind, .. }) => kind,
+        _ => None,
+    })
+}
+
+fn read(may_end_early: bool) -> Kind {
+    Kind::Read(wire::Read { may_end_early, ..Default::default() })
+}
+
+fn pages() -> [Kind; 3] {
+    [read(false), Kind::Follow(wire::Follow::default()), Kind::List(wire::List::default())]
+}
+
+/// Makes a call whose read then waits in the disk's queue.
+fn queued(kind: Kind, timeout: u32) -> Node {
+    let mut node = node();
+    node.queued_reads = Some(Vec::new());
+    ask(&mut node, kind, timeout);
+    node.run(10);
+    assert_eq!(node.queued_reads.as_ref().unwrap().len(), 1);
+    node
+}
+
+fn take_queued(node: &mut Node) {
+    for job in node.queued_reads.take().unwrap() {
+        node.take_read(job);
+    }
+}
+
+#[test]
+fn a_read_that_nobody_awaits_costs_the_disk_nothing_and_gets_no_answer() {
+    let ends: [fn(&mut Node); 2] = [
+        |node| node.broker.handle_disconnected(READER),
+        |node| {
+            node.request(READER, request::Kind::Open(Open { shard: SHARD, attempt: 2, ..Default::default() }))
+        },
+    ];
+    for end in ends {
+        for kind in pages().into_iter().chain([Kind::Attach(wire::Attach::default())]) {
+            let mut node = queued(kind, 0);
+            end(&mut node);
+            node.run(20);
+            take_queued(&mut node);
+            assert_eq!(answer_in(node.run(10)), None);
+            assert_eq!((node.messages_read(), node.broker.counters().cancelled_reads), (0, 1));
+        }
+    }
+}
+
+#[test]
+fn a_read_that_has_waited_until_near_its_deadline_is_refused_and_one_without_a_deadline_is_not() {
+    for kind in pages() {
+        let mut node = queued(kind.clone(), 2_000);
+        node.run(180);
+        take_queued(&mut node);
+        let answer = answer_in(node.run(1));
+        assert!(
+            matches!(&answer, Some(answer::Kind::Refused(why)) if why.code() == Code::Unavailable),
+            "{answer:?}"
+        );
+        assert_eq!((node.messages_read(), node.broker.counters().late_reads), (0, 1));
+
+        let mut node = queued(kind, 0);
+        node.run(180);
+        take_queued(&mut node);
+        assert!(!matches!(answer_in(node.run(300)), None | Some(answer::Kind::Refused(_))));
+    }
+}
+
+#[test]
+fn a_slow_page_is_whole_unless_it_may_end_early_and_then_it_says_where_the_channel_ends() {
+    let answered = |kind| {
+        let mut node = node();
+        ask(&mut node, kind, 10_000);
+        match answer_in(node.run(300)) {
+            Some(answer::Kind::Page(page)) => (page.messages, page.end),
+            Some(answer::Kind::Followed(followed)) => (followed.messages, followed.end),
+            other => panic!("{other:?}"),
+        }
+    };
+    let (whole, end) = answered(read(false));
+    assert_eq!((whole.len(), end), (MESSAGES, Some(Position::new(1, MESSAGES as u64))));
+    for kind in [read(true), Kind::Follow(wire::Follow::default())] {
+        // The first slice, and one in each turn of the next half second.
+        assert_eq!(answered(kind), (whole[..51].to_vec(), end));
+    }
+}
+
+#[test]
+fn a_backlog_is_delivered_slice_by_slice() {
+    let mut node = queued(Kind::Attach(wire::Attach::default()), 0);
+    take_queued(&mut node);
+    let deliveries =
+        |events: Vec<_>| events.iter().filter(|it| matches!(it, event::Kind::Delivery(_))).count();
+    assert_eq!(deliveries(node.run(1)), 1);
+    assert_eq!(deliveries(node.run(300)), MESSAGES - 1);
+}
+
+#[test]
+fn only_a_read_of_a_few_messages_is_small() {
+    let is_small = |kind| queued(kind, 0).queued_reads.unwrap()[0].1.is_small;
+    let last =
+        |count| Kind::Read(wire::Read { start: Some(wire::read::Start::Last(count)), ..Default::default() });
+    let behind = |count| {
+        let start = Some(wire::follow::Start::After(Position::new(1, MESSAGES as u64 - count)));
+        Kind::Follow(wire::Follow { start, goes_on: true, ..Default::default() })
+    };
+    assert_eq!([last(32), last(33), behind(32), behind(33)].map(is_small), [true, false, true, false]);
+    assert!(!is_small(Kind::Attach(wire::Attach::default())));
+}
+
+#[test]
+fn status_shows_a_read_that_has_waited_three_seconds() {
+    let shown =
+        |node: &Node| ["waiting_reads", "reads_behind"].map(|name| node.broker.status().counters[name]);
+    let mut node = queued(read(true), 0);
+    assert_eq!(shown(&node), [1, 0]);
+    node.run(300);
+    assert_eq!(shown(&node), [1, 1]);
+    assert!((3_000..3_100).contains(&node.broker.status().counters["read_wait_millis"]));
+    take_queued(&mut node);
+    node.run(100);
+    assert_eq!(shown(&node), [0, 0]);
+}
