@@ -19,7 +19,7 @@ from .trials import TOPIC, Trials
 MAX_ATTEMPTS = 3
 # A death counts only under a leader that is well, so amid faults it can take more than four to park a channel.
 MOST_DEATHS = 20
-# docs/guarantees.md, "When a worker dies", less the tenth by which clocks may differ.
+# docs/pools.md, "When a worker dies", less the tenth by which clocks may differ.
 RECONNECT_GRACE = 0.45
 # Longer than any wait after which a leader takes a worker's loan.
 ABSENCE = 4

@@ -9,7 +9,7 @@ import collections
 import itertools
 import math
 
-# docs/guarantees.md, "Clocks".
+# docs/clocks.md.
 CLOCK_ERROR = 0.4
 
 

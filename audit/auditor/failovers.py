@@ -15,7 +15,7 @@ from .link import ask_node
 from .record import Record, now
 from .trials import MAX_UNREAD_MESSAGES, Trials
 
-# docs/guarantees.md, "Old disks", and promise 11.
+# docs/fault-tolerance.md, "Old disks", and promise 11.
 EXCUSED_AFTER = SERVES_WITHIN = 10
 # How long a rival waits for a new leader. Some faults leave the old one in place, and it then answers at once.
 RIVAL_DEADLINE = 6

@@ -1,6 +1,6 @@
 """The acts `outages`, `relays` and `crowded`, which check promises 11 and 12 while each fault stands.
 
-A fault here is a series of windows. Each window says which shards the table of failures in docs/guarantees.md keeps
+A fault here is a series of windows. Each window says which shards the table of failures in docs/fault-tolerance.md keeps
 serving. Pulses go through every shard, and `runnel cluster status` is asked again and again.
 """
 

@@ -1,4 +1,4 @@
-"""What docs/operations.md says holds after a salvage, and what is left of a salvaged channel for the other rules.
+"""What docs/disasters.md says holds after a salvage, and what is left of a salvaged channel for the other rules.
 
 Shards that kept a majority get no allowance at all. The remaining copy may be a deposed leader's, and then has
 calls that were retried with its successor. Those take effect as that copy has them, whatever the successor answered.

@@ -1,4 +1,4 @@
-"""A subject writes one stream until it has its share of the disks. An operator deletes the stream, as docs/operations.md says."""
+"""A subject writes one stream until it has its share of the disks. An operator deletes the stream, as docs/failures.md says."""
 import time
 from verdict import judge, require, say
 from wire import TEXT, URL, Http, admin, secure_cluster, token

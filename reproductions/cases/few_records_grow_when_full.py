@@ -80,7 +80,7 @@ seconds, exited, restarts = time.time() - began, cluster.down(), 0
 for node in exited:
     say(f"Node {node} logged:", cluster.log(node))
 
-# The attacker has left. The operator restarts whatever exits, and deletes the large channel, as docs/operations.md says.
+# The attacker has left. The operator restarts whatever exits, and deletes the large channel, as docs/failures.md says.
 is_deleted, status, end = False, None, time.time() + 90
 while status != 204 and time.time() < end:
     for node in cluster.down():

@@ -36,7 +36,7 @@ async def main():
     require(await asyncio.to_thread(cluster.comes_to_rest), "The new machine was not rebuilt.")
 
     say("The cluster is at rest with the new machine. The old one wakes up.")
-    # docs/operations.md says that the old machine stops when it finds its successor. The new one must not.
+    # docs/failures.md says that the old machine stops when it finds its successor. The new one must not.
     frozen.explained.update((1, 5))
     frozen.send_signal(signal.SIGCONT)
     old = [frozen]

@@ -70,7 +70,7 @@ impl Code {
             Code::DiskFull => {
                 "the shard's disks are nearly full; sends and new channels resume once there is room"
             }
-            Code::Damaged => "no replica has an intact copy of the data; see docs/operations.md",
+            Code::Damaged => "no replica has an intact copy of the data; see docs/failures.md",
             Code::WrongShard => "the channel belongs to another shard; check the client's hash",
             Code::WrongVersion => "the two ends speak different protocol versions; upgrade the older",
             Code::WrongCluster => {

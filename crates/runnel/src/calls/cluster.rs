@@ -30,7 +30,7 @@ pub enum ClusterCommand {
     /// Go on without a majority that is lost for good. This can lose acknowledged data
     ///
     /// Each shard that has no majority goes on from the one copy that is left, and the lost nodes are removed.
-    /// Without --accept-data-loss it only says what it would do. Read docs/operations.md first.
+    /// Without --accept-data-loss it only says what it would do. Read docs/disasters.md first.
     Salvage(salvage::Args),
     /// Change the cluster's settings
     Set {
