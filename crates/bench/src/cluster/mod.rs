@@ -183,8 +183,9 @@ impl LocalCluster {
         secured::tls_of(self.options.addresses[0])
     }
 
-    /// Gives a `runnel` command the authority, if the nodes speak TLS.
+    /// Gives a `runnel` command the authority, if the nodes speak TLS, and no other cluster's id.
     pub fn introduce_to(&self, command: &mut Command) {
+        command.env_remove("RUNNEL_CLUSTER");
         command.envs(self.options.tls.then(|| ("RUNNEL_TLS_CA", self.certificates().join("ca.pem"))));
     }
 
@@ -299,7 +300,7 @@ impl LocalCluster {
         }
         command.args(self.http(node).map(|address| format!("--http={address}")));
         // What the shell has for some other cluster must not close this one.
-        for name in ["TLS", "TLS_CERT", "TLS_KEY", "TLS_NODE_CA", "TOKEN_KEYS"] {
+        for name in ["TLS", "TLS_CERT", "TLS_KEY", "TLS_NODE_CA", "TOKEN_KEYS", "CLUSTER", "ALONE"] {
             command.env_remove(format!("RUNNEL_{name}"));
         }
         if self.options.tls {
