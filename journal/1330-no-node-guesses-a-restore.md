@@ -35,12 +35,16 @@ nobody, or one command line would again mean both a single node and a grown clus
 
 - We expected `has_admitted_nobody` and the mark `irreplaceable` to go too. But each vouch or start with `--alone` begins a run, so an old disk can still overtake its witnesses' records, and can hold messages that no other has. Both stay, in about 25 lines.
 - The rule for a client of a later generation first covered every version far above the node's. Status probes claim the highest version of all, so as not to be sent a description, and would have been refused. That number is now `NO_DESCRIPTION`.
+- We first stopped every node that was contradicted after it had begun to serve. `returned-volumes-hide-a-rollback` and `returned-volumes-revive-an-excuse` then failed: witnesses had rightly accepted a disk that lacked only unconfirmed writes, a late peer knew
+  better, and one old disk needed an operator. Such a node now rebuilds as before, and what it sets aside is never deleted. Only a disk that an operator chose stops.
+- We forgot that a copy of a surviving disk has that disk's id. In `lone-disk-ignores-high-ids` one was rolled back to before a salvage, and waited for ever for an order that had been given. The greeting now also says how far the sender
+  has heard the receiver's disk get, which exposes the copy. It is set aside for good, and the empty disk takes the new epoch.
 
 ## What it costs
 
 - Folders that are copied back by hand lose their protection from returning machines.
 - A salvage pauses the shards that had kept their majority, until the command has reached their nodes. If the command dies first, they wait for it to be run again.
 - A single node with `--join` needs `--alone` or a vouch.
-- A node that is contradicted after it has begun to serve stops, where it used to rebuild itself.
+- A node that is contradicted while it serves on an operator's word stops, where it used to rebuild itself.
 
 **Tests.** `replaced`, `alone` and `disasters` with real processes, and the unit tests in `node/identity.rs`. The tests and cases that were expected to fail now pass with the command.

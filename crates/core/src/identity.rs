@@ -7,7 +7,8 @@
 //! 2. A restore founds a cluster with a new id. A salvage keeps the id, so that clients go on, and draws a new epoch.
 //! 3. A disk with data changes its epoch only on an operator's order, never on a peer's word.
 //! 4. Every greeting lists the identities that the sender's has replaced. A node that finds its own there stops for good and
-//!    keeps its data, unless its disk survived the salvage. That one waits until the operator's command reaches it.
+//!    keeps its data, unless its disk survived the salvage. That one waits until the operator's command reaches it,
+//!    or is rebuilt if it turns out to be an earlier copy of that disk.
 //!
 //! Any other old disk has the identity of its cluster, and is found out by its disk witnesses.
 
@@ -83,6 +84,6 @@ pub enum Relation {
 pub enum Superseded {
     /// A restore or a salvage has put this identity in the place of the node's.
     ReplacedBy(ClusterIdentity),
-    /// The disk was found to be an old one after it had served, so it may have what no other has.
+    /// The disk was found to be an old one after it had served on an operator's word, so it may have what no other has.
     Contradicted,
 }

@@ -298,7 +298,7 @@ impl Engine<'_> {
             self.may_have_set_aside = false;
             for kept in self.folder.discard_set_aside(self.broker.cluster())? {
                 tracing::warn!(
-                    "{} was set aside before a salvage, or has served alone, or is not known to be this cluster's, and \
+                    "{} was set aside before a salvage, or has served although it was old or alone, or is not known to be this cluster's, and \
                      may hold the only copy of some messages. It is never deleted automatically",
                     kept.display()
                 );

@@ -266,12 +266,17 @@ impl Search<'_> {
         Ok(None)
     }
 
-    /// Whether a description may be this node's. Fails if it has replaced the one of which the node wants an update.
+    /// Whether a description may be this node's. Fails if the node wants an update, and this one has gone on without it.
     fn is_wanted(&mut self, cluster: &Cluster) -> Result<bool, Error> {
         let theirs = ClusterIdentity::from(cluster);
         if let Some(ours) = self.newest.as_ref().map(ClusterIdentity::from).filter(|it| theirs.replaces(it)) {
             if self.aim == Aim::Update {
-                return Err(Error::Superseded(theirs.how_it_replaced(&ours)));
+                let is_still_a_member = theirs.id == ours.id && self.own_member(cluster).is_some();
+                return if is_still_a_member {
+                    Ok(true)
+                } else {
+                    Err(Error::Superseded(theirs.how_it_replaced(&ours)))
+                };
             }
             (self.newest, self.is_heeded) = (None, false);
         }

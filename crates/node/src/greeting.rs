@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_core::identity::ClusterIdentity;
+use runnel_core::storage::Mark;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::versions::{NODE_PROTOCOL, Versions};
 use runnel_proto::wire::{Cluster, Event, event};
@@ -77,6 +78,9 @@ pub struct Greeting {
     /// From a member. Nothing else that it says counts unless the receiver has the same. Version 6 used tag 830.
     #[prost(message, optional, tag = "831")]
     pub identity: Option<ClusterIdentity>,
+    /// From a member: how far it has heard the receiver's disk get.
+    #[prost(message, optional, tag = "832")]
+    pub heard: Option<Mark>,
     /// From a member that dials: the connection is the [clock's lane](runnel_core::peer::Lane::Clock).
     #[prost(bool, tag = "990")]
     pub is_for_clock: bool,

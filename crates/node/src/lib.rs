@@ -156,7 +156,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         successor: None,
         is_new: false,
         was_admitted: false,
-        was_alone: false,
+        is_irreplaceable: false,
         proven_mark: None,
     };
     let ended = run_brokers(&mut process);
@@ -207,8 +207,7 @@ fn run_brokers(process: &mut Process) -> Result<(), Error> {
         }
         process.proven_mark = None;
         let is_own = process.known.as_ref().is_some_and(|known| process.folder.belongs_to(known));
-        // A disk that has served alone may have acknowledged messages that no other has, if an operator was wrong about it.
-        if process.was_alone {
+        if std::mem::take(&mut process.is_irreplaceable) {
             process.folder.mark_irreplaceable()?;
         }
         let place = process.folder.set_aside()?;
@@ -232,8 +231,9 @@ struct Process<'a> {
     is_new: bool,
     /// That id was made for this process, and not for an earlier node at its address.
     was_admitted: bool,
-    /// The disk was its cluster's only one when it was last opened.
-    was_alone: bool,
+    /// The disk may have acknowledged messages that no other has. It was its cluster's only one when it was last opened, or
+    /// has served although it was old, or is from before a salvage.
+    is_irreplaceable: bool,
     /// How far the log had got when the last broker of this process ended, if that was serving.
     proven_mark: Option<Proof>,
 }
@@ -257,8 +257,8 @@ impl Process<'_> {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;
         }
-        self.was_alone = latest.members.len() == 1;
-        if self.was_alone {
+        self.is_irreplaceable = latest.members.len() == 1;
+        if self.is_irreplaceable {
             tracing::warn!(
                 "this is a single node, which keeps one copy of the data: if its disk is lost, so is everything"
             );
@@ -284,6 +284,7 @@ impl Process<'_> {
             let ended =
                 engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
             self.is_new &= !membership.has_served;
+            self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
             self.proven_mark = membership.proven_mark;
             let outcome = (ended, membership.superseded.take(), membership.has_replicas);
             self.known = Some(membership.end());
@@ -360,6 +361,7 @@ impl Process<'_> {
         if !membership::can_rebuild(cluster, node) {
             let later = self.find_update(cluster, node)?.filter(|later| membership::can_rebuild(later, node));
             let Some(later) = later else { return Err(Error::NoRebuild(why)) };
+            self.is_irreplaceable |= later.epoch != cluster.epoch;
             self.known = Some(later);
         }
         tracing::error!(

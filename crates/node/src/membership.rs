@@ -126,7 +126,7 @@ impl<'a> Membership<'a> {
         match self.asking.as_ref().map(Receiver::try_recv) {
             Some(Err(error)) if error.is_empty() => return,
             Some(Ok(Greeting { node, cluster: Some(cluster), .. }))
-                if broker.meet(NodeId(node), &(&cluster).into()) == Relation::Peer =>
+                if broker.meet(NodeId(node), &(&cluster).into(), Default::default()) == Relation::Peer =>
             {
                 broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Cluster(cluster)) });
             }

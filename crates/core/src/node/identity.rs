@@ -4,6 +4,7 @@ use runnel_proto::{NodeId, ShardId};
 
 use super::Node;
 use crate::identity::{ClusterIdentity, Relation, Superseded};
+use crate::storage::Mark;
 
 impl Node {
     /// What another node must be shown before it heeds this one.
@@ -11,9 +12,14 @@ impl Node {
         self.cluster().into()
     }
 
-    /// Compares another node's identity with this one's. Unless that node is a [`Relation::Peer`], the driver must pass on
-    /// nothing that it says, and send it nothing but this node's identity.
-    pub fn meet(&mut self, node: NodeId, theirs: &ClusterIdentity) -> Relation {
+    /// How far this node has heard another's disk get.
+    pub fn heard_of(&self, node: NodeId) -> Mark {
+        self.witnessing.others.get(&node).map(|testimony| testimony.heard).unwrap_or_default()
+    }
+
+    /// Compares another node's identity with this one's. `heard` is its [`Node::heard_of`] this one. Unless that node is a
+    /// [`Relation::Peer`], the driver must pass on nothing that it says, and send it nothing but those two.
+    pub fn meet(&mut self, node: NodeId, theirs: &ClusterIdentity, heard: Mark) -> Relation {
         let ours = self.identity();
         if ours.replaces(theirs) {
             return Relation::Predecessor;
@@ -27,6 +33,10 @@ impl Node {
             is_same_cluster && ours.members.contains(&node.0) && !theirs.members.contains(&self.view.node.0);
         if theirs.replaces(&ours) && is_same_cluster && theirs.surviving_disks.contains(&self.disk) {
             self.awaits_epoch = true;
+            // A copy of a surviving disk has the same id, and must not wait for an order that its original has had.
+            if self.has_replicas() && heard > self.witnessing.mark {
+                self.contradict(format!("it is from before a salvage, and node {node} has seen a later one"));
+            }
         } else if theirs.replaces(&ours) || has_given_up_this_node {
             self.distrust = Some(theirs.how_it_replaced(&ours));
             self.superseded = Some(Superseded::ReplacedBy(theirs.clone()));
@@ -51,10 +61,14 @@ impl Node {
         self.worker.shards.iter().next().is_some()
     }
 
-    /// Takes another node's proof that this disk is not its node's latest.
+    /// Takes another node's proof that this disk is not its node's latest. If the disk has served on an operator's word, and
+    /// not on that of its witnesses, only that operator can say which of the two is wanted.
     pub(super) fn contradict(&mut self, why: String) {
         if self.distrust.is_none() {
-            self.superseded = self.serves().then_some(Superseded::Contradicted);
+            let is_chosen = self.witnessing.is_vouched_for()
+                || self.is_salvage_source
+                || self.cluster().members.len() == 1;
+            self.superseded = (self.serves() && is_chosen).then_some(Superseded::Contradicted);
             self.distrust = Some(why);
         }
     }
@@ -82,7 +96,7 @@ mod tests {
     use crate::config::{Config, Instant};
     use crate::node::Start;
     use crate::peer::{Beat, Item, Kind};
-    use crate::storage::{Mark, Recovered};
+    use crate::storage::Recovered;
 
     const DISK: u64 = 7;
 
@@ -134,13 +148,22 @@ mod tests {
     }
 
     #[test]
-    fn an_old_disk_is_rebuilt_only_if_it_has_not_served() {
-        for (members, has_served) in [(1, false), (1, true), (3, false), (3, true)] {
+    fn an_old_disk_is_rebuilt_unless_it_has_served_on_an_operators_word() {
+        for (members, has_served, is_vouched_for, stops) in [
+            (1, false, false, false),
+            (1, true, false, true),
+            (3, false, true, false),
+            (3, true, false, false),
+            (3, true, true, true),
+        ] {
             let mut broker = founder(members);
             broker.view.health.serving = has_served;
+            if is_vouched_for {
+                broker.witnessing.vouch(Instant::ZERO);
+            }
             tell_of_a_later_disk(&mut broker, 2);
             assert!(broker.distrust().is_some());
-            assert_eq!(broker.superseded(), has_served.then_some(&Superseded::Contradicted));
+            assert_eq!(broker.superseded(), stops.then_some(&Superseded::Contradicted));
         }
     }
 
@@ -152,10 +175,13 @@ mod tests {
             restored.view.cluster.id = 2;
             restored.view.cluster.replace([1]);
             for machine in 2..=5 {
-                assert_eq!(restored.meet(NodeId(machine), &old.identity()), Relation::Predecessor);
+                assert_eq!(
+                    restored.meet(NodeId(machine), &old.identity(), Mark::default()),
+                    Relation::Predecessor
+                );
             }
             assert_eq!(restored.distrust(), None);
-            assert_eq!(old.meet(NodeId(2), &restored.identity()), Relation::OtherBranch);
+            assert_eq!(old.meet(NodeId(2), &restored.identity(), Mark::default()), Relation::OtherBranch);
             assert_eq!(old.superseded(), Some(&Superseded::ReplacedBy(restored.identity())));
         }
     }
@@ -164,7 +190,10 @@ mod tests {
     fn a_copy_of_a_cluster_stops_nobody() {
         let mut original = founder(3);
         let copy = ClusterIdentity { id: 2, members: vec![2], ..original.identity() };
-        assert_eq!((original.meet(NodeId(2), &copy), original.distrust()), (Relation::Stranger, None));
+        assert_eq!(
+            (original.meet(NodeId(2), &copy, Mark::default()), original.distrust()),
+            (Relation::Stranger, None)
+        );
     }
 
     #[test]
@@ -181,9 +210,9 @@ mod tests {
         broker.handle_peer(NodeId(2), Item { kind: Some(Kind::Cluster(salvaged.clone())) });
         assert_eq!(broker.link_epoch(), Some(0));
 
-        assert_eq!(broker.meet(NodeId(2), &(&salvaged).into()), Relation::OtherBranch);
+        assert_eq!(broker.meet(NodeId(2), &(&salvaged).into(), Mark::default()), Relation::OtherBranch);
         assert_eq!((broker.link_epoch(), broker.distrust()), (None, None));
-        assert_eq!(broker.meet(NodeId(3), &old), Relation::OtherBranch);
+        assert_eq!(broker.meet(NodeId(3), &old, Mark::default()), Relation::OtherBranch);
         assert!(broker.status().detail.contains("runnel cluster salvage"));
     }
 
@@ -196,7 +225,7 @@ mod tests {
             surviving_disks: vec![8],
             ..broker.identity()
         };
-        broker.meet(NodeId(2), &salvaged);
+        broker.meet(NodeId(2), &salvaged, Mark::default());
         assert_eq!(broker.superseded(), Some(&Superseded::ReplacedBy(salvaged)));
     }
 
@@ -205,7 +234,7 @@ mod tests {
         for (ours, theirs, stops) in [(3, vec![2], true), (3, vec![1, 2], false), (1, vec![2], false)] {
             let mut broker = founder(ours);
             let rival = ClusterIdentity { epoch: 5, members: theirs, ..broker.identity() };
-            assert_eq!(broker.meet(NodeId(2), &rival), Relation::OtherBranch);
+            assert_eq!(broker.meet(NodeId(2), &rival, Mark::default()), Relation::OtherBranch);
             assert_eq!(broker.superseded().is_some(), stops);
         }
     }

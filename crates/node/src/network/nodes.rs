@@ -39,7 +39,7 @@ impl Network {
         self.connections[key].party = Party::Leaving;
         if dialled.is_none() {
             // So that the other end can say what is wrong, too.
-            self.send(key, self.greeting(broker).to_frame(), broker);
+            self.send(key, self.greeting(NodeId(greeting.node), broker).to_frame(), broker);
         }
         true
     }
@@ -55,7 +55,10 @@ impl Network {
             return Ok(());
         }
         let (node, dialled) = (NodeId(greeting.node), self.connections[key].dialled);
-        let relation = greeting.identity.as_ref().map_or(Relation::Stranger, |it| broker.meet(node, it));
+        let relation = greeting
+            .identity
+            .as_ref()
+            .map_or(Relation::Stranger, |it| broker.meet(node, it, greeting.heard.unwrap_or_default()));
         let foreign = Some(greeting.cluster_id).filter(|&id| relation == Relation::Stranger && id != 0);
         // Member or not: that is how a node that has been away hears of newcomers, or that it was removed.
         let is_ours = relation == Relation::Peer && node != self.node;
@@ -78,7 +81,8 @@ impl Network {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
             self.send(
                 key,
-                Greeting { cluster, admits: self.admits_any(broker), ..self.greeting(broker) }.to_frame(),
+                Greeting { cluster, admits: self.admits_any(broker), ..self.greeting(node, broker) }
+                    .to_frame(),
                 broker,
             );
         }
@@ -137,11 +141,12 @@ impl Network {
         may_grow && !self.runs_alone
     }
 
-    fn greeting(&self, broker: &Node) -> Greeting {
+    fn greeting(&self, to: NodeId, broker: &Node) -> Greeting {
         Greeting {
             cluster_id: broker.cluster().id,
             node: self.node.0,
             identity: Some(broker.identity()),
+            heard: Some(broker.heard_of(to)),
             ..Greeting::default()
         }
     }
@@ -178,8 +183,11 @@ impl Network {
         match added {
             Ok(key) => {
                 self.connections[key].lane = lane;
-                let greeting =
-                    Greeting { called: node.0, is_for_clock: lane == Lane::Clock, ..self.greeting(broker) };
+                let greeting = Greeting {
+                    called: node.0,
+                    is_for_clock: lane == Lane::Clock,
+                    ..self.greeting(node, broker)
+                };
                 self.send(key, [&Caller::Node.preamble()[..], &greeting.to_frame()].concat(), broker)
             }
             Err(error) => {

@@ -272,6 +272,26 @@ async fn a_salvage_names_a_shard_with_a_rolled_back_survivor_and_gives_out_none_
     assert_eq!(shard.salvaged_version, 0, "a copy has been deleted");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_survivors_disk_that_is_rolled_back_to_before_the_salvage_is_rebuilt_and_kept() {
+    let (mut cluster, client, mut ledger) = set(3, 2).await;
+    cluster.kill_all();
+    let copy = copy_folder(&cluster, A);
+    [B, C].into_iter().for_each(|node| disk::wipe(&cluster.folder(node)).unwrap());
+    [A, B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    salvage(&cluster, &[]).await;
+    until_healthy(&cluster, 3).await;
+    ledger.write(&client).await;
+
+    cluster.kill(A).unwrap();
+    disk::copy(&copy, &cluster.folder(A)).unwrap();
+    cluster.start_node(A).unwrap();
+    let says_so = async || std::fs::read_to_string(cluster.log(A)).unwrap().contains("never deleted");
+    until("the node says that it keeps the data", says_so).await;
+    assert!(cluster.folder(A).join("set-aside/1/index").exists());
+    cluster.led_by(A, async || ledger.verify(&client).await).await;
+}
+
 /// Has A begin a salvage without D and E, as a command would that died before it reached B and C.
 async fn interrupt_a_salvage() -> (Cluster, Client, Ledger) {
     let (mut cluster, client, ledger) = set(5, 4).await;
