@@ -117,13 +117,12 @@ fn write_shard(
         let mut messages = best.reader.messages(key, channel.life).map_err(Error::folder(best.folder))?;
         for seq in channel.held {
             let position = Position::new(channel.life, seq);
-            let own = messages.get(seq).map_err(Error::folder(best.folder))?;
-            let found = match own {
+            let found = match messages.get(seq).map_err(Error::folder(best.folder))? {
                 None => find_intact(others, key, position)?,
                 own => own,
             };
             if let Some(bytes) = &found {
-                let message = stored(bytes);
+                let message = Stored::decode(bytes).expect("the store has verified it");
                 writer.message(seq, message.time, message.content())?;
                 continue;
             }
@@ -145,8 +144,4 @@ fn find_intact(copies: &[ShardCopy], key: Key, position: Position) -> Result<Opt
         }
     }
     Ok(None)
-}
-
-fn stored(bytes: &[u8]) -> Stored<'_> {
-    Stored::decode(bytes).expect("the store has verified it")
 }

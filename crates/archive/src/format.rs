@@ -63,7 +63,7 @@ pub struct ShardManifest {
     /// Replicas that were not among the sources may have acknowledged more.
     #[prost(bool, tag = "8")]
     pub may_be_behind: bool,
-    /// How many messages were damaged in every source. Each is a tombstone.
+    /// How many messages no source had intact. Each is a tombstone.
     #[prost(uint64, tag = "9")]
     pub damaged_messages: u64,
     /// The first few of those.

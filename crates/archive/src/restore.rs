@@ -21,6 +21,8 @@ use crate::archive::{create_folder, is_ignored, names, sync_folder};
 use crate::format::{Manifest, Plan, ShardManifest};
 use crate::{Archive, Error, Item, read_shard};
 
+/// The store commits eight times this at once. Each commit is a table of the index, and merging those is most of a restore's work.
+const CHUNK_BYTES: usize = 4 << 20;
 const UNFINISHED: &str = "restoring";
 /// What a finished folder consists of, in the order in which it is moved into place.
 const PARTS: [&str; 3] = ["log", "index", "identity"];
@@ -141,7 +143,8 @@ fn build(
         ..Identity::default()
     };
     folder.save_identity(&identity).map_err(&failed)?;
-    let Opened { store, mut buffer, mut writer, .. } = folder.open(Options::default()).map_err(&failed)?;
+    let options = Options { chunk_bytes: CHUNK_BYTES, ..Options::default() };
+    let Opened { store, mut buffer, mut writer, .. } = folder.open(options).map_err(&failed)?;
     offline::note_refounded_replicas(cluster, node, &mut buffer);
     writer.write(buffer.seal(Mark::default()).expect("it has the note")).map_err(&failed)?;
 

@@ -223,3 +223,84 @@ pub fn note_refounded_replicas(cluster: &Cluster, node: NodeId, log: &mut impl L
     let replicas = cluster.shards_on(node).map(|shard| identity(ShardId(shard.id))).collect();
     Note { replicas, ..Note::default() }.append(refounded_space(ShardId(cluster.shards.len() as u32)), log);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::command::{Command, TIME_BYTES};
+    use crate::ids::SubjectId;
+    use crate::message::Address;
+
+    /// Counts the entries that are appended.
+    #[derive(Default)]
+    struct Counted(u64);
+
+    impl Log for Counted {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            self.0 += 1;
+            Address(self.0)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            unreachable!("only entries are adopted")
+        }
+    }
+
+    /// A replica whose log follows `base` and has entries of these terms, none known to be committed. Each entry opens a
+    /// session for a client that is named after its term and index.
+    fn replica(has_copy: bool, (term, index): (u64, u64), terms: &[u64]) -> StoppedReplica {
+        let base = LogEnd { term, index };
+        let mut state = match has_copy {
+            true => State::new(SpaceId(1), Summary { index, term, ..Summary::default() }, 0),
+            false => State::placeholder(SpaceId(2), base, 0),
+        };
+        for (index, &term) in (index + 1..).zip(terms) {
+            let mut data = vec![0; TIME_BYTES];
+            Command::Open([(10 * term + index) as u8; 16], SubjectId(0)).encode(&mut data);
+            state.append(EntryHeader { index, term, ..EntryHeader::default() }, Address(0), data.into());
+        }
+        StoppedReplica::new(Identity { discarded: (!has_copy).then_some(base), ..Identity::default() }, state)
+    }
+
+    /// The entries that each replica applies, as ten times the term plus the index.
+    fn applied<const N: usize>(replicas: [StoppedReplica; N]) -> [Option<Vec<u8>>; N] {
+        let logs = Vec::from_iter(replicas.iter().map(|replica| replica.log.clone()));
+        let newest = LogOutline::newest_usable(&logs).unwrap();
+        replicas.map(|mut replica| {
+            let last = replica.follow(newest, &mut Counted::default())?;
+            let wanted = replica.wanted();
+            let changes = replica.apply(last, &wanted).unwrap();
+            let saved = crate::storage::Saved {
+                space: changes.space,
+                summary: changes.summary,
+                sessions: changes.sessions,
+            };
+            let sessions = State::restore(saved, 0).unwrap().sessions;
+            Some((0..=u8::MAX).filter(|&name| sessions.of_client(&[name; 16]).is_some()).collect())
+        })
+    }
+
+    #[test]
+    fn a_deposed_leader_s_longer_log_loses_and_applies_only_what_it_shares() {
+        let replicas = [replica(true, (1, 1), &[1, 1, 1]), replica(true, (1, 1), &[1, 2])];
+        assert_eq!(applied(replicas), [Some(vec![12]), Some(vec![12, 23])]);
+    }
+
+    #[test]
+    fn entries_that_only_a_replica_without_a_copy_has_are_applied_to_another_s_copy() {
+        let replicas = [replica(true, (1, 1), &[1, 1]), replica(false, (1, 2), &[2, 2])];
+        assert_eq!(applied(replicas), [Some(vec![12, 23, 24]), None]);
+    }
+
+    #[test]
+    fn such_entries_are_left_out_if_no_copy_reaches_them() {
+        let replicas = [replica(true, (1, 1), &[1]), replica(false, (1, 3), &[1])];
+        assert_eq!(applied(replicas), [Some(vec![12]), None]);
+    }
+
+    #[test]
+    fn a_replica_that_a_salvage_has_left_behind_stands_in_for_no_message() {
+        let replicas = [replica(true, (1, 9), &[]), replica(true, (1, 2), &[1 << 40])];
+        assert_eq!(applied(replicas)[0], None);
+    }
+}

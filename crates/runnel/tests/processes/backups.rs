@@ -5,7 +5,8 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryFutureExt};
 use runnel_bench::cluster::disk;
 use runnel_client::{Code, NodeId, Start};
 use tempfile::{TempDir, tempdir};
@@ -124,6 +125,53 @@ async fn a_backup_takes_each_shard_s_newest_replica_and_says_when_it_may_be_behi
         assert!(majority.ok().contains("80 messages"));
     }
     restore_and_verify(&mut cluster, archive.path(), &ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_folders_of_joined_and_removed_nodes_back_up_a_cluster_that_was_killed_under_load() {
+    let (mut cluster, archive) =
+        (Cluster::start_with(3, |options| options.uses_init = true), tempdir().unwrap());
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "saved").await;
+    ledger.write(&client).await;
+    let early = cluster.root().join("early");
+    cluster.pause(NodeId(1)).unwrap();
+    disk::copy(&cluster.folder(NodeId(1)), &early).unwrap();
+    cluster.resume(NodeId(1)).unwrap();
+    let removed = cluster.folder(NodeId(1));
+    cluster.join().await;
+    cluster.run("node drain 1").await.ok();
+    until("the node is removed", async || cluster.run("node remove 1").await.status == Some(0)).await;
+    cluster.until_stopped_as_removed(NodeId(1)).await;
+    ledger.write(&client).await;
+
+    let (sender, (acknowledge, acknowledged)) = (client.clone(), std::sync::mpsc::channel());
+    let send = move |number: u64| {
+        sender.send(format!("busy-{}", number % 7), number.to_string()).map_ok(move |at| (number, at))
+    };
+    let sending = tokio::spawn(async move {
+        let mut sent = futures_util::stream::iter(0..).map(send).buffered(64);
+        while let Some(Ok(sent)) = sent.next().await {
+            acknowledge.send(sent).unwrap();
+        }
+    });
+    let mut sent = Vec::from_iter(acknowledged.iter().take(2_000));
+    cluster.kill_all();
+    sending.abort();
+    sent.extend(acknowledged.try_iter());
+
+    let taken = back_up(archive.path(), &[vec![early, removed], cluster.folders()].concat()).await;
+    assert_eq!(taken.stderr, "");
+    taken.ok();
+    drop(cluster);
+    let mut cluster = Cluster::start(1);
+    restore_and_verify(&mut cluster, archive.path(), &ledger).await;
+    let client = cluster.client().await;
+    let channels = join_all((0..7).map(|channel| read_all(&client, format!("busy-{channel}")))).await;
+    for (number, at) in sent {
+        let message = &channels[number as usize % 7][at.seq as usize - 1];
+        assert_eq!((message.position, &message.body[..]), (at, number.to_string().as_bytes()));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
