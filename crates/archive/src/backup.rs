@@ -63,7 +63,7 @@ fn refuse_inside(to: &Path, folders: &[PathBuf]) -> Result<(), Error> {
 }
 
 fn write(sources: &[Source], archive: &Archive, now: u64) -> Result<(String, Manifest), Error> {
-    let gathered = Gathered::new(sources)?;
+    let gathered = Gathered::new(sources, now)?;
     refuse_another_cluster(archive, &gathered.cluster)?;
     let draft = archive.begin(now)?;
     let shards = gathered.cluster.shards[1..].par_iter().map(|shard| {

@@ -48,7 +48,7 @@ pub struct ShardManifest {
     /// Its blocks, in order. There are none if no source had the shard.
     #[prost(message, repeated, tag = "3")]
     pub blocks: Vec<Blob>,
-    /// The highest term, life, fencing token or session that it had given out.
+    /// The highest term, life, fencing token, session or generation that it had given out.
     #[prost(uint64, tag = "4")]
     pub highest_number: u64,
     /// How many names it has.

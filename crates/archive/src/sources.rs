@@ -81,11 +81,11 @@ pub struct Gathered<'a> {
 }
 
 impl<'a> Gathered<'a> {
-    /// There is at least one source.
-    pub fn new(sources: &'a [Source]) -> Result<Gathered<'a>, Error> {
+    /// There is at least one source. `now` is in milliseconds since the Unix epoch.
+    pub fn new(sources: &'a [Source], now: u64) -> Result<Gathered<'a>, Error> {
         let mut gathered = Gathered::compare_logs(sources)?;
         for source in sources {
-            gathered.apply_logs(source)?;
+            gathered.apply_logs(source, now)?;
         }
         for copies in gathered.copies.values_mut() {
             copies.sort_by_key(|copy| std::cmp::Reverse(LogEnd::of(&copy.reader.summary)));
@@ -114,7 +114,7 @@ impl<'a> Gathered<'a> {
         Ok(Gathered { cluster, logs, copies: BTreeMap::new(), scratch: Vec::new() })
     }
 
-    fn apply_logs(&mut self, source: &'a Source) -> Result<(), Error> {
+    fn apply_logs(&mut self, source: &'a Source, now: u64) -> Result<(), Error> {
         let failed = Error::folder(&source.path);
         let (Opened { store, mut buffer, mut writer, .. }, node, scratch) = source.open()?;
         self.scratch.push(scratch);
@@ -123,8 +123,10 @@ impl<'a> Gathered<'a> {
         let mut applied = Vec::new();
         for mut replica in node.replicas {
             let (shard, space) = (replica.shard, replica.space());
-            let newest = LogOutline::newest_usable(&self.logs[&shard]);
-            let Some(last) = newest.and_then(|newest| replica.follow(newest, &mut buffer)) else { continue };
+            let (logs, placed) = (&self.logs[&shard], self.cluster.shard(shard));
+            let (Some(newest), Some(placed)) = (LogOutline::newest_usable(logs), placed) else { continue };
+            let Some(last) = replica.follow(newest, &mut buffer) else { continue };
+            let committed = newest.surely_committed(logs, placed);
             if let Some(batch) = buffer.seal(Mark::default()) {
                 writer.write(batch).map_err(&failed)?;
             }
@@ -133,7 +135,7 @@ impl<'a> Gathered<'a> {
             let Some(Done::Loaded(_, records)) = done.pop() else { unreachable!("a load gives records") };
             let unreadable =
                 |_| failed(runnel_store::Error::Unreadable(format!("a record of shard {shard}")));
-            checkpoint.changes.push(replica.apply(last, &records).map_err(unreadable)?);
+            checkpoint.changes.push(replica.apply(committed, last, &records, now).map_err(unreadable)?);
             applied.push((shard, space));
         }
         store.run(Job::Checkpoint(checkpoint), &mut Vec::new()).map_err(&failed)?;

@@ -4,9 +4,14 @@
 //! So a backup does what an election would. Of a shard's replicas it takes the most up-to-date log, which has every committed
 //! entry if the replicas are a majority, and applies all of it. Each other replica applies only the entries that it shares
 //! with that log. A position then means the same message in all of them, and any can stand in for a damaged one.
+//!
+//! The cluster may go on after the backup, and elect a leader that lacks the last of those entries. Their positions then go to
+//! other messages. So the entries that may not be committed get a generation of their own, in which no reader has ever been.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use runnel_proto::wire::{Cluster, Member};
+use runnel_proto::wire::{self, Cluster, Member};
 use runnel_proto::{NodeId, ShardId};
 
 use crate::codec::Malformed;
@@ -99,6 +104,21 @@ impl LogOutline {
             && self.shared_with(newer).is_some_and(|shared| shared >= newer.ends[0].index)
     }
 
+    /// The last index of this log, which is the newest of `logs`, that no later leader can replace.
+    pub fn surely_committed(&self, logs: &[LogOutline], placed: &wire::Shard) -> u64 {
+        let known = logs.iter().filter_map(|log| Some(log.shared_with(self)?.min(log.committed)));
+        let in_last_term = logs.iter().filter(|log| log.end().term == self.end().term);
+        let mut ends = BTreeMap::<ReplicaId, u64>::new();
+        for log in in_last_term {
+            let end = ends.entry(log.replica).or_default();
+            *end = log.end().index.max(*end);
+        }
+        let mut ends = Vec::from_iter(ends.into_values());
+        ends.sort_unstable();
+        let on_majority = ends.into_iter().nth_back(placed.all_node_ids().count() / 2);
+        known.chain(on_majority).max().unwrap_or(0)
+    }
+
     /// The most up-to-date of one shard's logs that some copy can be brought to the end of.
     pub fn newest_usable(logs: &[LogOutline]) -> Option<&LogOutline> {
         let is_usable = |log: &&LogOutline| log.has_copy() || logs.iter().any(|other| other.can_adopt(log));
@@ -150,23 +170,39 @@ impl StoppedReplica {
         self.state.table.take_wanted().unwrap_or_default()
     }
 
-    /// Applies the entries up to `last`, and gives what a checkpoint must store.
-    pub fn apply(mut self, last: u64, wanted: &Records) -> Result<Changes, Malformed> {
+    /// Applies the entries up to `last`, and gives what a checkpoint must store. Those after `committed` are in a generation
+    /// that begins `now`.
+    pub fn apply(
+        mut self,
+        committed: u64,
+        last: u64,
+        wanted: &Records,
+        now: LogTime,
+    ) -> Result<Changes, Malformed> {
         self.state.loaded(wanted)?;
+        while self.state.apply_next(committed.min(last), &mut Counters::default()).is_some() {}
+        let summary = &mut self.state.summary;
+        if summary.index < last {
+            summary.generations.push(generation_above(highest_number(summary), now));
+        }
         while self.state.apply_next(last, &mut Counters::default()).is_some() {}
         if self.state.summary.index < last { Err(Malformed) } else { Ok(self.state.take_changes()) }
     }
 }
 
-/// The highest number that a shard has given out as a term, a life, a fencing token or a session.
+/// The highest number that a shard has given out as a term, a life, a fencing token, a session or a generation.
 pub fn highest_number(summary: &Summary) -> u64 {
-    summary.term.max(summary.lives).max(summary.tokens).max(summary.last_session)
+    summary.term.max(summary.lives).max(summary.tokens).max(summary.last_session).max(summary.generation())
+}
+
+fn generation_above(highest: u64, now: LogTime) -> u64 {
+    salvage::first_version(&Cluster { version: highest, ..Cluster::default() }, now)
 }
 
 /// Describes a new cluster with the shards, topics and settings of `before`. Its version is its generation, which lies above
 /// `highest` and, if `now` is right, above all that any earlier cluster has given out.
 pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, now: LogTime) -> Cluster {
-    let generation = salvage::first_version(&Cluster { version: highest, ..Cluster::default() }, now);
+    let generation = generation_above(highest, now);
     let mut cluster = control::found(id, founders, before.shards.len() as u32 - 1);
     for (shard, earlier) in cluster.shards.iter_mut().zip(&before.shards) {
         shard.first_hash = earlier.first_hash;
@@ -230,6 +266,7 @@ mod tests {
     use crate::command::{Command, TIME_BYTES};
     use crate::ids::SubjectId;
     use crate::message::Address;
+    use crate::state::Sessions;
 
     /// Counts the entries that are appended.
     #[derive(Default)]
@@ -269,13 +306,8 @@ mod tests {
         replicas.map(|mut replica| {
             let last = replica.follow(newest, &mut Counted::default())?;
             let wanted = replica.wanted();
-            let changes = replica.apply(last, &wanted).unwrap();
-            let saved = crate::storage::Saved {
-                space: changes.space,
-                summary: changes.summary,
-                sessions: changes.sessions,
-            };
-            let sessions = State::restore(saved, 0).unwrap().sessions;
+            let sessions =
+                Sessions::restore(&replica.apply(last, last, &wanted, 0).unwrap().sessions).unwrap();
             Some((0..=u8::MAX).filter(|&name| sessions.of_client(&[name; 16]).is_some()).collect())
         })
     }
@@ -293,7 +325,22 @@ mod tests {
     }
 
     #[test]
-    fn such_entries_are_left_out_if_no_copy_reaches_them() {
+    fn an_entry_is_surely_committed_only_if_a_majority_has_it_in_the_last_term() {
+        let committed = |nodes: u32, logs: &[(u64, &[u64])]| {
+            let outline =
+                |&(id, terms)| LogOutline { replica: ReplicaId(id), ..replica(true, (1, 1), terms).log };
+            let logs = Vec::from_iter(logs.iter().map(outline));
+            logs[0]
+                .surely_committed(&logs, &wire::Shard { nodes: (1..=nodes).collect(), ..Default::default() })
+        };
+        assert_eq!(committed(3, &[(1, &[1, 1, 1]), (2, &[1, 1]), (3, &[])]), 3);
+        assert_eq!(committed(3, &[(1, &[1, 2]), (2, &[1, 1])]), 1);
+        assert_eq!(committed(3, &[(1, &[1, 1]), (1, &[1, 1])]), 1, "two copies of one disk are one replica");
+        assert_eq!(committed(1, &[(1, &[1, 1])]), 3);
+    }
+
+    #[test]
+    fn entries_that_no_copy_reaches_are_left_out() {
         let replicas = [replica(true, (1, 1), &[1]), replica(false, (1, 3), &[1])];
         assert_eq!(applied(replicas), [Some(vec![12]), None]);
     }

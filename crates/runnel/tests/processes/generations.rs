@@ -34,6 +34,11 @@ impl Chat {
         offset(&self.ask(204, "POST", "", &[JSON], array))
     }
 
+    fn is_served(&self) -> bool {
+        let route = format!("HEAD /v1/topics/default/{}", self.1);
+        web::request(self.0, &route, &[], "").is_ok_and(|answer| answer.status == 200)
+    }
+
     async fn listen(&self, offset: &str) -> Events {
         let mut connection = Route { address: self.0, tls: None, http2: false }.connect().await.unwrap();
         let route = format!("GET /v1/topics/default/{}?live=sse&offset={offset}", self.1);
@@ -173,6 +178,38 @@ async fn a_second_restore_refuses_what_the_first_gave_out_unless_it_is_of_a_back
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_offset_is_refused_if_the_backup_has_an_uncommitted_message_in_the_place_of_the_one_that_was_read()
+{
+    let ((mut cluster, http), archive) = (watched_cluster(3), tempdir().unwrap());
+    let client = cluster.client().await;
+    let leader = cluster.leader(client.locate("chat").unwrap().shard).await;
+    let others = cluster.others(leader);
+    let chat = Chat(http[others[0].0 as usize - 1], "chat".into());
+    let saved = chat.post("[1]");
+    client.inspect("chat").await.unwrap();
+    others.into_iter().for_each(|node| cluster.pause(node).unwrap());
+    let unconfirmed = client.with_deadline(QUIET).send("chat", r#""only the leader has this""#);
+    until("the leader has it", async || cluster.find_in_log(leader, b"only the leader has").is_some()).await;
+    cluster.kill_all();
+    // The client must have given up, or it would send the message again.
+    unconfirmed.await.unwrap_err();
+    back_up(archive.path(), &cluster.folders()).await.ok();
+
+    others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    for node in others {
+        cluster.vouch(node);
+    }
+    until("the two serve", async || chat.is_served()).await;
+    let read = chat.post("[2]");
+    assert_eq!(chat.get(200, "").body, "[1,2]");
+
+    cluster.restore(archive.path(), "").await;
+    cluster.start_all();
+    chat.assert_void(&read);
+    assert_eq!(chat.get(200, &format!("offset={saved}")).body, r#"["only the leader has this"]"#);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_salvage_a_reader_that_stayed_connected_is_told_or_goes_on_without_a_gap() {
     let (mut cluster, _) = watched_cluster(5);
     let (client, description) = (cluster.client().await, cluster.description().await);
@@ -196,11 +233,7 @@ async fn after_a_salvage_a_reader_that_stayed_connected_is_told_or_goes_on_witho
     cluster.start_node(behind).unwrap();
     disasters::salvage(&cluster, &lost).await;
     client.send(&undone.1, "13").await.unwrap();
-    until("the node's own client has found the shard", async || {
-        let route = format!("HEAD /v1/topics/default/{}", undone.1);
-        web::request(outside, &route, &[], "").is_ok_and(|answer| answer.status == 200)
-    })
-    .await;
+    until("the node's own client has found the shard", async || undone.is_served()).await;
     undone.post("[14,15,16]");
     let after_salvage = kept.post("[2]");
 
