@@ -47,4 +47,13 @@ nobody, or one command line would again mean both a single node and a grown clus
 - A single node with `--join` needs `--alone` or a vouch.
 - A node that is contradicted while it serves on an operator's word stops, where it used to rebuild itself.
 
+Five nodes had 20 shards, and two nodes were killed. A Python client sent every 5 ms to each of eight shards that had kept their leader, while the others were salvaged. Old and new took turns, three runs each,
+on four cores of a busy machine. The new one was a development build.
+
+| | `4c8de10f` | With epochs |
+|---|---|---|
+| The salvage's command | 1.32, 1.32, 1.31 s | 1.33, 1.31, 1.30 s |
+| Slowest send to a shard that had its majority | 12, 12, 16 ms | 157, 129, 119 ms |
+| From the start of a lost machine to its exit | 316, 288, 288 ms | 19, 26, 65 ms |
+
 **Tests.** `replaced`, `alone` and `disasters` with real processes, and the unit tests in `node/identity.rs`. The tests and cases that were expected to fail now pass with the command.
