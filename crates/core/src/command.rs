@@ -35,6 +35,8 @@ pub enum Command<'a> {
     /// From here on, records note which of their messages belong to the present generation. It precedes every `Open`, and a new
     /// generation has no session before one. Format 5 noted nothing, so its entries must not when they are applied again.
     EnterGeneration,
+    /// The last so many messages of a channel count as written in the present generation.
+    Redate(Key<'a>, u64),
     /// Ends a session that has been away for long, and with it its holds.
     Forget(SessionId),
     /// A description of the cluster of which only the version and the topics are filled in.
@@ -151,6 +153,7 @@ mod tag {
     pub const RENEW: u8 = 15;
     pub const APPEND: u8 = 16;
     pub const ENTER_GENERATION: u8 = 20;
+    pub const REDATE: u8 = 21;
     pub const DOUBT: u8 = 25;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
@@ -208,6 +211,12 @@ impl<'a> Command<'a> {
                 out.number(key.topic.0);
                 out.string(key.name);
                 [group.0.into(), message.life, message.seq, token.0].into_iter().for_each(|n| out.number(n));
+            }
+            Command::Redate(key, count) => {
+                out.push(tag::REDATE);
+                out.number(key.topic.0);
+                out.string(key.name);
+                out.number(count);
             }
             Command::Touch(key) => {
                 out.push(tag::TOUCH);
@@ -312,6 +321,10 @@ impl<'a> Command<'a> {
                 let message = Position::new(reader.number()?, reader.number()?);
                 return Ok(Command::Acquit(key, group, message, Token(reader.number()?)));
             }
+            tag::REDATE => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                return Ok(Command::Redate(key, reader.number()?));
+            }
             tag::TOUCH => {
                 return Ok(Command::Touch(Key { topic: TopicId(reader.number()?), name: reader.string()? }));
             }
@@ -374,7 +387,7 @@ impl<'a> Command<'a> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
-            Command::Abandon(key, ..) | Command::Acquit(key, ..) => Some(key),
+            Command::Abandon(key, ..) | Command::Acquit(key, ..) | Command::Redate(key, _) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
                 Some(Key { topic: message.topic, name: message.channel })
@@ -587,6 +600,7 @@ mod tests {
                 Command::Restamped(TopicId(small), small),
                 Command::DiskFull(a % 2 == 0),
                 Command::EnterGeneration,
+                Command::Redate(key, a),
                 Command::Doubt(a),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),

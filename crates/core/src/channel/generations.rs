@@ -24,6 +24,17 @@ impl Record {
         }
     }
 
+    /// Counts the last so many messages as written in `generation`, which is the latest. Says whether there are any.
+    pub fn redate(&mut self, count: u64, generation: u64) -> bool {
+        let first = self.last.saturating_sub(count) + 1;
+        if first <= self.last {
+            let boundaries = &mut self.extras.get_or_insert_default().boundaries;
+            boundaries.retain(|boundary| boundary.first < first);
+            boundaries.push(Boundary { first, generation });
+        }
+        first <= self.last
+    }
+
     /// The generation in which a message of the present life was written, or 0 if that is the life's own.
     pub fn generation_of(&self, seq: u64) -> u64 {
         let mut boundaries = self.extras.iter().flat_map(|extras| &extras.boundaries);
@@ -94,6 +105,15 @@ mod tests {
         // The first restore was of an earlier backup, so its readers have seen other messages from 3 on.
         let second = Shard::default().send(5).restore(200).send(1);
         assert_eq!(second.accepted(100), [0; 0]);
+    }
+
+    #[test]
+    fn redated_messages_belong_to_the_latest_generation_whatever_they_did_before() {
+        let mut shard = Shard::default().send(3).restore(100).send(1).restore(200);
+        assert!(shard.1.redate(2, 200) && !Record::default().redate(2, 200));
+        let shard = shard.send(1);
+        assert_eq!((shard.accepted(0), shard.accepted(100)), (vec![0, 1, 2], vec![0, 1, 2]));
+        assert_eq!(shard.accepted(200), [0, 1, 2, 3, 4, 5]);
     }
 
     #[test]

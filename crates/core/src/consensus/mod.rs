@@ -327,11 +327,15 @@ impl Consensus {
         }
     }
 
-    /// Commits all that this replica has, and then an entry that makes it the only member, as though a leader
-    /// of `term` had said so.
-    pub fn salvage(&mut self, term: u64) {
+    /// Commits all that this replica has, and then an entry that makes it the only member, and the entries
+    /// `afterwards`, as though a leader of `term` had said so.
+    pub fn salvage(&mut self, term: u64, afterwards: Vec<Vec<u8>>) {
         let (id, term, index) = (self.raft.id, term.max(self.raft.term + 1), self.last_index());
-        let data = Membership::Salvage(self.id()).encode().into();
+        let all = [Membership::Salvage(self.id()).encode()].into_iter().chain(afterwards);
+        let entry = |(at, data): (u64, Vec<u8>)| {
+            peer::Entry { term, membership: at == index + 1, data: data.into() }.into_raft(at)
+        };
+        let entries = Vec::from_iter((index + 1..).zip(all).map(entry));
         self.step(Message {
             msg_type: MessageType::MsgAppend,
             from: id,
@@ -339,8 +343,8 @@ impl Consensus {
             term,
             index,
             log_term: self.last_term(),
-            entries: vec![peer::Entry { term, membership: true, data }.into_raft(index + 1)].into(),
-            commit: index + 1,
+            commit: index + entries.len() as u64,
+            entries: entries.into(),
             ..Message::default()
         });
         self.step_down(0);

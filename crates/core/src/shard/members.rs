@@ -33,7 +33,9 @@ impl Shard {
     pub fn salvage(&mut self, term: u64, cx: &mut Context, log: &mut impl Log) {
         // Any damage is found again, and then there is no other replica to repair it from.
         (self.transfer, self.repair) = Default::default();
-        self.consensus.salvage(term);
+        // The state learns of entries only when they are written.
+        self.write(cx, log);
+        self.consensus.salvage(term, self.state.redating_entries(self.consensus.committed()));
         self.track_role(cx);
         self.lose_leader(cx.read());
         self.write(cx, log);

@@ -237,6 +237,10 @@ impl State {
                     });
                     observer.acquitted(self, Subject { slot, record: &record });
                 }
+                Command::Redate(_, count) => {
+                    let ((_, slot), generation) = (slots.next().expect(CHECKED), self.summary.generation());
+                    self.amend(slot, |record, _| record.redate(count, generation));
+                }
                 Command::Touch(_) => {
                     let (_, slot) = slots.next().expect(CHECKED);
                     self.amend(slot, Record::renew_ttl);

@@ -7,6 +7,7 @@
 mod appending;
 mod apply;
 mod recent;
+mod redating;
 mod sessions;
 mod table;
 mod unsaved;

@@ -6,7 +6,7 @@ use runnel_bench::cluster::streams::{Event, Events, Route};
 use runnel_client::{Code, NodeId, ShardId, Token};
 use rustix::process::Signal;
 use serde_json::Value;
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 
 use crate::harness::backups::back_up;
 use crate::harness::web::{Response, code, expect, watched_cluster};
@@ -177,36 +177,66 @@ async fn a_second_restore_refuses_what_the_first_gave_out_unless_it_is_of_a_back
     assert_eq!(chat.get(200, &format!("offset={first}")).body, "[35]");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_offset_is_refused_if_the_backup_has_an_uncommitted_message_in_the_place_of_the_one_that_was_read()
-{
-    let ((mut cluster, http), archive) = (watched_cluster(3), tempdir().unwrap());
-    let client = cluster.client().await;
-    let leader = cluster.leader(client.locate("chat").unwrap().shard).await;
-    let others = cluster.others(leader);
-    let chat = Chat(http[others[0].0 as usize - 1], "chat".into());
-    let saved = chat.post("[1]");
-    client.inspect("chat").await.unwrap();
-    others.into_iter().for_each(|node| cluster.pause(node).unwrap());
-    let unconfirmed = client.with_deadline(QUIET).send("chat", r#""only the leader has this""#);
-    until("the leader has it", async || cluster.find_in_log(leader, b"only the leader has").is_some()).await;
-    cluster.kill_all();
-    // The client must have given up, or it would send the message again.
-    unconfirmed.await.unwrap_err();
-    back_up(archive.path(), &cluster.folders()).await.ok();
+/// A stopped cluster, in which the folder of a deposed leader has an uncommitted message at a position where its successors
+/// have had another.
+struct Diverged {
+    cluster: Cluster,
+    deposed: NodeId,
+    /// A backup of all nodes, from before the successors went on.
+    archive: TempDir,
+    /// The offsets before and after the successors' message.
+    shared: String,
+    read: String,
+}
 
-    others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
-    for node in others {
-        cluster.vouch(node);
+impl Diverged {
+    async fn new() -> Diverged {
+        let ((mut cluster, _), archive) = (watched_cluster(3), tempdir().unwrap());
+        let client = cluster.client().await;
+        let deposed = cluster.leader(client.locate("chat").unwrap().shard).await;
+        let others = cluster.others(deposed);
+        let chat = Chat(cluster.http(others[0]).unwrap(), "chat".into());
+        let shared = chat.post("[1]");
+        client.inspect("chat").await.unwrap();
+        others.into_iter().for_each(|node| cluster.pause(node).unwrap());
+        let unconfirmed = client.with_deadline(QUIET).send("chat", r#""uncommitted""#);
+        until("the leader has it", async || cluster.find_in_log(deposed, b"uncommitted").is_some()).await;
+        cluster.kill_all();
+        // The client must have given up, or it would send the message again.
+        unconfirmed.await.unwrap_err();
+        back_up(archive.path(), &cluster.folders()).await.ok();
+
+        others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+        others.into_iter().for_each(|node| cluster.vouch(node));
+        until("the two serve", async || chat.is_served()).await;
+        let read = chat.post("[2]");
+        assert_eq!(chat.get(200, "").body, "[1,2]");
+        cluster.kill_all();
+        Diverged { cluster, deposed, archive, shared, read }
     }
-    until("the two serve", async || chat.is_served()).await;
-    let read = chat.post("[2]");
-    assert_eq!(chat.get(200, "").body, "[1,2]");
 
-    cluster.restore(archive.path(), "").await;
-    cluster.start_all();
-    chat.assert_void(&read);
-    assert_eq!(chat.get(200, &format!("offset={saved}")).body, r#"["only the leader has this"]"#);
+    async fn assert_reader_is_told(&self) {
+        let chat = Chat(self.cluster.http(self.deposed).unwrap(), "chat".into());
+        until("the channel is served", async || chat.is_served()).await;
+        chat.assert_void(&self.read);
+        assert_eq!(chat.get(200, &format!("offset={}", self.shared)).body, r#"["uncommitted"]"#);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_read() {
+    let mut diverged = Diverged::new().await;
+    diverged.cluster.restore(diverged.archive.path(), "").await;
+    diverged.cluster.start_all();
+    diverged.assert_reader_is_told().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_read() {
+    let mut diverged = Diverged::new().await;
+    diverged.cluster.start_node(diverged.deposed).unwrap();
+    disasters::salvage(&diverged.cluster, &diverged.cluster.others(diverged.deposed)).await;
+    diverged.assert_reader_is_told().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -218,7 +248,9 @@ async fn after_a_salvage_a_reader_that_stayed_connected_is_told_or_goes_on_witho
     let outside = cluster.http(cluster.nodes().find(|&node| !shard.is_on(node)).unwrap()).unwrap();
     let mut names = names_in(&client, ShardId(1), "default", "chat");
     let [undone, kept] = [(); 2].map(|()| Chat(outside, names.next().unwrap()));
-    let (saved, kept_at) = (undone.post("[1,2]"), kept.post(r#"["on every replica"]"#));
+    let (saved, kept_at) = (undone.post("[1,2]"), kept.post("[1]"));
+    // This entry also tells the replica that the earlier ones are committed.
+    client.send(names.next().unwrap(), "on every replica").await.unwrap();
     let has_it = async || cluster.find_in_log(behind, b"on every replica").is_some();
     until("the last replica has both channels", has_it).await;
     cluster.kill(behind).unwrap();
