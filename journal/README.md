@@ -45,6 +45,8 @@ When you add an entry, add one line for it under its subject.
 - [212](212-founding-on-an-order.md) `runnel cluster init` founds a cluster, which can then grow with no restart.
 - [250](250-repairing-in-place.md) A damaged replica keeps its vote and its recent log, and is repaired from any good replica while another node is down.
 - [251](251-a-summary-in-pieces.md) A transfer sends a shard's summary in pieces, so that no number of group changes makes it too large.
+- [1320](1320-backups-in-packs.md) A backup reads stopped folders through an overlay, takes what an election would, and a restore founds a new cluster.
+- [1321](1321-generations-in-offsets.md) Offsets carry a generation, so that no reader skips the messages that reuse its positions.
 - [1330](1330-no-node-guesses-a-restore.md) A cluster's identity says whom it replaces, so no node infers a restore. Running alone is a flag.
 
 ## Storage
