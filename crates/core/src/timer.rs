@@ -15,8 +15,6 @@ pub enum Due {
     AnyTick,
     /// The same, from this moment on.
     AnyTickFrom(Instant),
-    /// At each tick that comes anyway, and none is left out once this deadline is less than a heartbeat away.
-    AnyTickAndBy(Instant),
     /// At the first tick at which the log's clock has reached this time, which is not left out.
     AtLogTime(LogTime),
     /// At each tick, and none is left out.
@@ -59,7 +57,7 @@ impl Due {
     pub fn fires_at(self, tick: Clocks) -> bool {
         match self {
             Due::Never => false,
-            Due::AnyTick | Due::AnyTickAndBy(_) | Due::EveryTick => true,
+            Due::AnyTick | Due::EveryTick => true,
             Due::AnyTickFrom(start) => start <= tick.instant,
             Due::AtLogTime(time) => time <= tick.log_time,
         }
@@ -71,7 +69,6 @@ impl Due {
     pub fn needs_tick_before(self, beat: Clocks) -> bool {
         match self {
             Due::Never | Due::AnyTick | Due::AnyTickFrom(_) => false,
-            Due::AnyTickAndBy(deadline) => deadline < beat.instant,
             Due::AtLogTime(time) => time <= beat.log_time,
             Due::EveryTick => true,
         }

@@ -16,7 +16,6 @@ use crate::ids::ReplicaId;
 use crate::notes::LogEnd;
 use crate::peer::{Lead, Membership, Report};
 use crate::storage::{Job, Missing};
-use crate::timer::Due;
 
 /// How many reads for lagging followers a node has under way at once.
 const MAX_FETCHES: usize = 4;
@@ -556,13 +555,13 @@ impl Shard {
     }
 
     /// When an established leader must next look at its followers. If all is well, that is when one would fall silent.
-    pub(super) fn followers_due(&self, cx: ReadContext) -> Due {
+    pub(super) fn followers_deadline(&self, cx: ReadContext) -> Instant {
         let is_preferred =
             |placed: &wire::Shard| placed.nodes.first() == Some(&cx.view.node.0) && !placed.is_moving();
         if !cx.view.cluster.shard(self.shard).is_some_and(is_preferred)
             || self.next_member_change(cx).is_some()
         {
-            return Due::EveryTick;
+            return cx.now;
         }
         let mut deadline = self.followers.majority_at + QUORUM_LOST;
         for follower in self.consensus.followers() {
@@ -570,10 +569,10 @@ impl Shard {
                 Some(heard) if self.followers.keeps_up(follower.id, cx.now) => {
                     deadline = deadline.min(heard.at + SILENCE)
                 }
-                _ => return Due::EveryTick,
+                _ => return cx.now,
             }
         }
-        Due::AnyTickAndBy(deadline)
+        deadline
     }
 
     /// Whether a member that is there needs entries from before the last checkpoint.

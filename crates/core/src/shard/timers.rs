@@ -2,6 +2,8 @@
 //!
 //! - A few things are due at an exact moment. [`Shard::next_deadline`] gives the first, the worker queues the shard for
 //!   it, and [`Shard::advance`] then does them.
+//! - At every tick, a leader looks at its followers and a follower at its leader. [`Shard::role_deadline`] says how long
+//!   that can wait.
 //! - Everything else happens at a tick, and is a row of [`TIMERS`] or of the same table in the leader's `timers` module.
 //!
 //! To add a timer, add a row. Its [`Due`] both fires it and keeps an idle node ticking for it.
@@ -25,7 +27,6 @@ struct Timer {
 
 /// In the order in which they fire. The leader's come after them.
 const TIMERS: &[Timer] = &[
-    Timer { due: Shard::role_due, fire: Shard::review_role },
     Timer { due: |it, _| Due::review(!it.transfer.is_absent()), fire: Shard::tend_transfer },
     Timer { due: |_, _| Due::AnyTick, fire: Shard::tend_log_only },
     Timer { due: |_, _| Due::AnyTick, fire: Shard::tend_message_repair },
@@ -64,6 +65,11 @@ impl Shard {
     /// Fires the timers that are due. `retained` is how many entries' places it may keep in memory for members that lag.
     pub fn tick(&mut self, cx: &mut Context, retained: u64) {
         self.retained = retained;
+        if self.consensus.leads() {
+            self.tend_followers(cx);
+        } else {
+            self.watch_leader(cx);
+        }
         let tick = Clocks { instant: cx.now, log_time: 0 };
         for timer in TIMERS {
             if (timer.due)(self, cx.read()).fires_at(tick) {
@@ -78,20 +84,19 @@ impl Shard {
     /// Whether some timer would be late if there were no tick until the heartbeat at `beat_at`.
     pub fn needs_tick_before(&self, beat_at: Instant, cx: ReadContext) -> bool {
         let beat = Clocks { instant: beat_at, log_time: 0 };
-        TIMERS.iter().any(|timer| (timer.due)(self, cx).needs_tick_before(beat))
+        self.role_deadline(cx) < beat_at
+            || TIMERS.iter().any(|timer| (timer.due)(self, cx).needs_tick_before(beat))
             || self.leader.as_ref().is_some_and(|leader| leader.needs_tick_before(beat_at, &self.state, cx))
     }
 
-    fn role_due(&self, cx: ReadContext) -> Due {
+    /// When the replica must next look at its leader or its followers. It is no row of [`TIMERS`], because each tick would
+    /// then search the members for a deadline that it does not need.
+    fn role_deadline(&self, cx: ReadContext) -> Instant {
         match &self.leader {
-            Some(leader) if leader.is_established() => self.followers_due(cx),
-            None if !self.consensus.leads() => self.gives_up_at(cx).map_or(Due::EveryTick, Due::AnyTickAndBy),
+            Some(leader) if leader.is_established() => self.followers_deadline(cx),
+            None if !self.consensus.leads() => self.gives_up_at(cx).unwrap_or(cx.now),
             // It is taking office, or handing over.
-            _ => Due::EveryTick,
+            _ => cx.now,
         }
-    }
-
-    fn review_role(&mut self, cx: &mut Context) {
-        if self.consensus.leads() { self.tend_followers(cx) } else { self.watch_leader(cx) }
     }
 }
