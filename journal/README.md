@@ -13,6 +13,8 @@ When you add an entry, add one line for it under its subject.
 - [003](003-sessions.md) Client sessions make retries take effect once and in order, and keep fencing tokens valid without renewal.
 - [170](170-copies-of-a-client.md) A hash of each call tells a retry from the call of a forked or restored copy of the client.
 - [006](006-one-engine-thread.md) One event-loop thread owns the broker's state and its sockets.
+- [1310](1310-a-shard-owns-its-state.md) Shards get a context in place of the whole node, and traces of 1,000 seeds show that nothing else changed.
+- [1311](1311-timers-in-tables.md) A shard's timers are rows of a table, which also decides whether an idle node ticks.
 - [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
 - [191](191-suspensions-that-outrank-and-count.md): An operator's suspension outranks the holder, and a name that is suspended before its first send counts as a channel.
 
