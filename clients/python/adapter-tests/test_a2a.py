@@ -510,7 +510,7 @@ async def test_a_task_without_room_for_its_end_fails_and_its_subscribers_are_tol
         with pytest.raises((runnel.Refused, ConcurrentTaskModificationError)):
             await save(store, task(refused), prev_version)
     assert (await store.get("task", CONTEXT)).task == task(WORKING, large)
-    with pytest.raises(runnel.Refused, match="limit"):
+    with pytest.raises(runnel.Refused, match="LIMIT_REACHED"):
         await save(store, task(state), version)
     stored = await store.get("task", CONTEXT)
     assert stored.task == task(FAILED, large) and stored.version.is_after(version)

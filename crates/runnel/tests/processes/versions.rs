@@ -191,7 +191,8 @@ async fn an_intact_record_that_cannot_be_read_stops_the_node_and_nothing_is_set_
 /// A frame with the greeting of a node that speaks these versions, and has a field that is not known yet.
 fn greeting(cluster: u64, node: NodeId, [oldest, newest]: [u8; 2]) -> Vec<u8> {
     let rest = [0x10, node.0 as u8, 0x70, oldest, 0x78, newest, 0xf8, 0x07, 1];
-    [&[0, 0, 0, 20, 0x0a, 18, 0x09][..], &cluster.to_le_bytes(), &rest].concat()
+    let (id, identity) = (cluster.to_le_bytes(), [0xfa, 0x33, 9, 0x09]);
+    [&[0, 0, 0, 32, 0x0a, 30, 0x09][..], &id, &rest, &identity, &id].concat()
 }
 
 fn greet(address: SocketAddr, oldest: u8, greeting: &[u8]) -> TcpStream {
@@ -238,7 +239,8 @@ async fn a_node_that_shares_no_version_is_told_and_logged_once_while_the_others_
     ] {
         for _ in 0..100 {
             let mut stream = greet(cluster.address(first), versions[0], &greeting(id, NODE, versions));
-            assert!(read_frame(&mut stream).unwrap().ends_with(&[0x70, 7, 0x78, 7]), "it states its range");
+            let answer = read_frame(&mut stream).unwrap();
+            assert!(answer.windows(4).any(|field| field == [0x70, 7, 0x78, 7]), "it states its range");
         }
         let [line] = lines_with(&cluster, first, said).try_into().unwrap();
         let address = cluster.address(NODE).to_string();
