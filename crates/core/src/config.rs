@@ -125,6 +125,8 @@ pub struct Config {
     /// A disk that knows of no other member serves only once an operator has vouched for it. It is off on a node that has
     /// `--alone`, whose comment in `serve.rs` says when to give that (journal 1330).
     pub waits_when_alone: bool,
+    /// Where the node serves HTTP, or empty. It only reports this in its status, so that consoles can link to each other.
+    pub http_address: String,
     /// Clients must show an access token, or a node's certificate.
     /// It is on when the node has `--token-keys`, whose comment in `serve.rs` says when to give that (journal
     /// 123).
@@ -163,6 +165,7 @@ impl Default for Config {
             calm: Duration::from_secs(3),
             excuse_after: Duration::from_secs(7),
             waits_when_alone: false,
+            http_address: String::new(),
             needs_tokens: false,
             per_connection: PerConnection::default(),
             shared_floor: PerConnection::default(),

@@ -33,6 +33,8 @@ pub struct Config {
     pub alone: bool,
     /// The id of the only cluster that it may be a member of. With this it never founds one.
     pub cluster_id: Option<u64>,
+    /// The `host:port` on which its process serves HTTP, or empty.
+    pub http_address: String,
     /// What it may fail together with. Empty leaves its zone as the cluster has it.
     pub zone: String,
     /// How many shards a new cluster gets.

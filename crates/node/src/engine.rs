@@ -130,6 +130,7 @@ pub fn run(
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
+    limits.http_address = config.http_address.clone();
     limits.waits_when_alone = membership.waits_when_alone;
     let start = Start {
         config: limits,

@@ -445,6 +445,7 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         join: settings.join.into_iter().filter(is_given).collect(),
         alone: settings.alone,
         cluster_id: crate::units::parse_cluster_id(settings.cluster.as_deref())?,
+        http_address: settings.http.unwrap_or_default(),
         zone: settings.zone.unwrap_or_default(),
         move_rate: settings.move_rate.map(|size| size.as_u64()),
         shards: settings.shards,

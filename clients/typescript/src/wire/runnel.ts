@@ -933,6 +933,7 @@ export interface NodeStatus {
   peers: PeerStatus[];
   joiners: Joiner[];
   isReady: boolean;
+  httpAddress: string;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -6267,6 +6268,7 @@ function createBaseNodeStatus(): NodeStatus {
     peers: [],
     joiners: [],
     isReady: false,
+    httpAddress: "",
   };
 }
 
@@ -6316,6 +6318,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.isReady !== false) {
       writer.uint32(1056).bool(message.isReady);
+    }
+    if (message.httpAddress !== "") {
+      writer.uint32(1066).string(message.httpAddress);
     }
     return writer;
   },
@@ -6438,6 +6443,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.isReady = reader.bool();
+            continue;
+          }
+          case 133: {
+            if (tag !== 1066) {
+              break;
+            }
+
+            message.httpAddress = reader.string();
             continue;
           }
         }

@@ -423,6 +423,7 @@ impl Node {
             peers: self.peer_statuses(),
             joiners: self.joiners.recent(self.now),
             is_ready: self.is_ready(),
+            http_address: self.view.config.http_address.clone(),
             topics: self.view.cluster.topics.iter().map(|topic| self.census(topic, self.led())).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }

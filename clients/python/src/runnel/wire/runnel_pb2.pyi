@@ -871,7 +871,7 @@ class StatusRequest(_message.Message):
     def __init__(self, probe: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -900,6 +900,7 @@ class NodeStatus(_message.Message):
     PEERS_FIELD_NUMBER: _ClassVar[int]
     JOINERS_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
+    HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
     detail: str
@@ -913,7 +914,8 @@ class NodeStatus(_message.Message):
     peers: _containers.RepeatedCompositeFieldContainer[PeerStatus]
     joiners: _containers.RepeatedCompositeFieldContainer[Joiner]
     is_ready: bool
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ...) -> None: ...
+    http_address: str
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ...) -> None: ...
 
 class PeerStatus(_message.Message):
     __slots__ = ("node", "is_heard", "is_waiting", "round_trip")
