@@ -153,6 +153,7 @@ When you add an entry, add one line for it under its subject.
 - [1373](1373-a-name-s-addresses-and-gevent.md) Clients race a name's addresses in random order, and the blocking client takes a real thread under gevent.
 - [1374](1374-a-round-s-loads-wait.md) An A2A round's loads wait through an outage, which closes entry 1179.
 - [1380](1380-a-page-keeps-what-was-typed.md) A page keeps its messages until they arrive, its stop overtakes them, and hidden tabs give up their connections.
+- [1381](1381-the-console-knows-turns.md) The console tells conversations from their outputs, searches every topic, and keeps its news apart from its views.
 
 ## Streams and HTTP
 

@@ -10,6 +10,7 @@ import signal
 import subprocess
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
@@ -51,6 +52,30 @@ def demo() -> Iterator[list[Node]]:
 
 
 @pytest.fixture
+def small(tmp_path: Path) -> Iterator[Node]:
+    """One node with few shards, since a search asks each shard for each topic."""
+    address, http = (f"127.0.0.1:{port}" for port in free_ports(2))
+    command = [
+        PROGRAM,
+        "serve",
+        "--data",
+        str(tmp_path),
+        "--listen",
+        address,
+        "--http",
+        http,
+        "--shards",
+        "6",
+    ]
+    with subprocess.Popen(command) as node:
+        try:
+            subprocess.run([PROGRAM, "cluster", "wait", "--allow-small", "-s", address], check=True)
+            yield Node(address, f"http://{http}", node.pid)
+        finally:
+            node.kill()
+
+
+@pytest.fixture
 async def page() -> AsyncIterator[Page]:
     """Fails on an error in a script, on whatever the page's policy has to block, and on a foreign request."""
     chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
@@ -61,7 +86,10 @@ async def page() -> AsyncIterator[Page]:
         errors: list[object] = []
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda it: None if "Failed to load" in it.text else errors.append(it.text))
-        page.on("request", lambda it: None if "://127.0.0.1:" in it.url else errors.append(it.url))
+        page.on(
+            "request",
+            lambda it: None if re.match(r"https?://127\.[\d.]+:", it.url) else errors.append(it.url),
+        )
         yield page
         await browser.close()
         assert not errors
@@ -69,6 +97,11 @@ async def page() -> AsyncIterator[Page]:
 
 def card(page: Page, title: str) -> Locator:
     return page.get_by_role("region", name=title, exact=True)
+
+
+async def find(page: Page, text: str) -> None:
+    await page.get_by_role("searchbox").fill(text)
+    await page.get_by_role("button", name="Find").click()
 
 
 @pytest.mark.parametrize("width", [1280, 360])
@@ -88,6 +121,8 @@ async def test_the_first_page_shows_the_demo(page: Page, demo: list[Node], width
     await page.get_by_role("link", name="bad-attachment").click()
     await expect(card(page, "Readers")).to_contain_text(re.compile("3 failed attempts.*agent-1"))
     await expect(card(page, "Messages")).to_contain_text("Did you get my receipt?")
+    await expect(card(page, "Readers").locator("td[data-head=Unread]")).to_be_visible()
+    assert await page.locator(".readers .scroll").evaluate("it => it.scrollWidth <= it.clientWidth")
     assert await page.evaluate("document.documentElement.scrollWidth") <= width
 
 
@@ -148,6 +183,10 @@ async def test_it_tells_of_lost_nodes_and_of_losing_its_own(page: Page) -> None:
         await expect(page.get_by_text("Node 3 is down.")).to_be_visible()
         os.kill(nodes[1].pid, signal.SIGKILL)
         await expect(page).to_have_title(re.compile("shards down"))
+        await expect(page.locator(".troubles code").first).to_contain_text("runnel")
+        await expect(page.locator(".troubles")).not_to_contain_text("`")
+        await find(page, "anything")
+        await expect(card(page, "In all topics")).to_contain_text("did not answer, so the channel may exist")
         os.kill(nodes[0].pid, signal.SIGKILL)
         await expect(page).to_have_title("Unknown · Runnel")
         await expect(page.get_by_role("alert")).to_contain_text("What is shown is from")
@@ -195,3 +234,88 @@ async def test_the_skip_button_acts_on_the_message_that_it_names_now(page: Page,
         await page.get_by_role("button", name=f"Skip message {first.life}-2").click()
         await expect(card(page, "Readers")).to_contain_text("Skipped.")
         assert (await client.inspect("refund-4")).groups["default"].committed == second
+
+
+async def test_a_search_covers_every_topic_keeps_up_and_outlasts_a_reload(page: Page, small: Node) -> None:
+    async with runnel.Client([small.address], timeout=PATIENCE) as client:
+        subprocess.run([PROGRAM, "topic", "create", "bills", "-s", small.address], check=True)
+        await client.send("invoice-1", "hello", topic="bills")
+        await client.send(" invoice-2", "hello")
+        await page.goto(small.console)
+        found = card(page, "In all topics")
+        await find(page, " invoice-2")
+        await expect(found.get_by_role("link")).to_have_text([" invoice-2"])
+        await client.send("invoice-2", "hello")
+        await find(page, "invoice- ")
+        await expect(found.get_by_role("link")).to_have_text(["invoice-1", "invoice-2"])
+        await client.delete("invoice-2", force=True)
+        await client.send("invoice-3", "hello")
+        await client.suspend("invoice-1", 600, topic="bills")
+        await expect(found.get_by_role("link")).to_have_text(["invoice-1", "invoice-3"])
+        await expect(found.get_by_role("row").filter(has_text="bills")).to_contain_text("Suspended")
+
+        await page.get_by_label("Topic", exact=True).select_option("bills")
+        await find(page, " invoice-1 ")
+        await page.reload()
+        await expect(card(page, "In bills").get_by_role("link")).to_have_text(["invoice-1"])
+        await expect(page.get_by_role("searchbox")).to_have_value(" invoice-1 ")
+        await expect(page.get_by_label("Topic", exact=True)).to_have_value("bills")
+
+        await find(page, "receipt")
+        await expect(card(page, "In bills")).to_contain_text("No channel found.")
+        await page.goto(f"{small.console}/#search?topic=absent&name=invoice")
+        await expect(card(page, "In absent")).to_contain_text("The search failed")
+
+
+@pytest.mark.parametrize(("count", "size"), [(25, 300_000), (45, 65_536)])
+async def test_paging_leaves_out_no_large_message(
+    page: Page, demo: list[Node], count: int, size: int
+) -> None:
+    async with runnel.Client([demo[0].address], timeout=PATIENCE) as client:
+        for number in range(1, count + 1):
+            await client.send(f"large-{size}", f"line {number}.".ljust(size, "x"))
+    await page.goto(f"{demo[0].console}/#channel?topic=default&name=large-{size}")
+
+    async def expect_page(newest: int) -> None:
+        lines = [re.compile(rf"^line {newest - back}\.") for back in range(20)]
+        await expect(page.locator(".message pre")).to_have_text(lines)
+
+    await expect_page(count)
+    for button, newest in [("Older", max(count - 20, 20)), ("First unread", 20), ("Latest", count)]:
+        await page.get_by_role("button", name=button).click()
+        await expect_page(newest)
+
+
+async def test_a_frozen_node_is_told_of_before_its_request_ends_and_links_to_another(page: Page) -> None:
+    with running_demo() as nodes:
+        place = "/#channel?topic=default&name=nobody-home"
+        await page.goto(nodes[0].console + place)
+        await expect(page).to_have_title("Healthy · Runnel")
+        await expect(card(page, "Readers")).to_be_visible()
+        timed_out: list[str] = []
+        page.on("requestfailed", lambda request: timed_out.append(request.url))
+        os.kill(nodes[0].pid, signal.SIGSTOP)
+        try:
+            await expect(page).to_have_title("Unknown · Runnel")
+            assert not timed_out
+            await expect(page.locator("#stale a")).to_have_text(["node 2", "node 3"])
+            await page.get_by_role("link", name="node 3").click()
+            await expect(page).to_have_url(nodes[2].console + place)
+            await expect(page).to_have_title("Degraded · Runnel")
+        finally:
+            os.kill(nodes[0].pid, signal.SIGCONT)
+
+
+async def test_an_overdue_picture_is_not_healthy_and_a_wildcard_is_no_link(
+    page: Page, demo: list[Node]
+) -> None:
+    await page.goto(demo[0].console)
+    await expect(page).to_have_title("Healthy · Runnel")
+    url = f"{demo[0].console}/api/cluster"
+    picture = await (await page.request.get(url, headers={"Runnel-Console": "1"})).json()
+    picture["nodes"][1] |= {"address": "second.example:7400", "http_address": "0.0.0.0:7480"}
+    picture["nodes"][2] |= {"http_address": ""}
+    await page.route(f"{url}?*", lambda route: route.fulfill(json=picture))
+    await expect(page).to_have_title("Checking · Runnel")
+    await page.route(f"{url}?*", lambda route: route.abort())
+    await expect(page.locator("#stale a")).to_have_attribute("href", "http://second.example:7480/")

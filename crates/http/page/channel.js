@@ -1,15 +1,14 @@
 // One channel: where each group stands, what can be done about it, and its messages.
 
 import { get, post } from "./api.js";
-import { card, figure, fill, h, note, pill, table } from "./elements.js";
+import { card, figure, fill, h, note, pill, prose, table } from "./elements.js";
 import { count, date, plural, position, size, span } from "./format.js";
-import { stateOf } from "./listing.js";
+import { link, stateOf } from "./listing.js";
+import { messages, readUpTo } from "./messages.js";
 
-const PAGE = 20;
 const SUSPENSIONS = { "for 5 minutes": 300, "for an hour": 3600, "for a day": 86400, "until resumed": "" };
-
-const readUpTo = (group, { life }) => (group.committed?.life === life ? group.committed.seq : 0);
-const excerpt = ({ text, is_cut }) => (is_cut ? `${text}…` : text);
+/** How long an action's result is shown. */
+const RESULT_TIMES = { good: 5000, bad: 20_000 };
 
 function pause(group, now) {
   const until = group.suspended_until;
@@ -36,7 +35,7 @@ function groups(channel, now, skip) {
     ["State", "", (group) => [pill(stateOf(group, now)), " ", note(pause(group, now)), ...failure(group, channel, skip)]],
     ["Holder", "", holder],
     ["Committed", "number", (group) => position(group.committed)],
-    ["Unread", "number.wide", (group) => count(group.unread)],
+    ["Unread", "number", (group) => count(group.unread)],
   ], channel.groups);
 }
 
@@ -57,37 +56,40 @@ function figures(channel, now) {
     figure("Shard", channel.shard, `on ${channel.nodes.join(", ")}, led by ${channel.leader}`));
 }
 
-function message({ position: at, time, headers, body }, channel) {
-  const behind = channel.groups.filter((group) => readUpTo(group, at) < at.seq).map((group) => group.name);
-  const remarks = [
-    behind.length > 0 && (channel.groups.length > 1 ? `unread by ${behind.join(", ")}` : "unread"),
-    size(body.bytes) + (body.is_binary ? ", binary" : ""),
-  ];
-  return h(`.message.${behind.length ? "unread" : ""}`,
-    h("div", h("b", position(at)), " ", note(remarks.filter(Boolean).join(" · ")), h(".note", date(time))),
-    h("div", h("pre", excerpt(body)), headers.map(([name, value]) => h(".note", h("bdi", name), ": ", h("bdi", excerpt(value))))));
+/** For an output: whose it is. Its name is its conversation's, a slash and a number. */
+function origin({ role, topic, name }) {
+  const conversation = { topic: topic.replace(/\.output$/, ""), name: name.replace(/\/\d+$/, "") };
+  return role === "outputs" && h("p.card",
+    "This is only the text of one answer in the conversation ", h("a.name", { href: link("channel", conversation) }, conversation.name),
+    ". Open that to suspend or resume it.");
 }
 
 export function channel(main, query) {
-  const [summary, standing, log] = [h(".stack"), h("div"), h("div")];
-  const [problem, outcome] = [h("p.card.bad", { role: "alert", hidden: "" }), h("span.note", { role: "status" })];
+  const [summary, standing, log] = [h(".stack"), h(".readers"), h("div")];
+  const [problem, outcome] = [h("p.card.bad", { role: "alert", hidden: "" }), h("p", { role: "status" })];
   const group = h("select", { "aria-label": "Group" });
   const length = h("select", { "aria-label": "How long" }, Object.entries(SUSPENSIONS).map(([words, value]) => h("option", { value }, words)));
-  const controls = [
-    group,
-    h("button", { click: () => act("suspend", "Suspended.") }, "Suspend"),
-    length,
-    h("button.primary", { click: () => act("resume", "Resumed.") }, "Resume"),
-  ];
-  main.append(h(".row", h("h1.name", query.name), note(`in ${query.topic}`)), problem, summary, card("Readers", [outcome, ...controls], standing), log);
+  const suspend = h("button", { click: () => act("suspend", "Suspended.") }, "Suspend");
+  const resume = h("button.primary", { click: () => act("resume", "Resumed.") }, "Resume");
+  const readers = card("Readers", [group, suspend, length, resume], outcome, standing);
+  // No action is offered until it is known what kind of channel this is.
+  readers.hidden = true;
+  main.append(h(".row", h("h1.name", query.name), note(`in ${query.topic}`)), problem, summary, readers, log);
 
-  // Without `from`, the page follows the channel's end.
-  let [info, now, from, shown, messages, refreshing] = [null, 0, null, null, [], Promise.resolve()];
+  const showMessages = messages(log, query, refresh);
+  let [now, refreshing, clearing] = [0, Promise.resolve(), null];
+
+  function report(tone, words) {
+    clearTimeout(clearing);
+    fill(outcome, h(`span.${tone}`, prose(words)));
+    if (tone in RESULT_TIMES) clearing = setTimeout(() => fill(outcome), RESULT_TIMES[tone]);
+  }
 
   async function act(verb, done, details = {}) {
-    outcome.textContent = "…";
+    report("muted", "…");
     const order = { ...query, group: group.value || null, seconds: Number(length.value) || null, ...details };
-    outcome.textContent = await post(verb, order).then(() => done, (error) => error.message);
+    const why = (error) => (error.status ? error.message : `No answer (${error.message}). It may have taken effect.`);
+    await post(verb, order).then(() => report("good", done), (error) => report("bad", why(error)));
     await refresh();
   }
 
@@ -95,48 +97,22 @@ export function channel(main, query) {
     if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", "Skipped.", { group, message });
   }
 
-  function turnTo(seq) {
-    from = seq;
-    refresh();
-  }
-
-  async function read() {
-    if (!info.first) return void (messages = []);
-    const seq = Math.min(Math.max(from ?? info.last.seq - PAGE + 1, info.first.seq), info.last.seq);
-    const wanted = `${info.last.life} ${seq} ${Math.min(info.last.seq, seq + PAGE)}`;
-    if (wanted === shown) return;
-    ({ messages } = await get("messages", { ...query, from: position({ life: info.last.life, seq }) }));
-    shown = wanted;
-  }
-
-  function drawMessages() {
-    const [start, end] = [messages[0]?.position.seq, messages.at(-1)?.position.seq];
-    const unread = () => Math.min(...info.groups.map((group) => readUpTo(group, info.last))) + 1;
-    const button = (words, isUseful, seq) => h("button", { disabled: !isUseful && "", click: () => turnTo(seq()) }, words);
-    const buttons = [
-      button("Older", start > info.first?.seq, () => messages[0].position.seq - PAGE),
-      button("Newer", end < info.last?.seq, () => messages.at(-1).position.seq + 1),
-      button("First unread", info.groups.some((group) => group.unread), unread),
-      button("Latest", from != null, () => null),
-    ];
-    const nothing = h("p.empty", info.exists ? "No message is held." : "This channel does not exist. It has had no send, or has expired.");
-    fill(log, card("Messages", buttons, messages.length ? messages.map((it) => message(it, info)).reverse() : nothing));
-  }
-
   async function look() {
-    info = await get("channel", query);
-    fill(summary, figures(info, now));
+    const info = await get("channel", query);
+    fill(summary, origin(info), figures(info, now));
     fill(standing, groups(info, now, skip));
     fill(group, h("option", { value: "" }, "Every group"), info.groups.map(({ name }) => h("option", { value: name }, name)));
-    group.hidden = info.groups.length < 2;
-    await read();
-    drawMessages();
+    const isOnlyText = info.role === "outputs" && info.groups.length < 2;
+    [readers.hidden, group.hidden, suspend.hidden, length.hidden] = [false, info.groups.length < 2, isOnlyText, isOnlyText];
+    resume.hidden = isOnlyText && !info.groups[0]?.suspended_until;
+    await showMessages(info);
   }
 
   /** One at a time, so that an older answer never replaces a newer. */
   function refresh() {
     refreshing = refreshing.then(look).then(() => "", (error) => error.message).then((words) => {
-      [problem.textContent, problem.hidden] = [words, !words];
+      fill(problem, prose(words));
+      problem.hidden = !words;
     });
     return refreshing;
   }

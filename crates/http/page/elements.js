@@ -42,11 +42,13 @@ export function card(title, aside, ...body) {
 /** Each column is its head, its classes, and what it shows of a row. */
 export function table(columns, rows) {
   const head = h("tr", columns.map(([name, classes]) => h(`th.${classes}`, name)));
-  const line = (row) => h("tr", columns.map(([, classes, cell]) => h(`td.${classes}`, cell(row))));
+  const line = (row) => h("tr", columns.map(([name, classes, cell]) => h(`td.${classes}`, { "data-head": name }, cell(row))));
   return h(".scroll", h("table", h("thead", head), h("tbody", rows.map(line))));
 }
 
 export const pill = ([tone, text]) => h(`span.pill.${tone}`, text);
 export const note = (...text) => h("span.note", ...text);
+/** A node's words, in which commands stand between backticks. */
+export const prose = (text) => text.split(/`([^`]+)`/).map((part, at) => (at % 2 ? h("code", part) : part));
 export const figure = (name, value, remark, tone = "") =>
   h(".card.figure", h("span", name), h(`b.${tone}`, value), h("span", remark));

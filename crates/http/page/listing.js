@@ -11,6 +11,8 @@ export function stateOf(group, now) {
   if (group.suspended_until) return ["calm", "Suspended"];
   if (group.retry_at > now) return ["warn", "Backing off"];
   if (!group.unread) return ["good", "Caught up"];
+  if (group.role === "outputs") return ["good", "Answer's text"];
+  if (group.role === "conversations" && group.holder != null) return ["good", "Answering"];
   return group.holder == null ? ["warn", "No holder"] : ["warn", "Behind"];
 }
 
@@ -21,7 +23,8 @@ function worstGroup({ groups }, now) {
 
 export function listing(channels, now) {
   const rows = channels.map((channel) => ({ channel, group: worstGroup(channel, now) }));
-  const place = ({ channel, group }) => [channel.topic, group?.name].filter((name) => name && name !== "default").join(" · ");
+  const namesTopics = channels.some((channel) => channel.topic !== "default");
+  const place = ({ channel, group }) => [namesTopics && channel.topic, group?.name !== "default" && group?.name].filter(Boolean).join(" · ");
   return table([
     ["Channel", "", (row) => [h("a.name", { href: link("channel", row.channel) }, row.channel.name), " ", note(place(row))]],
     ["State", "", ({ group }) => group && pill(stateOf(group, now))],

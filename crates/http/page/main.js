@@ -2,19 +2,35 @@
 
 import { get, token } from "./api.js";
 import { channel } from "./channel.js";
-import { fill, h } from "./elements.js";
-import { clock } from "./format.js";
+import { lossOfContact } from "./contact.js";
+import { fill, h, prose } from "./elements.js";
 import { link } from "./listing.js";
 import { overview, verdict } from "./overview.js";
 import { search } from "./search.js";
 
 const PERIOD = 1000;
+/** The node answers from memory, so after this long it is frozen or out of reach. The page goes on waiting. */
+const SILENCE = 2500;
+const SILENT = "it is frozen, or out of reach";
+/** A picture that is so much overdue waits for some node or shard, and no longer shows that all is well. */
+const OVERDUE = 1500;
 /** A picture that has not changed for so long is no longer believed. */
 const OLD = 15_000;
 const [badge, finder, stale, enter, leave, refusal] =
   ["verdict", "search", "stale", "enter", "leave", "refusal"].map((id) => document.getElementById(id));
 
 let [show, picture, changedAt] = [null, null, 0];
+
+/** Passes over pictures while a view is busy, so that a slow view holds up no news of the cluster. */
+function unlessBusy(view) {
+  let isBusy = false;
+  return async (picture) => {
+    if (isBusy) return;
+    isBusy = true;
+    await Promise.resolve(picture).then(view).catch(reportError);
+    isBusy = false;
+  };
+}
 
 function route() {
   const [view, query] = location.hash.slice(1).split("?");
@@ -24,12 +40,17 @@ function route() {
   document.querySelector("main").replaceWith(main);
   if (!enter.hidden) return;
   const open = new Map([["channel", channel], ["search", search]]).get(view) ?? overview;
-  show = open(main, { topic: given.get("topic") ?? "default", name: given.get("name") ?? "" });
+  const [topic, name] = [given.get("topic") ?? (open === search ? "" : "default"), given.get("name") ?? ""];
+  if (open === search) {
+    finder.elements.name.value = name;
+    offerTopics(topic);
+  }
+  show = unlessBusy(open(main, { topic, name }));
   if (picture) show(picture);
 }
 
 function signOut(why) {
-  refusal.textContent = token.get() ? why : "";
+  fill(refusal, token.get() && prose(why));
   token.forget();
   [picture, enter.hidden, document.title] = [null, false, "Runnel"];
   [badge, finder, stale, leave].forEach((element) => (element.hidden = true));
@@ -41,30 +62,41 @@ function announce([tone, words]) {
   document.title = `${words} · Runnel`;
 }
 
-function offerTopics(choice, topics) {
-  const chosen = choice.value || [...topics].sort((a, b) => b.channels - a.channels)[0]?.name;
-  fill(choice, topics.map(({ name }) => h("option", { value: name }, name)));
+function offerTopics(chosen) {
+  const choice = finder.elements.topic;
+  const names = new Set(["", ...(picture?.topics ?? []).map(({ name }) => name), chosen]);
+  fill(choice, [...names].map((name) => h("option", { value: name }, name || "All topics")));
   if (choice.value !== chosen) choice.value = chosen;
 }
 
+function warn(why) {
+  if (!enter.hidden) return;
+  announce(["muted", "Unknown"]);
+  fill(stale, lossOfContact(why, picture));
+  stale.hidden = false;
+}
+
 async function refresh() {
+  // The first picture takes a survey, which may be slow.
+  const watchdog = picture && setTimeout(() => warn(SILENT), SILENCE);
   try {
-    const next = await get("cluster");
+    const next = await get("cluster").finally(() => clearTimeout(watchdog));
     if (!enter.hidden) return;
     if (next.now !== picture?.now) changedAt = Date.now();
     if (Date.now() - changedAt > OLD) throw new Error("it has no news of the cluster");
+    const isRestored = picture && next.cluster !== picture.cluster;
     picture = next;
+    if (isRestored) route();
   } catch (error) {
     if (error.status === 401 || error.status === 403) return signOut(error.message);
-    announce(["muted", "Unknown"]);
-    const age = picture ? ` What is shown is from ${clock(picture.now)}.` : "";
-    [stale.textContent, stale.hidden] = [`No answer from this node (${error.message}).${age} Try another's console.`, false];
-    return;
+    return warn(error.name === "TimeoutError" ? SILENT : error.message);
   }
-  announce(verdict(picture));
+  const isOverdue = Date.now() - changedAt > picture.period + OVERDUE;
+  const [tone, words] = verdict(picture);
+  announce(tone === "good" && isOverdue ? ["muted", "Checking"] : [tone, words]);
   [stale.hidden, finder.hidden, leave.hidden] = [true, false, !token.get()];
-  offerTopics(finder.elements.topic, picture.topics);
-  await show(picture);
+  offerTopics(finder.elements.topic.value);
+  show(picture);
 }
 
 finder.addEventListener("submit", (event) => {
@@ -88,5 +120,7 @@ route();
 for (;;) {
   const pause = new Promise((resolve) => setTimeout(resolve, PERIOD));
   if (enter.hidden && !document.hidden) await refresh().catch(reportError);
+  // A hidden tab asks nothing, so its title must not go on saying that all is well.
+  if (document.hidden) document.title = "Runnel";
   await pause;
 }

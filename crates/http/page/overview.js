@@ -1,6 +1,6 @@
 // The first page: what is wrong, then how much is going on, then who lags, then every node and shard.
 
-import { card, figure, fill, h, note, pill, table } from "./elements.js";
+import { card, figure, fill, h, note, pill, prose, table } from "./elements.js";
 import { count, latency, plural, size, span } from "./format.js";
 import { listing } from "./listing.js";
 import { plot } from "./plot.js";
@@ -19,6 +19,7 @@ const SHARD_STATES = {
   moving: ["calm", "Moving"],
   whole: ["good", "Whole"],
 };
+const ROLES = { conversations: "conversations", outputs: "text of answers" };
 const LISTED_PROBLEMS = 8;
 const LISTED_SHARDS = 50;
 /** With more shards than this, their cells are too small for numbers. */
@@ -56,18 +57,21 @@ function troubles(picture) {
     degraded && [`${plural(degraded, "shard")} short of a replica.`, "They serve, but may not survive another failure."],
     uncounted && ["", `The counts below leave out the channels of ${plural(uncounted, "shard")}.`],
   ].filter(Boolean);
-  const paragraphs = lines.map(([what, more]) => h("p", h("b", what), " ", h("span.muted", more)));
+  const paragraphs = lines.map(([what, more]) => h("p", h("b", prose(what)), " ", h("span.muted", prose(more))));
   return h(`.card.troubles.${verdict(picture)[0]}`, { hidden: !lines.length && "" }, paragraphs);
 }
 
 function figures({ topics, history }) {
-  const sum = (field) => topics.reduce((total, topic) => total + topic[field], 0);
-  const [latest, oldest] = [history.at(-1) ?? {}, Math.max(0, ...topics.map((topic) => topic.oldest_unread_age))];
+  const sum = (field, counted = topics) => counted.reduce((total, topic) => total + topic[field], 0);
+  // Nobody waits for what is unread among outputs.
+  const awaited = topics.filter((topic) => topic.role !== "outputs");
+  const unread = sum("unread_channels", awaited);
+  const [latest, oldest] = [history.at(-1) ?? {}, Math.max(0, ...awaited.map((topic) => topic.oldest_unread_age))];
   return h(".figures",
     figure("Sends a second", count(latest.sends), `p99 ${latency(latest.acknowledgment_p99)}`),
     figure("Live channels", count(sum("channels")), `in ${plural(topics.length, "topic")}`),
-    figure("Unread channels", count(sum("unread_channels")), size(sum("unread_bytes"))),
-    figure("Oldest unread", sum("unread_channels") ? span(oldest) : "–", "at most"),
+    figure("Unread channels", count(unread), size(sum("unread_bytes", awaited))),
+    figure("Oldest unread", unread ? span(oldest) : "–", "at most"),
     figure("Suspended", count(sum("suspended")), "on purpose"),
     figure("Parked", count(sum("parked")), "until resumed", sum("parked") ? "bad" : ""));
 }
@@ -125,14 +129,15 @@ function shards({ shards }, picked) {
 }
 
 function topics({ topics }) {
+  const isOutputs = (topic) => topic.role === "outputs";
   return card("Topics", null, table([
-    ["Topic", "", (topic) => h("span.name", topic.name)],
+    ["Topic", "", (topic) => [h("span.name", topic.name), " ", note(ROLES[topic.role])]],
     ["Channels", "number", (topic) => count(topic.channels)],
     ["Unread", "number", (topic) => count(topic.unread_channels)],
     ["Suspended", "number.wide", (topic) => count(topic.suspended)],
     ["Parked", "number", (topic) => h(`span.${topic.parked ? "bad" : ""}`, count(topic.parked))],
     ["Oldest", "number", (topic) => (topic.unread_channels ? span(topic.oldest_unread_age) : "–")],
-  ], [...topics].sort((a, b) => b.oldest_unread_age - a.oldest_unread_age)));
+  ], [...topics].sort((a, b) => isOutputs(a) - isOutputs(b) || b.oldest_unread_age - a.oldest_unread_age)));
 }
 
 export function overview(main) {

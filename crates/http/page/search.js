@@ -1,44 +1,101 @@
-// The channels whose names start with some text. A channel of just that name is found at once, and the others shard by shard.
+// The channels whose names start with some text. A channel of just that name is found first, and the others shard by shard.
+// That walk is repeated for as long as the results are in sight.
 
 import { get } from "./api.js";
-import { card, fill, h, note } from "./elements.js";
+import { card, fill, h, note, prose } from "./elements.js";
 import { plural } from "./format.js";
 import { listing } from "./listing.js";
 
 const ENOUGH = 50;
+/** Between two walks through the shards. */
+const REST = 5000;
+/** Each second, at most so many rows are looked at again, of those that are no longer fresh. */
+const CHECKS = 5;
+const FRESH = 2000;
+
+const inOrder = (a, b) => (a.role === "outputs") - (b.role === "outputs") || (a.name > b.name) - (a.name < b.name);
+
+/** Where to look, in order. Spaces around a name are more often pasted by accident than a part of it, so both are tried. */
+function plan({ topic, name }, topics) {
+  const variants = (...names) => [...new Set(names.map((it) => it || name))];
+  const isFirst = (topic) => topic.role === "conversations";
+  const all = topic ? [{ name: topic }] : [...topics].sort((a, b) => isFirst(b) - isFirst(a) || b.channels - a.channels);
+  const pairs = (topics, names) => topics.flatMap((topic) => names.map((name) => ({ topic: topic.name, name })));
+  return {
+    exact: pairs(all, variants(name.trim(), name)),
+    // Outputs begin with their conversation's name, and are easily taken for it.
+    prefixes: pairs(all.filter((topic) => topic.role !== "outputs" && !topic.is_surely_empty), variants(name.trim(), name.trimEnd())),
+  };
+}
 
 export function search(main, query) {
-  const found = new Map();
-  let [status, now] = ["Looking…", null];
+  /** What has been found, with when it was last seen. Walks add to it, and checks keep it current. */
+  const rows = new Map();
+  let [outcome, progress, now, walkAt] = [null, 0, 0, 0];
+  const keyOf = ({ topic, name }) => JSON.stringify([topic, name]);
+
+  function take(channels) {
+    channels.forEach((channel) => rows.set(keyOf(channel), { ...channel, seenAt: Date.now() }));
+    [...rows.values()].sort(inOrder).slice(ENOUGH).forEach((row) => rows.delete(keyOf(row)));
+  }
 
   function draw() {
-    const channels = [...found.values()].sort((a, b) => (a.name < b.name ? -1 : 1)).slice(0, ENOUGH);
-    const body = channels.length ? listing(channels, now) : h("p.empty", "No channel found.");
-    fill(main, h("h1", "Channels that start with ", h("span.name", query.name)), card(`In ${query.topic}`, note(status), body));
+    const { failure, silent, hasMore } = outcome ?? {};
+    const gap = silent > 0 && `${plural(silent, "shard")} did not answer, so ${rows.size ? "there may be more" : "the channel may exist"}.`;
+    const total = hasMore ? "There may be more. Type more of the name." : rows.size ? `${plural(rows.size, "channel")}.` : "No channel found.";
+    const words = prose(outcome ? (failure && `The search failed: ${failure}`) || gap || total : `Looking: ${Math.floor(100 * progress)}%`);
+    const [aside, body] = rows.size ? [note(words), listing([...rows.values()].sort(inOrder), now)] : [null, h("p.empty", words)];
+    const title = h("h1", "Channels that start with ", h("span.name", query.name.trim()));
+    fill(main, title, card(`In ${query.topic || "all topics"}`, aside, body));
   }
 
-  async function walk() {
-    const exact = await get("channel", query).catch((error) => (error.status < 500 ? Promise.reject(error) : {}));
-    if (exact.exists) found.set(exact.name, exact);
-    let [shard, hasMore, silent] = [1, false, 0];
-    while (shard && found.size <= ENOUGH && main.isConnected) {
+  async function walk(topics) {
+    const [{ exact, prefixes }, found, silent] = [plan(query, topics), new Set(), new Set()];
+    let hasMore = false;
+    const goesOn = () => found.size <= ENOUGH && main.isConnected;
+
+    async function ask(question, isWanted = () => true) {
+      const step = await get("search", question);
+      const channels = step.channels.filter(isWanted);
+      take(channels);
+      channels.forEach((channel) => found.add(keyOf(channel)));
+      step.silent_shards.forEach((shard) => silent.add(shard));
       draw();
-      const step = await get("search", { ...query, shard });
-      step.channels.forEach((channel) => found.set(channel.name, channel));
-      [shard, hasMore, silent] = [step.next_shard, hasMore || step.has_more, silent + step.silent_shards];
-      status = `Looking: ${Math.floor((100 * (shard - 1)) / step.shards)}%`;
+      return step;
     }
-    const end = hasMore || found.size > ENOUGH ? "There may be more. Type more of the name." : `${plural(found.size, "channel")}.`;
-    return silent ? `${end} ${plural(silent, "shard")} did not answer.` : end;
+
+    for (const question of exact) if (goesOn()) await ask(question, ({ name }) => name === question.name);
+    for (const [done, question] of prefixes.entries()) {
+      for (let shard = 1; shard && goesOn(); ) {
+        const step = await ask({ ...question, shard });
+        [shard, hasMore] = [step.next_shard, hasMore || step.has_more];
+        progress = (done + (shard ? (shard - 1) / step.shards : 1)) / prefixes.length;
+      }
+    }
+    return { silent: silent.size, hasMore: hasMore || found.size > ENOUGH };
   }
 
-  return (picture) => {
-    const isFirst = now == null;
+  /** A walk can take a minute, so the rows that have been seen longest ago are looked at by themselves. */
+  async function check() {
+    const stale = [...rows.values()].filter((row) => Date.now() - row.seenAt > FRESH).sort((a, b) => a.seenAt - b.seenAt);
+    for (const row of stale.slice(0, CHECKS)) {
+      // The walk reports a shard that does not answer.
+      const channel = await get("channel", { topic: row.topic, name: row.name }).catch((error) => (error.status === 404 ? {} : row));
+      if (channel.exists) take([channel]);
+      else rows.delete(keyOf(row));
+    }
+  }
+
+  return async (picture) => {
     now = picture.now;
-    if (!isFirst) return;
-    walk().catch((error) => error.message).then((end) => {
-      status = end;
-      draw();
-    });
+    if (Date.now() >= walkAt) {
+      walkAt = Infinity;
+      walk(picture.topics).catch((error) => ({ failure: error.message })).then((end) => {
+        [outcome, walkAt] = [end, Date.now() + REST];
+        draw();
+      });
+    }
+    await check();
+    draw();
   };
 }

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use super::lookout::{Lookout, Lookouts};
 use super::shapes::{Written, describe, message};
+use super::turns::{self, Role};
 use crate::Problem;
 use crate::access::Subject;
 
@@ -28,7 +29,7 @@ pub struct Named {
     name: String,
     /// For a read.
     from: Option<String>,
-    /// For a search: the shard to go on from.
+    /// For a search: the shard to go on from. If absent, only the shard that owns the name itself is asked.
     shard: Option<u32>,
     /// For a suspend or resume. Every group if absent.
     group: Option<String>,
@@ -60,7 +61,7 @@ pub async fn inspect(
     let own = lookout.clone();
     let find = async move {
         let channel = own.paced(named.shard(&own), |client| client.inspect(named.channel())).await?;
-        Ok(Written::of(&describe(&named.topic, &channel)))
+        Ok(Written::of(&describe(&named.topic, own.role(&named.topic).await?, &channel)))
     };
     lookout.recent.answer(question, find).await
 }
@@ -87,24 +88,33 @@ pub async fn search(
     let (lookout, question) = (lookouts.visit()?, format!("search {named:?}"));
     let own = lookout.clone();
     let find = async move {
-        let picture = own.picture().await?;
-        let all = &picture.health.cluster().shards;
-        let mut shards = all.iter().map(|shard| shard.id).filter(|&id| id >= named.shard.unwrap_or(0).max(1));
+        let (picture, cluster) = (own.picture().await?, own.client.ready().await?);
+        let all = &cluster.shards;
+        let is_wanted = |id: &u32| named.shard.map_or_else(|| *id == named.shard(&own), |first| *id >= first);
+        let mut shards = all.iter().skip(1).map(|shard| shard.id).filter(is_wanted);
         let list = async |shard| {
-            picture.health.leader(shard)?;
+            if picture.health.leader(shard).is_none() {
+                return Ok(None);
+            }
             let listing = own.client.list(&named.topic, &named.name);
-            own.paced(shard, |_| listing.page(ShardId(shard), Bytes::new())).await.ok()
+            let page = own.paced(shard, |_| listing.page(ShardId(shard), Bytes::new())).await;
+            match page.map_err(Problem::from) {
+                // A name that is too long or a topic that is unknown must not pass for a silent shard.
+                Err(problem) if problem.status.is_client_error() => Err(problem),
+                page => Ok(page.ok()),
+            }
         };
-        let step: Vec<u32> = shards
-            .by_ref()
-            .take(MAX_STEP.min(STEP_PER_NODE * picture.health.cluster().members.len()))
-            .collect();
-        let pages = join_all(step.into_iter().map(list)).await;
+        let step: Vec<u32> =
+            shards.by_ref().take(MAX_STEP.min(STEP_PER_NODE * cluster.members.len())).collect();
+        let pages =
+            join_all(step.iter().copied().map(list)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let silent = step.iter().zip(&pages).filter_map(|(shard, page)| page.is_none().then_some(*shard));
+        let role = Role::of(&cluster, &named.topic);
         let channels = pages.iter().flatten().flat_map(|(channels, _)| channels.iter().take(NAMES_PER_SHARD));
         Ok(Written::of(&json!({
-            "channels": channels.map(|channel| describe(&named.topic, channel)).collect::<Value>(),
+            "channels": channels.map(|channel| describe(&named.topic, role, channel)).collect::<Value>(),
             "has_more": pages.iter().flatten().any(|(channels, next)| channels.len() > NAMES_PER_SHARD || !next.is_empty()),
-            "silent_shards": pages.iter().filter(|page| page.is_none()).count(),
+            "silent_shards": silent.collect::<Value>(),
             "next_shard": shards.next(),
             "shards": all.len() - 1,
         })))
@@ -118,6 +128,11 @@ pub async fn suspend(
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
     let (lookout, duration) = (lookouts.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
+    let role = lookout.role(&named.topic).await?;
+    if role.for_group(named.group.as_deref().unwrap_or(turns::GROUP)) == Role::Outputs {
+        let why = "this channel only has the text of an answer, which would go on; suspend its conversation instead";
+        return Err(Problem::new(StatusCode::CONFLICT, why));
+    }
     lookout.client.suspend_for(named.channel(), duration).await?;
     changed(&lookout, &named, by, "suspended").await
 }

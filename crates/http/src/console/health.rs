@@ -8,6 +8,7 @@ use runnel_proto::wire::TopicCensus;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
+use super::turns::Role;
 use crate::probes;
 
 pub struct Health(pub Survey);
@@ -52,6 +53,7 @@ impl Health {
             json!({
                 "id": member.id,
                 "address": member.address,
+                "http_address": status.ok().map(|status| &status.http_address),
                 "zone": member.zone,
                 "draining": member.draining,
                 "dead": member.dead,
@@ -93,12 +95,15 @@ impl Health {
         for census in self.statuses().flat_map(|(_, status)| &status.topics) {
             counts.entry(&census.topic).or_default().push(census);
         }
+        let has_all_shards = self.leaders().count() == self.cluster().shards.len();
         let topics = self.cluster().topics.iter().map(|topic| {
             let parts = || counts.get(&topic.name[..]).into_iter().flatten();
             let sum = |figure: fn(&TopicCensus) -> u64| parts().map(|part| figure(part)).sum::<u64>();
             json!({
                 "name": topic.name,
+                "role": Role::of(self.cluster(), &topic.name),
                 "channels": sum(|part| part.channels),
+                "is_surely_empty": has_all_shards && parts().all(|part| part.channels == 0 && !part.is_incomplete),
                 "unread_channels": sum(|part| part.unread_channels),
                 "unread_bytes": sum(|part| part.unread_bytes),
                 "suspended": sum(|part| part.suspended_channels),

@@ -6,18 +6,22 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
-use runnel_client::{ChannelInfo, Paused};
+use runnel_client::{ChannelInfo, Cluster, GroupInfo, Paused};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::health::Health;
 use super::shapes::describe;
+use super::turns::Role;
 
 /// What has been unread for fewer milliseconds than this is on its way, and not lagging.
 const LEAST_AGE: u64 = 3_000;
+/// A turn that a worker is answering is listed only after so many milliseconds, since its handler may then be hanging.
+const LONG_TURN: u64 = 600_000;
 /// A place is gone through no more often than this, nor is a channel that is shown looked at again.
 const FRESH: Duration = Duration::from_secs(4);
 /// Of each kind: suspended channels lag on purpose, and must not crowd out the others.
@@ -42,12 +46,14 @@ struct Walk {
 
 struct Found {
     topic: String,
+    role: Role,
     channel: ChannelInfo,
     seen_at: Instant,
 }
 
 #[derive(Default)]
 pub struct Lagging {
+    cluster: Arc<Cluster>,
     walks: HashMap<Place, Walk>,
     favours_oldest: bool,
     /// The oldest first.
@@ -59,29 +65,40 @@ pub struct Lagging {
 enum Kind {
     Parked,
     Behind,
+    Answering,
     Suspended,
 }
 
 impl Found {
-    fn kind(&self) -> Kind {
-        let behind = self.channel.groups.iter().filter(|group| group.unread > 0);
-        let kinds = behind.map(|group| match group.paused.unwrap_or_default() {
-            Paused { parked: true, .. } => Kind::Parked,
-            Paused { suspended_until: 0, .. } => Kind::Behind,
-            _ => Kind::Suspended,
-        });
-        kinds.min().unwrap_or(Kind::Behind)
+    /// Its worst group's kind of lag. `None` if no group lags.
+    fn kind(&self) -> Option<Kind> {
+        let kind_of =
+            |group: &GroupInfo| match (self.role.for_group(&group.name), group.paused.unwrap_or_default()) {
+                (Role::Outputs, _) => None,
+                (_, Paused { parked: true, .. }) => Some(Kind::Parked),
+                (_, Paused { suspended_until: 1.., .. }) => Some(Kind::Suspended),
+                (Role::Conversations, _) if group.holder.is_some() => Some(Kind::Answering),
+                _ => Some(Kind::Behind),
+            };
+        self.channel.groups.iter().filter(|group| group.unread > 0).filter_map(kind_of).min()
+    }
+
+    fn lags(&self, now: u64) -> bool {
+        let least_age = |kind| if kind == Kind::Answering { LONG_TURN } else { LEAST_AGE };
+        self.kind().is_some_and(|kind| self.channel.unread_since + least_age(kind) <= now)
     }
 }
 
 impl Lagging {
     /// Takes from the census where there is anything to find. What was found in a shard that has lost its leader stays.
     pub fn follow(&mut self, health: &Health) {
+        self.cluster = health.0.cluster.clone();
         let mut walks = HashMap::new();
         for (shard, census) in health.unread().filter(|(_, census)| census.oldest_unread_age >= LEAST_AGE) {
-            for group in
-                health.cluster().topic(census.topic.as_bytes()).into_iter().flat_map(|topic| &topic.groups)
-            {
+            let role = Role::of(&self.cluster, &census.topic);
+            let groups =
+                self.cluster.topic(census.topic.as_bytes()).into_iter().flat_map(|topic| &topic.groups);
+            for group in groups.filter(|group| role.for_group(&group.name) != Role::Outputs) {
                 let place = Place { shard, topic: census.topic.clone(), group: group.name.clone() };
                 let new = Walk { age: 0, after: Bytes::new(), turn_at: None, has_ended: false };
                 let walk = self.walks.remove(&place).unwrap_or(new);
@@ -128,16 +145,15 @@ impl Lagging {
 
     /// Takes the latest of some channels, lagging or not.
     pub fn note(&mut self, topic: &str, channels: impl IntoIterator<Item = ChannelInfo>) {
+        let role = Role::of(&self.cluster, topic);
         for mut channel in channels {
             // Or it would keep the whole frame that it came in.
             channel.name = Bytes::copy_from_slice(&channel.name);
             self.found.retain(|found| found.topic != topic || found.channel.name != channel.name);
-            self.found.push(Found { topic: topic.into(), channel, seen_at: Instant::now() });
+            self.found.push(Found { topic: topic.into(), role, channel, seen_at: Instant::now() });
         }
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        self.found.retain(|Found { channel, .. }| {
-            channel.unread_since + LEAST_AGE <= now && channel.groups.iter().any(|group| group.unread > 0)
-        });
+        let now = now_millis();
+        self.found.retain(|found| found.lags(now));
         self.found.sort_by(|a, b| {
             (a.channel.unread_since, &a.channel.name).cmp(&(b.channel.unread_since, &b.channel.name))
         });
@@ -161,17 +177,22 @@ impl Lagging {
         let mut shown: Vec<_> = self.found.iter().filter(|found| first(found)).collect();
         shown.sort_by_key(|found| found.kind());
         json!({
-            "channels": shown.iter().map(|found| describe(&found.topic, &found.channel)).collect::<Value>(),
+            "channels": shown.iter().map(|found| describe(&found.topic, found.role, &found.channel)).collect::<Value>(),
             "places": self.walks.len(),
             "searched": self.walks.values().filter(|walk| walk.has_ended).count(),
         })
     }
 }
 
+fn now_millis() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 fn first_of_each_kind(most: usize) -> impl FnMut(&Found) -> bool {
-    let mut counts = [0; 3];
+    let mut counts = [0; Kind::Suspended as usize + 1];
     move |found| {
-        let count = &mut counts[found.kind() as usize];
+        let Some(kind) = found.kind() else { return false };
+        let count = &mut counts[kind as usize];
         *count += 1;
         *count <= most
     }
@@ -179,7 +200,7 @@ fn first_of_each_kind(most: usize) -> impl FnMut(&Found) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use runnel_client::GroupInfo;
+    use runnel_proto::wire::Topic;
 
     use super::*;
 
@@ -210,6 +231,28 @@ mod tests {
         lagging.note("default", [channel("stuck", 5_000, 0)]);
         assert_eq!(names(&lagging)[..3], ["stuck", "resting-0", "resting-1"]);
         assert_eq!((names(&lagging).len(), lagging.found.len()), (1 + SHOWN, 1 + KEPT));
+    }
+
+    #[test]
+    fn of_turns_only_what_is_unanswered_long_or_unread_by_another_group_lags() {
+        let topics = ["turns", "turns.output"].map(|name| Topic {
+            name: name.into(),
+            holds_turns: true,
+            ..Topic::default()
+        });
+        let cluster = Arc::new(Cluster { topics: topics.into(), ..Cluster::default() });
+        let mut lagging = Lagging { cluster, ..Lagging::default() };
+        let recently = now_millis() - 10 * LEAST_AGE;
+        let held = |name, since, group: &str| {
+            let mut channel = channel(name, since, 0);
+            (channel.groups[0].name, channel.groups[0].holder) = (group.into(), Some("worker".into()));
+            channel
+        };
+        lagging.note("turns", [held("healthy", recently, "default"), held("hanging", 1, "default")]);
+        lagging.note("turns", [channel("unserved", recently, 0), held("audited", recently + 1, "audit")]);
+        lagging.note("turns.output", [channel("left/7", 1, 0), held("copied/7", recently + 2, "audit")]);
+        lagging.note("default", [held("slow", recently + 3, "default")]);
+        assert_eq!(names(&lagging), ["unserved", "audited", "copied/7", "slow", "hanging"]);
     }
 
     #[test]

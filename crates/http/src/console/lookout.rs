@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use runnel_client::{Builder, Channel, Client, Failure, ShardId};
+use runnel_client::{Builder, Channel, Client, Cluster, Failure, ShardId};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -16,9 +16,11 @@ use super::lagging::Lagging;
 use super::pace::Pace;
 use super::recent::Recent;
 use super::shapes::Written;
+use super::turns::Role;
 use crate::Problem;
 
-/// A round takes a second, and this much more for each node.
+const ROUND: Duration = Duration::from_secs(1);
+/// A round takes this much more for each node.
 const ROUND_PER_NODE: Duration = Duration::from_millis(10);
 /// A node that has not answered by then is shown as unreachable.
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
@@ -84,9 +86,9 @@ impl Lookouts {
         let search = tokio::spawn(look_for_lagging(lookout.clone()));
         let mut history = History::default();
         while lookout.unvisited() < LINGER {
-            let mut next = Instant::now() + Duration::from_secs(1);
+            let (began, mut pause) = (Instant::now(), ROUND);
             if let Ok(cluster) = lookout.client.ready().await {
-                next += ROUND_PER_NODE * cluster.members.len() as u32;
+                pause = period(&cluster);
                 // A client is not told of every step of a move, so the last survey may have found a newer description.
                 let surveyed =
                     lookout.picture.borrow().as_ref().map(|picture| picture.health.0.cluster.clone());
@@ -94,7 +96,7 @@ impl Lookouts {
                 let survey = Builder::clone(&self.builder).deadline(NODE_PATIENCE).survey(cluster).await;
                 lookout.show(Health(survey), &mut history);
             }
-            tokio::time::sleep_until(next).await;
+            tokio::time::sleep_until(began + pause).await;
         }
         search.abort();
         *self.present.lock() = None;
@@ -115,6 +117,10 @@ impl Lookout {
         })
     }
 
+    pub async fn role(&self, topic: &str) -> Result<Role, Problem> {
+        Ok(Role::of(&*self.client.ready().await?, topic))
+    }
+
     /// Makes a call to a shard when its leader has rested.
     pub async fn paced<F: Future>(&self, shard: u32, call: impl FnOnce(&Client) -> F) -> F::Output {
         let leader = self.picture.borrow().as_ref().and_then(|picture| picture.health.leader(shard));
@@ -126,6 +132,7 @@ impl Lookout {
         history.add(now, &health);
         let written = Written::of(&json!({
             "now": now,
+            "period": period(health.cluster()).as_millis() as u64,
             "cluster": format!("{:016x}", health.cluster().id),
             "healthy": health.0.diagnosis.is_healthy(),
             "problems": health.problems(),
@@ -137,6 +144,11 @@ impl Lookout {
         }));
         self.picture.send_replace(Some(Arc::new(Picture { health, written })));
     }
+}
+
+/// How often a healthy cluster gives a new picture.
+fn period(cluster: &Cluster) -> Duration {
+    ROUND + ROUND_PER_NODE * cluster.members.len() as u32
 }
 
 async fn look_for_lagging(lookout: Arc<Lookout>) {

@@ -12,6 +12,7 @@ mod pace;
 mod page;
 mod recent;
 mod shapes;
+mod turns;
 
 use axum::Router;
 use axum::extract::State;

@@ -6,6 +6,8 @@ use axum::response::{IntoResponse, Response};
 use runnel_client::{ChannelInfo, Expiry, GroupInfo, Message, Position};
 use serde_json::{Value, json};
 
+use super::turns::Role;
+
 const SHOWN_BODY_BYTES: usize = 2 << 10;
 const SHOWN_HEADER_BYTES: usize = 256;
 
@@ -25,11 +27,12 @@ impl IntoResponse for Written {
     }
 }
 
-pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
+pub fn describe(topic: &str, role: Role, channel: &ChannelInfo) -> Value {
     let group = |group: &GroupInfo| {
         let paused = group.paused.unwrap_or_default();
         json!({
             "name": group.name,
+            "role": role.for_group(&group.name),
             "committed": group.committed.map(position),
             "unread": group.unread,
             "holder": group.holder,
@@ -44,7 +47,9 @@ pub fn describe(topic: &str, channel: &ChannelInfo) -> Value {
     json!({
         "topic": topic,
         "name": String::from_utf8_lossy(&channel.name),
+        "role": role,
         "exists": channel.exists,
+        "generation": channel.generation,
         "first": channel.first.map(position),
         "last": channel.last.map(position),
         "active_at": channel.active_at,

@@ -1,0 +1,121 @@
+"""The console in headless Chromium, against a cluster that runs turns."""
+
+from __future__ import annotations
+
+import asyncio
+import re
+import sys
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import pytest
+from cluster import PATIENCE, PROGRAM
+from playwright.async_api import Page, expect
+from test_console import card, find, page
+
+import runnel
+from runnel.testing import LocalCluster
+from runnel.turns import Turns
+
+__all__ = ["page"]
+
+
+@pytest.fixture
+def nodes() -> Iterator[LocalCluster]:
+    with LocalCluster(program=PROGRAM) as nodes:
+        yield nodes
+
+
+@pytest.fixture
+async def client(nodes: LocalCluster) -> AsyncIterator[runnel.Client]:
+    async with runnel.Client(nodes.servers, timeout=PATIENCE) as client:
+        yield client
+
+
+@pytest.fixture
+async def server(nodes: LocalCluster) -> AsyncIterator[asyncio.subprocess.Process]:
+    """Answers the topic `turns`, without end."""
+    script, pipe = Path(__file__).with_name("turns_server.py"), asyncio.subprocess.PIPE
+    server = await asyncio.create_subprocess_exec(
+        sys.executable, script, "agent", "turns", stdout=pipe, env={"RUNNEL_SERVERS": nodes.servers}
+    )
+    yield server
+    if server.returncode is None:
+        server.kill()
+    await server.wait()
+
+
+async def hear(server: asyncio.subprocess.Process, word: str) -> None:
+    assert server.stdout
+    await asyncio.wait_for(server.stdout.readuntil(f"{word}\n".encode()), PATIENCE)
+
+
+async def start_turn(client: runnel.Client, server: asyncio.subprocess.Process) -> Turns:
+    turns = await Turns.open(client)
+    await turns.send("ada/42", {"resume": True})
+    await hear(server, "started")
+    return turns
+
+
+async def test_suspending_what_a_search_finds_holds_the_conversation_up(
+    page: Page, nodes: LocalCluster, client: runnel.Client, server: asyncio.subprocess.Process
+) -> None:
+    turns = await start_turn(client, server)
+    # The outputs are then the largest topic, as they are wherever many turns run.
+    for number in range(3):
+        await client.send(f"bob/{number}", "{}", topic="turns.output")
+    await page.goto(nodes.urls[0])
+    await find(page, "ada/4")
+    found = card(page, "In all topics")
+    await expect(found).to_contain_text("1 channel.")
+    await expect(found).to_contain_text("Answering")
+    await found.get_by_role("link").click()
+
+    await page.get_by_role("button", name="Suspend").click()
+    await expect(page.get_by_role("status")).to_have_text("Suspended.")
+    await hear(server, "ended")
+    assert (await turns.read("ada/42"))[0].get("suspended")
+    await expect(page.get_by_role("status")).to_be_empty()
+    await page.get_by_role("button", name="Resume").click()
+    await hear(server, "started")
+
+
+async def test_an_output_leads_to_its_conversation_and_cannot_be_suspended(
+    page: Page, nodes: LocalCluster, client: runnel.Client, server: asyncio.subprocess.Process
+) -> None:
+    await start_turn(client, server)
+    await page.goto(nodes.urls[0])
+    await page.get_by_label("Topic", exact=True).select_option("turns.output")
+    await find(page, "ada/42")
+    link = card(page, "In turns.output").get_by_role("link")
+    order = {"topic": "turns.output", "name": await link.inner_text()}
+    await link.click()
+    await expect(card(page, "Readers")).to_contain_text("Answer's text")
+    await expect(page.get_by_role("button", name="Suspend")).to_be_hidden()
+    url = f"{nodes.urls[0]}/api/suspend"
+    assert (await page.request.post(url, data=order, headers={"Runnel-Console": "1"})).status == 409
+
+    await page.get_by_role("link", name="ada/42", exact=True).click()
+    await expect(card(page, "Readers")).to_contain_text(re.compile("Answering.*agent"))
+
+
+async def test_a_turn_lags_only_while_nobody_answers_it_and_its_outputs_never(
+    page: Page, nodes: LocalCluster, client: runnel.Client, server: asyncio.subprocess.Process
+) -> None:
+    await start_turn(client, server)
+    await client.send("younger", "hello")
+    await page.goto(nodes.urls[0])
+    lagging = card(page, "Channels that lag most")
+    # The search has then been through every place that has anything older.
+    await expect(lagging).to_contain_text("younger")
+    await expect(lagging).not_to_contain_text("Still looking")
+    await expect(lagging.get_by_role("link")).to_have_text(["younger"])
+    await expect(page.locator(".figure", has_text="Unread channels").locator("b")).to_have_text("2")
+
+    server.kill()
+    await expect(lagging.get_by_role("row").filter(has_text="ada/42")).to_contain_text("No holder")
+    await expect(lagging.get_by_role("link")).to_have_text(["ada/42", "younger"])
+
+    await client.delete("ada/42", topic="turns", force=True)
+    await expect(lagging.get_by_role("link")).to_have_text(["younger"])
+    assert [leftover async for leftover in client.channels(topic="turns.output", unread=True)]

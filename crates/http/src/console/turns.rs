@@ -1,0 +1,39 @@
+//! What the console knows of turns, which use unread messages differently from a queue.
+//!
+//! A turn's message stays unread until its answer has ended. The answer's text goes to a channel of another topic, and
+//! is unread until the conversation has a copy. Both concern only the group `default`. See `docs/turns-reference.md`.
+
+use runnel_client::Cluster;
+use serde::Serialize;
+
+/// The group in which the workers of turns commit.
+pub const GROUP: &str = "default";
+const OUTPUT_SUFFIX: &str = ".output";
+
+/// What a topic's channels are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Plain,
+    Conversations,
+    /// Each has the text of one attempt at a turn, and is named `CONVERSATION/EPOCH`.
+    Outputs,
+}
+
+impl Role {
+    pub fn of(cluster: &Cluster, topic: &str) -> Role {
+        let holds_turns = |name: &str| cluster.topic(name.as_bytes()).is_some_and(|topic| topic.holds_turns);
+        if !holds_turns(topic) {
+            Role::Plain
+        } else if topic.ends_with(OUTPUT_SUFFIX) && !holds_turns(&format!("{topic}{OUTPUT_SUFFIX}")) {
+            Role::Outputs
+        } else {
+            Role::Conversations
+        }
+    }
+
+    /// Any other group of a topic of turns reads it as a plain topic.
+    pub fn for_group(self, group: &str) -> Role {
+        if group == GROUP { self } else { Role::Plain }
+    }
+}
