@@ -23,7 +23,8 @@ async def main():
         await asyncio.sleep(8)
         began, reads[shard] = time.time(), "never"
         try:
-            count = len((await pulses.client.read(name, last=5, timeout=60)).messages)
+            # From the start, since the last messages alone would come from memory.
+            count = len((await pulses.client.read(name, timeout=60)).messages)
         except runnel.Error as error:
             count = error.code.name
         reads[shard] = (round(time.time() - began, 1), count)

@@ -32,6 +32,8 @@ async def main():
     require(len(replayed) == 2, "The leaders are not spread.")
     for name in replayed.values():
         await client.append(name, [b"token"] * 400)
+    # Until the conversations have left the nodes' memory.
+    await asyncio.sleep(11)
     longest = dict.fromkeys(channels, 0.0)
     is_over = False
 

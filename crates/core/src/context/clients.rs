@@ -23,8 +23,9 @@ use crate::ids::{ConnectionId, Map, SubjectId};
 use crate::shares::Shares;
 use crate::state::HoldId;
 
-/// Turns wait for the engine's next iteration once this one has served so much from memory, so live messages go between.
-const MAX_COPIED_BYTES: usize = 2 << 20;
+/// How much one iteration of the engine serves from memory to holds, and again to calls, so that live messages go between.
+/// Holds then wait for the next. Any caller can repeat a large read, so those go to the disk, where subjects take turns.
+const MAX_COPIED_BYTES: usize = 4 << 20;
 /// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
 /// frame can ask a million small questions, and their answers would take gigabytes.
 const MAX_TURN_BYTES: usize = 64 << 20;
@@ -47,33 +48,35 @@ pub enum Turn {
     Hold(HoldId),
     /// The oldest of the connection's `read` and `list` calls in the shard.
     Page,
-    /// One that goes on is as urgent as a hold, and any other as a `read`.
     Follow {
         number: u32,
-        goes_on: bool,
     },
 }
 
 /// What a read from disk is for. A connection has some slots for each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadKind {
-    /// A hold, or a follow that goes on, that is nearly caught up.
+    /// A hold, a lease or a follow that tails a channel, if it is nearly caught up.
     Near,
-    /// A `read`, a `list` or a first follow.
+    /// Any other follow that is near the channel's end. An HTTP server makes all its callers' follows on one connection.
+    ShortPage,
+    /// A `read`, a `list`, or a follow that loads what a channel has.
     Page,
-    /// A hold, or a follow that goes on, that is far behind.
+    /// A hold, or a follow that tails a channel, if it is far behind.
     Backlog,
 }
 
 impl ReadKind {
-    const ALL: [ReadKind; 3] = [ReadKind::Near, ReadKind::Page, ReadKind::Backlog];
+    const ALL: [ReadKind; 4] = [ReadKind::Near, ReadKind::ShortPage, ReadKind::Page, ReadKind::Backlog];
+
+    /// Whether a caller waits for all of it. The others take their messages in slices of any size.
+    pub fn is_page(self) -> bool {
+        matches!(self, ReadKind::ShortPage | ReadKind::Page)
+    }
 
     /// How many such reads one connection may have under way.
     fn slots(self) -> u32 {
-        match self {
-            ReadKind::Near | ReadKind::Backlog => 16,
-            ReadKind::Page => 4,
-        }
+        if self.is_page() { 4 } else { 16 }
     }
 }
 
@@ -139,7 +142,7 @@ pub struct Connection {
     backlog: usize,
     ready: VecDeque<(ShardId, Turn)>,
     /// For each [`ReadKind`].
-    slots: [Slots; 3],
+    slots: [Slots; 4],
     /// Holds whose pause has ended, and that wait to enter `ready`.
     resumed: VecDeque<(ShardId, HoldId)>,
 
@@ -192,7 +195,8 @@ pub struct Clients {
     /// All output that the driver has yet to take.
     gathered: usize,
     /// How much of that is messages that had waited, and were still in memory.
-    copied: usize,
+    copied_for_holds: usize,
+    copied_for_calls: usize,
     with_output: Vec<ConnectionId>,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
@@ -215,7 +219,8 @@ impl Clients {
             by_relay_id: Map::default(),
             probes: Map::default(),
             gathered: 0,
-            copied: 0,
+            copied_for_holds: 0,
+            copied_for_calls: 0,
             with_output: Vec::new(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
@@ -338,10 +343,8 @@ impl Clients {
             return self.dismiss(id, Error::new(Code::Overloaded, why));
         }
         self.update(id, |connection| match turn {
-            Turn::Hold(_) | Turn::Follow { goes_on: true, .. } => connection.ready.push_back((shard, turn)),
-            Turn::Page | Turn::Follow { .. } => {
-                connection.slots[ReadKind::Page as usize].waiting.push_back((shard, turn))
-            }
+            Turn::Hold(_) | Turn::Follow { .. } => connection.ready.push_back((shard, turn)),
+            Turn::Page => connection.slots[ReadKind::Page as usize].waiting.push_back((shard, turn)),
         });
     }
 
@@ -355,13 +358,17 @@ impl Clients {
         is_free
     }
 
-    /// Whether this iteration of the engine may serve more messages from memory.
-    pub fn may_copy(&self) -> bool {
-        self.copied < MAX_COPIED_BYTES
+    /// Whether this iteration of the engine may answer more large reads and follows from memory.
+    pub fn may_copy_for_calls(&self) -> bool {
+        self.copied_for_calls < MAX_COPIED_BYTES
     }
 
-    pub fn count_copied(&mut self, bytes: u32) {
-        self.copied += bytes as usize;
+    pub fn count_copied_for_call(&mut self, bytes: u32) {
+        self.copied_for_calls += bytes as usize;
+    }
+
+    pub fn count_copied_for_hold(&mut self, bytes: u32) {
+        self.copied_for_holds += bytes as usize;
     }
 
     /// Queues a hold whose suspension or back-off has ended.
@@ -435,7 +442,7 @@ impl Clients {
     /// The next turn that can be served now. Connections take theirs in rotation.
     pub fn next_turn(&mut self) -> Option<(ConnectionId, ShardId, Turn)> {
         loop {
-            let may_serve = self.gathered < ALL_TURN_BYTES && self.may_copy();
+            let may_serve = self.gathered < ALL_TURN_BYTES && self.copied_for_holds < MAX_COPIED_BYTES;
             let id = self.to_serve.pop_front_if(|_| may_serve)?;
             let has_room = self.has_room(id);
             let Some(connection) = self.all.get_mut(&id) else { continue };
@@ -461,7 +468,7 @@ impl Clients {
     pub fn poll(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
         loop {
             let Some(id) = self.with_output.pop() else {
-                (self.gathered, self.copied) = (0, 0);
+                (self.gathered, self.copied_for_holds, self.copied_for_calls) = (0, 0, 0);
                 return None;
             };
             if let Some(connection) = self.all.get_mut(&id) {
@@ -538,7 +545,11 @@ mod tests {
         for number in 0..4 * MAX_STALE_TURNS as u32 {
             for id in ids {
                 clients.count_follows(id, 1);
-                clients.enqueue(id, ShardId(1), Turn::Follow { number, goes_on: number % 2 == 0 });
+                clients.enqueue(
+                    id,
+                    ShardId(1),
+                    if number % 2 == 0 { Turn::Follow { number } } else { Turn::Page },
+                );
             }
             clients.count_follows(ids[1], -1);
         }
@@ -550,8 +561,7 @@ mod tests {
     fn the_turns_of_follows_that_are_dropped_all_at_once_count_as_stale_until_they_are_used_up() {
         let (mut clients, id) = (connected([MALLORY]), ConnectionId(0));
         clients.count_follows(id, 250_000);
-        (0..250_000)
-            .for_each(|number| clients.enqueue(id, ShardId(1), Turn::Follow { number, goes_on: true }));
+        (0..250_000).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Follow { number }));
         assert_eq!(clients.stale_bytes(id), 0);
         clients.count_follows(id, -250_000);
         assert!(clients.stale_bytes(id) > 250_000 * size_of::<Turn>());
@@ -608,7 +618,7 @@ mod tests {
     fn one_iteration_serves_only_so_much_from_memory() {
         let mut clients = connected([ALICE]);
         clients.enqueue(ConnectionId(0), ShardId(1), Turn::Page);
-        clients.count_copied(MAX_COPIED_BYTES as u32);
+        clients.count_copied_for_hold(MAX_COPIED_BYTES as u32);
         assert!(clients.next_turn().is_none() && clients.may_have_turns());
         assert!(clients.poll().is_none() && clients.next_turn().is_some());
     }

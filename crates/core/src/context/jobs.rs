@@ -121,8 +121,7 @@ impl Jobs {
     ) -> JobId {
         let (subject, connection) = client;
         let id = self.expect(shard, Purpose::Client { connection, kind });
-        let place =
-            Place { owner: (subject.0, kind == ReadKind::Page), flow: connection.0, has_begun: false };
+        let place = Place { owner: (subject.0, kind.is_page()), flow: connection.0, has_begun: false };
         self.expected.get_mut(&id).expect("it has just been added").ticket =
             Some(Ticket::new(id, place, is_small));
         id

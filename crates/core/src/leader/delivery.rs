@@ -17,7 +17,7 @@ use super::asker::Asker;
 use super::holds::{Holds, Wait};
 use super::pages::Reading;
 use super::queries::Wanted;
-use super::reads::is_near_end;
+use super::reads::{is_near_end, total_cost};
 use crate::channel::{Key, Record};
 use crate::context::{ReadKind, Turn};
 use crate::ids::{ConnectionId, GroupId, TopicId};
@@ -291,7 +291,8 @@ impl Leading<'_> {
                     last => (last + 1 - first).min(TURN_MESSAGES.into()) as u32,
                 };
                 let budget = credit.min(TURN_BYTES) as u32;
-                if let Some(messages) = self.read_from_memory(&record, first, limit, budget) {
+                if let Some(messages) = self.state.recent_messages(&record, first, limit, budget) {
+                    self.cx.local.clients.count_copied_for_hold(total_cost(&messages));
                     self.cx.local.counters.kept_deliveries += messages.len() as u64;
                     for message in messages {
                         self.push_waiting(id, message);

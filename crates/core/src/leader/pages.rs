@@ -166,7 +166,7 @@ impl Leading<'_> {
         let at_hand = match read.start {
             _ if first > end => Some(Vec::new()),
             Some(read::Start::Since(_)) => None,
-            _ => self.read_from_memory(&record, first.seq, limit, PAGE_BYTES as u32),
+            _ => self.answer_from_memory(&record, first.seq, limit, PAGE_BYTES as u32),
         };
         if let Some(messages) = at_hand {
             self.answer(

@@ -20,12 +20,18 @@ use crate::timer::Due;
 
 /// A read of at most this many messages is small, and a holder that lacks no more is nearly caught up.
 const SMALL_READ: u64 = 32;
+/// A smaller answer comes from memory however much else has.
+const SMALL_ANSWER_BYTES: u32 = 16 << 10;
 /// A page that may end early does so once it has been at the disk for this long.
 const EARLY_END: Duration = Duration::from_millis(500);
 
 /// Whether a channel has only a few messages from `first` on.
 pub(super) fn is_near_end(record: &Record, first: u64) -> bool {
     record.last - first < SMALL_READ
+}
+
+pub(super) fn total_cost(messages: &[wire::Message]) -> u32 {
+    messages.iter().map(|it| window_cost(&it.body, &it.headers)).sum()
 }
 
 pub(super) fn is_small(read: &storage::Read) -> bool {
@@ -79,19 +85,18 @@ impl Reads {
 }
 
 impl Leading<'_> {
-    /// Messages from memory, if it has them all. They count against what one turn may copy.
-    pub(super) fn read_from_memory(
+    /// The messages for a `read` or a follow, if all are in memory and the engine has time to copy them.
+    pub(super) fn answer_from_memory(
         &mut self,
         record: &Record,
         first: u64,
         limit: u32,
         budget: u32,
     ) -> Option<Vec<wire::Message>> {
-        let messages = self.state.recent_messages(record, first, limit, budget)?;
-        self.cx
-            .local
-            .clients
-            .count_copied(messages.iter().map(|it| window_cost(&it.body, &it.headers)).sum());
+        let most = if self.cx.local.clients.may_copy_for_calls() { u32::MAX } else { SMALL_ANSWER_BYTES };
+        let messages = self.state.recent_messages(record, first, limit, budget.min(most))?;
+        let cost = Some(total_cost(&messages)).filter(|&cost| cost < most)?;
+        self.cx.local.clients.count_copied_for_call(cost);
         Some(messages)
     }
 
@@ -109,12 +114,8 @@ impl Leading<'_> {
         reading: Reading,
         read: storage::Read,
     ) -> JobId {
-        let id = self.expect(
-            connection,
-            kind,
-            reading,
-            kind == ReadKind::Near || kind == ReadKind::Page && is_small(&read),
-        );
+        let is_small = kind != ReadKind::Backlog && is_small(&read);
+        let id = self.expect(connection, kind, reading, is_small);
         self.push_read(id, read);
         id
     }
@@ -145,9 +146,8 @@ impl Leading<'_> {
         let now = self.cx.now;
         let Some(underway) = self.leader.reads.underway.get_mut(&job) else { return false };
         let asker = match (&underway.reading, rest) {
-            (Reading::Follow { asker, kind: ReadKind::Page, .. } | Reading::Messages { asker, .. }, _) => {
-                asker
-            }
+            (Reading::Follow { asker, kind, .. }, _) if kind.is_page() => asker,
+            (Reading::Messages { asker, .. }, _) => asker,
             (_, rest) => {
                 underway.waiting_since = now;
                 return matches!(rest, Job::Read(..));

@@ -156,6 +156,42 @@ fn only_a_read_of_a_few_messages_is_small() {
 }
 
 #[test]
+fn a_connection_s_long_pages_keep_no_short_follow_from_the_disk() {
+    let mut node = node();
+    node.queued_reads = Some(Vec::new());
+    let near = Some(wire::follow::Start::After(Position::new(1, MESSAGES as u64 - 1)));
+    for start in [None; 10].into_iter().chain([near]) {
+        node.begin_call(READER, ("", "chat"), 0, Kind::Follow(wire::Follow { start, ..Default::default() }));
+    }
+    node.run(10);
+    let are_small = Vec::from_iter(node.queued_reads.unwrap().iter().map(|(_, ticket)| ticket.is_small));
+    assert_eq!(are_small, [false, false, false, false, true]);
+}
+
+#[test]
+fn a_flood_of_large_reads_from_memory_goes_to_the_disk_s_queue_and_holds_up_no_small_one() {
+    let mut node = Node::new();
+    let readers = Vec::from_iter((1..=250).map(|client| (ConnectionId(client.into()), client)));
+    readers.iter().for_each(|&(connection, client)| node.connect(connection, client));
+    for (channel, bytes) in [("large", 20 << 10), ("chat", 1)] {
+        node.call(
+            READER,
+            "",
+            channel,
+            Kind::Send(wire::Send { body: vec![0; bytes].into(), ..Default::default() }),
+        );
+    }
+    node.queued_reads = Some(Vec::new());
+    for &(connection, _) in &readers {
+        node.begin_call(connection, ("", "large"), 0, read(false));
+    }
+    ask(&mut node, read(false), 0);
+    assert!(matches!(answer_in(node.run(10)), Some(answer::Kind::Page(page)) if page.messages.len() == 1));
+    // Four mebibytes are 205 of the large ones.
+    assert_eq!(node.queued_reads.unwrap().len(), 250 - 205);
+}
+
+#[test]
 fn status_shows_a_read_that_has_waited_three_seconds() {
     let shown =
         |node: &Node| ["waiting_reads", "reads_behind"].map(|name| node.broker.status().counters[name]);

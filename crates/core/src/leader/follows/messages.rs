@@ -27,7 +27,7 @@ impl Leading<'_> {
         first: u64,
         occasion: Occasion,
     ) -> Option<Vec<wire::Message>> {
-        let Follow { slot, asked, asker, .. } = self.leader.follows.all[&id];
+        let Follow { slot, asked, asker, lease, .. } = self.leader.follows.all[&id];
         let (position, is_turn) = (record.position(first), matches!(occasion, Occasion::Turn));
         if let Occasion::Read(mut messages) = occasion {
             messages.retain(|message| message.position >= Some(position));
@@ -36,17 +36,19 @@ impl Leading<'_> {
             }
         }
         if self.cx.local.clients.has_room(id.0)
-            && self.cx.local.clients.may_copy()
-            && let Some(messages) = self.read_from_memory(record, first, MAX_PAGE_ITEMS, asked.max_bytes)
+            && let Some(messages) = self.answer_from_memory(record, first, MAX_PAGE_ITEMS, asked.max_bytes)
         {
             return Some(messages);
         }
-        let (kind, budget) = match asked.goes_on {
-            false => (ReadKind::Page, asked.max_bytes),
-            true if is_near_end(record, first) => (ReadKind::Near, asked.max_bytes.min(TURN_BYTES)),
-            true => (ReadKind::Backlog, asked.max_bytes.min(TURN_BYTES)),
+        let is_tailing = asked.goes_on && asked.wait != 0;
+        let kind = match is_near_end(record, first) {
+            true if is_tailing || lease.is_some() => ReadKind::Near,
+            true => ReadKind::ShortPage,
+            false if is_tailing => ReadKind::Backlog,
+            false => ReadKind::Page,
         };
-        let (shard, turn) = (self.leader.shard, Turn::Follow { number: id.1, goes_on: asked.goes_on });
+        let budget = if asked.goes_on { asked.max_bytes.min(TURN_BYTES) } else { asked.max_bytes };
+        let (shard, turn) = (self.leader.shard, Turn::Follow { number: id.1 });
         if !is_turn {
             self.cx.local.clients.enqueue(id.0, shard, turn);
         } else if self.cx.local.clients.claims_slot(id.0, kind, shard, turn) {
