@@ -324,7 +324,7 @@ mod tests {
     fn a_transfer_that_did_not_fit_begins_again_as_soon_as_there_is_room() {
         let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
         let mut fixture = Fixture::new(NodeId(3), cluster, Instant::ZERO);
-        let mut replica = Shard::founder(ShardId(1), &mut fixture.context());
+        let mut replica = Shard::empty(ShardId(1), &mut fixture.context());
         let is_pulling = |replica: &mut Shard, fixture: &mut Fixture, is_nearly_full| {
             fixture.view.health.nearly_full = is_nearly_full;
             replica.out_of_reach(NodeId(1), 9, &mut fixture.context());
@@ -342,7 +342,7 @@ mod tests {
     fn chunks_that_are_slow_to_come_are_not_pulled_again_and_again() {
         let cluster = crate::control::found(1, vec![Member::default(); 3], 1);
         let mut fixture = Fixture::new(NodeId(3), cluster, Instant::ZERO);
-        let (mut replica, mut pulls) = (Shard::founder(ShardId(1), &mut fixture.context()), 0);
+        let (mut replica, mut pulls) = (Shard::empty(ShardId(1), &mut fixture.context()), 0);
         replica.out_of_reach(NodeId(1), 9, &mut fixture.context());
         replica.tend_transfer(&mut fixture.context());
         for number in 0..10 {
