@@ -57,7 +57,9 @@ pub fn plan(
         cluster.replace(replaced);
     }
     let plan = Plan { backup: backup.into(), cluster, is_copy };
-    archive.save_plan(&plan)?;
+    archive.save_plan(&plan).map_err(|error| {
+        Error::Refused(format!("the plan can't be recorded in the archive, which must be writable: {error}"))
+    })?;
     Ok(plan)
 }
 

@@ -63,7 +63,10 @@ impl<'a> Loader<'a> {
         match done.pop() {
             Some(Done::Imported(_, Ok(_))) => Ok(()),
             // An import that would need the disk's reserve is refused just as a malformed one is.
-            _ if self.store.is_short_of_room()? => Err(io::Error::from(io::ErrorKind::StorageFull).into()),
+            _ if self.store.is_short_of_room()? => {
+                let why = "there is no room for the data beside the reserve that a node keeps free";
+                Err(io::Error::new(io::ErrorKind::StorageFull, why).into())
+            }
             _ => Err(Error::Unreadable("a shard that was to be loaded".into())),
         }
     }
