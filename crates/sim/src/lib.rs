@@ -35,7 +35,7 @@ mod streams;
 mod workload;
 mod world;
 
-pub use availability::AvailabilityWatch;
+pub use availability::{Allowance, AvailabilityWatch};
 pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
@@ -43,6 +43,7 @@ pub use run::{
     AIMED_DAMAGE, CHANGING, CROWDED, CROWDED_STORMS, Campaign, DAMAGED_AGAIN, DAMAGING, DRIFTING, Failure,
     LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED,
     RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING, Transcript, UNREACHABLE, simulate, simulate_all,
+    simulate_lasting,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

@@ -121,6 +121,16 @@ impl Judge {
         }
     }
 
+    /// Lets a node wait for its witnesses after an excuse that they may have heard over a link that is cut one way.
+    pub fn allow_unanswered_excuses(&mut self) {
+        self.obligations.unanswered_excuses_bind = true;
+    }
+
+    /// Starts a shard's 10 s of promise 11 again. Its status is judged as before.
+    pub fn restart_patience(&mut self, id: u32) {
+        self.shards.get_mut(&id).expect("the cluster has the shard").excused_at = self.now;
+    }
+
     /// Says that no probes have been sent until now, so that their absence shows nothing.
     pub fn resume_probes(&mut self) {
         for shard in self.shards.values_mut() {

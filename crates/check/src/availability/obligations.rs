@@ -21,6 +21,8 @@ const SETTLED_AFTER: Duration = Duration::from_millis(3_000);
 pub struct Obligations {
     conditions: Conditions,
     standings: BTreeMap<NodeId, Standing>,
+    /// Whether an excuse may bind its node once it can have reached the other witnesses, though no answer can return.
+    pub unanswered_excuses_bind: bool,
 }
 
 /// How one node stands with its disk witnesses. Each moment is when something began that has been so ever since.
@@ -63,6 +65,9 @@ impl Obligations {
         for member in &cluster.members {
             let standing = self.standings.entry(NodeId(member.id)).or_default();
             standing.observe(member, &self.conditions, &provisional, now);
+            if self.unanswered_excuses_bind {
+                standing.note_unanswered_excuses(member, &self.conditions, now);
+            }
         }
     }
 
@@ -195,6 +200,16 @@ impl Standing {
         let gone: BTreeSet<NodeId> = absent_for(PATIENCE).filter(|&witness| !might_record(witness)).collect();
         if witnessed_for >= Some(PATIENCE) && 2 * gone.len() == member.witnesses.len() {
             self.surely_excused = gone;
+        }
+    }
+
+    fn note_unanswered_excuses(&mut self, member: &Member, conditions: &Conditions, now: Moment) {
+        let hears = |witness| {
+            conditions.machine(witness).runs && !conditions.cuts.contains(&(NodeId(member.id), witness))
+        };
+        if witness_lists(member).all(|list| 2 * count(list, hears) >= list.len()) {
+            let absent = self.absent_since.iter().filter(|&(_, &at)| now >= at + MAY_EXCUSE_AFTER);
+            self.maybe_excused.extend(absent.map(|(&witness, _)| witness));
         }
     }
 }

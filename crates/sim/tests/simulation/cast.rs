@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::protocol::{HoldOperation, Operation};
-use runnel_client::{Code, NodeId, NodeState, Position, Reply, ShardId, TopicChange};
+use runnel_client::{Code, NodeId, NodeState, Outcome, Position, Reply, ShardId, TopicChange};
 use runnel_sim::{ClientId, HoldId, Setup, Subject, World};
 
 pub const A: NodeId = NodeId(1);
@@ -44,6 +45,31 @@ pub fn await_eviction(world: &mut World, node: NodeId) {
     world.run_until("every record is evicted", seconds(10), |world| {
         world.counter(node, "cached_channels") == 0
     });
+}
+
+/// Promise 12 for a shard that does not serve: status names it, blames none but these faults, and gives a remedy.
+#[track_caller]
+pub fn assert_status_explains(world: &World, shard: ShardId, faults: &[(Cause, NodeId)]) {
+    let statuses = Vec::from_iter(world.node_ids().into_iter().filter_map(|node| world.status(node)));
+    let diagnosis = Diagnosis::new(world.cluster(), &statuses);
+    let Some(problem) = diagnosis.problem_of(shard.0) else {
+        panic!("status hides shard {shard}: {diagnosis:?}")
+    };
+    let is_true = problem.causes.iter().all(|(&cause, nodes)| {
+        !nodes.is_empty() && nodes.iter().all(|&node| faults.contains(&(cause, NodeId(node))))
+    });
+    assert!(is_true && !problem.causes.is_empty(), "status gives wrong causes: {problem:?}");
+    assert!(!problem.remedies.is_empty(), "status gives no remedy: {problem:?}");
+}
+
+/// Whether a call has only waited in vain. It must have succeeded otherwise.
+#[track_caller]
+pub fn has_timed_out(outcome: Outcome<Reply>) -> bool {
+    match outcome {
+        Ok(_) => false,
+        Err(failure) if matches!(failure.code(), Code::Deadline | Code::Unavailable) => true,
+        Err(failure) => panic!("a call ended as {failure:?}"),
+    }
 }
 
 /// Plays a script, which gets a cluster and a client. Then heals, reads back and judges, as for any seed.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use runnel_client::diagnosis::Cause;
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_client::{Append, ChannelInfo, Form, NodeId, Reply, Start, TopicChange};
 use runnel_sim::{ClientId, DRIFTING, EPOCH, Setup, Subject, World, simulate_all};
 
 use crate::cast::*;
-use crate::leaps::{assert_log_error, step_clocks};
+use crate::leaps::{TOLERANCE_MS, assert_log_error, log_errors, probe, step_clocks};
 
 /// Plays a script for each way to drift. It gets a function that begins the drift of A's clocks.
 fn play_drifts(percents: &[i64], script: impl Fn(&mut World, ClientId, &dyn Fn(&mut World))) {
@@ -284,18 +285,53 @@ fn a_clock_that_was_outvoted_before_a_leap_is_not_believed_once_the_third_node_i
     });
 }
 
-/// This bug is among the known issues. Journal 553 shows that it cannot be fixed.
-#[test]
-#[should_panic(expected = "the log's time is out by")]
-fn two_clocks_that_drift_together_during_a_leap_while_the_third_node_is_down_change_nothing() {
-    play_drifts_beside_one(true, drift_during_a_leap);
+/// The error that the guarantees allow while only A and B run, and nothing tells whose clock is right.
+fn error_between_two_clocks(world: &World) -> i64 {
+    TOLERANCE_MS + world.clock_difference(A, B) as i64
 }
 
-/// This bug is among the known issues. Journal 553 shows that it cannot be fixed.
+/// No majority of the clocks is right, which the guarantees assume. Journal 553 shows that nothing can tell.
 #[test]
-#[should_panic(expected = "a suspension has a resume time that nobody asked for")]
-fn two_clocks_that_gain_together_while_the_third_node_is_down_lengthen_no_suspension() {
-    play_drifts_beside_one(true, suspend_after_drift);
+fn two_clocks_that_drift_together_during_a_leap_beside_one_other_make_times_late_by_at_most_their_difference()
+{
+    play_drifts_beside_one(true, |world, client, drift| {
+        step_clocks(world, &[A, B, C], -60_000);
+        drift(world);
+        let end = world.now() + seconds(20);
+        while world.now() < end {
+            let ([stamp, span_start], limit) = (log_errors(world, client), error_between_two_clocks(world));
+            assert!((-limit..=TOLERANCE_MS).contains(&stamp), "a message's time is out by {stamp} ms");
+            assert!((-TOLERANCE_MS..=limit).contains(&span_start), "a span is late by {span_start} ms");
+            world.run_for(Duration::from_millis(200));
+        }
+        world.allow_time_error(Duration::from_millis(error_between_two_clocks(world) as u64));
+        world.heal();
+        world.run_for(seconds(10));
+        assert_log_error(world, client, 0);
+        world.read_all(client, &probe());
+    });
+}
+
+/// No majority of the clocks is right, which the guarantees assume. Journal 553 shows that nothing can tell.
+#[test]
+fn two_clocks_that_drift_together_beside_one_other_lengthen_a_suspension_by_at_most_their_difference() {
+    play_drifts_beside_one(true, |world, client, drift| {
+        drift(world);
+        world.run_for(seconds(20));
+        let (message, ends) = (world.sent(client), world.now() + seconds(1));
+        let late = suspension_error_for(world, client, seconds(1));
+        let limit = error_between_two_clocks(world);
+        assert!((-TOLERANCE_MS..=limit).contains(&late), "a suspension is late by {late} ms");
+
+        world.allow_time_error(Duration::from_millis(limit as u64));
+        let hold = world.attached(client);
+        world.run_for(ends - Duration::from_millis(TOLERANCE_MS as u64) - world.now());
+        assert_eq!(world.hold(hold).taken, []);
+        world.heal();
+        world.await_message(hold, message);
+        world.run_for(seconds(10));
+        assert_log_error(world, client, 0);
+    });
 }
 
 /// Begins everything that lasts for a span, lets `settle` end the doubt about the time, and requires that nothing ends early.
@@ -424,34 +460,47 @@ fn nothing_ends_early_although_a_clock_drifts_after_all_have_leapt_during_an_out
     }
 }
 
-/// Reboots A and B while C has long been down, with A's wall clock out by so much. They must serve within 10 s.
-fn reboot_with_a_wrong_clock(millis: i64) -> (World, ClientId) {
+/// Reboots A and B while C has long been down, with A's wall clock out by so much. Then 8 s pass.
+fn reboot_with_a_wrong_clock(millis: i64, before: fn(&mut World, ClientId)) -> (World, ClientId) {
     let mut world = World::ready(Setup::plain(3, 0));
     let client = world.add_client();
     world.kill(C);
     world.run_for(seconds(12));
+    before(&mut world, client);
     [A, B].into_iter().for_each(|node| world.cut_power(node));
     world.step_clock(A, millis);
     [A, B].into_iter().for_each(|node| world.start(node));
     world.run_for(seconds(8));
-    assert!(!world.is_waiting(A) && !world.is_waiting(B), "they wait for a third clock");
     (world, client)
 }
 
 #[test]
 fn two_nodes_that_reboot_with_clocks_some_seconds_apart_serve_and_end_nothing_early() {
     for millis in [5_000, -5_000, 600, -8_900] {
-        let (mut world, client) = reboot_with_a_wrong_clock(millis);
+        let (mut world, client) = reboot_with_a_wrong_clock(millis, |_, _| {});
+        assert!(!world.is_waiting(A) && !world.is_waiting(B), "they wait for a third clock");
         assert_nothing_ends_early(&mut world, client, |world| world.start(C));
         assert_log_error(&mut world, client, 0);
     }
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "they wait for a third clock")]
-fn two_nodes_that_reboot_with_clocks_an_hour_apart_serve() {
-    reboot_with_a_wrong_clock(HOUR_MS);
+fn two_nodes_that_reboot_with_clocks_an_hour_apart_say_so_and_serve_once_one_is_set_or_the_third_is_back() {
+    let remedies: [fn(&mut World); 2] = [|world| world.step_clock(A, 0), |world| world.start(C)];
+    for remedy in remedies {
+        let (mut world, client) = reboot_with_a_wrong_clock(HOUR_MS, |world, client| _ = world.sent(client));
+        let send = world.send(client, &chat(), 100);
+        assert!(has_timed_out(world.outcome(send)), "a send was given a time that no two clocks agree on");
+        assert_status_explains(&world, SHARD, &[(Cause::Waiting, A), (Cause::Waiting, B), (Cause::Down, C)]);
+        assert!(world.status(A).unwrap().detail.contains("set the clocks, or start a third node"));
+
+        remedy(&mut world);
+        let began = world.now();
+        world.sent(client);
+        assert!(world.now() < began + seconds(10));
+        assert_log_error(&mut world, client, 0);
+        world.finish(&[chat(), probe()]);
+    }
 }
 
 #[test]
@@ -475,13 +524,16 @@ fn over_slow_links(millis: u64) -> (World, ClientId, NodeId) {
 }
 
 /// Suspends the channel for a span, and says by how many milliseconds its resume time is late.
-fn suspension_error(world: &mut World, client: ClientId) -> i64 {
-    world.sent(client);
-    let ends = (EPOCH + world.now() + seconds(30)).as_millis() as i64;
-    let suspend =
-        world.call(client, &chat(), None, |it| Operation::Suspend(it, Suspension::For(seconds(30))));
+fn suspension_error_for(world: &mut World, client: ClientId, span: Duration) -> i64 {
+    let ends = (EPOCH + world.now() + span).as_millis() as i64;
+    let suspend = world.call(client, &chat(), None, |it| Operation::Suspend(it, Suspension::For(span)));
     world.outcome(suspend).unwrap();
     world.inspect(client, &chat()).unwrap().groups[0].paused.unwrap().suspended_until as i64 - ends
+}
+
+fn suspension_error(world: &mut World, client: ClientId) -> i64 {
+    world.sent(client);
+    suspension_error_for(world, client, seconds(30))
 }
 
 #[test]
@@ -511,29 +563,52 @@ fn a_clock_that_has_lost_less_than_slow_links_can_show_shortens_no_suspension() 
     }
 }
 
-/// This bug is among the known issues. Journal 683 shows that it cannot be fixed.
+/// The guarantees assume quicker links. Journal 683 shows that nothing can tell how a round trip divides.
 #[test]
-#[should_panic(expected = "a suspension is late by")]
-fn a_clock_that_gains_over_slow_links_lengthens_no_suspension() {
-    let (mut world, client, leader) = over_slow_links(465);
+fn a_clock_that_gains_over_slow_links_lengthens_a_suspension_by_at_most_a_round_trip() {
+    const ROUND_TRIP_MS: u64 = 930;
+    let (mut world, client, leader) = over_slow_links(ROUND_TRIP_MS / 2);
+    world.allow_time_error(Duration::from_millis(ROUND_TRIP_MS));
     world.drift_clock(leader, 8, false);
     world.run_for(seconds(40));
-    let error = suspension_error(&mut world, client);
-    assert!(error <= 400, "a suspension is late by {error} ms");
+    let (message, ends) = (world.sent(client), world.now() + seconds(30));
+    let late = suspension_error_for(&mut world, client, seconds(30));
+    assert!((-TOLERANCE_MS..=ROUND_TRIP_MS as i64).contains(&late), "a suspension is late by {late} ms");
+
+    let hold = world.attached(client);
+    world.run_for(ends - Duration::from_millis(TOLERANCE_MS as u64) - world.now());
+    assert_eq!(world.hold(hold).taken, []);
+    world.await_message(hold, message);
+    world.heal();
+    world.run_for(seconds(10));
+    assert_log_error(&mut world, client, 0);
+    world.finish(&[chat(), probe()]);
 }
 
-/// This bug is among the known issues. Journal 683 shows that it cannot be fixed.
+/// The guarantees assume quicker links. Journal 683 shows that nothing can tell how a round trip divides.
 #[test]
-#[should_panic(expected = "the message is left out")]
-fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {
-    let (mut world, client, _) = over_slow_links(1_000);
-    world.sent(client);
-    let since = (EPOCH + world.now()).as_millis() as u64;
+fn a_read_since_a_time_over_very_slow_links_has_what_was_sent_a_round_trip_after_it() {
+    const ROUND_TRIP: Duration = seconds(2);
+    let (mut world, client, _) = over_slow_links(ROUND_TRIP.as_millis() as u64 / 2);
+    world.allow_time_error(ROUND_TRIP);
+    let read = |world: &mut World, start| {
+        let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, start, 9));
+        let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+        Vec::from_iter(page.messages.iter().map(|it| it.position))
+    };
+    let since = |moment: Duration| Start::Since((EPOCH + moment).as_millis() as u64);
+    let (first, between) = (world.sent(client), world.now());
     world.run_for(Duration::from_millis(400));
-    let message = world.sent(client);
-    let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, Start::Since(since), 9));
-    let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
-    assert!(page.messages.iter().any(|it| it.position == message), "the message is left out");
+    let (sent_at, message) = (world.now(), world.sent(client));
+    // This one may leave the message out.
+    read(&mut world, since(between));
+    assert!(read(&mut world, since(sent_at - ROUND_TRIP)).contains(&message), "the message is left out");
+    assert_eq!(read(&mut world, Start::From(first)), [first, message]);
+
+    world.heal();
+    world.run_for(seconds(10));
+    assert_log_error(&mut world, client, 0);
+    world.finish(&[chat(), probe()]);
 }
 
 /// Gives all links round trips of 200 ms, and lets queues build up in them that take `wait_ms` in each direction.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Position, Reply, ShardId, Start, TopicChange};
+use runnel_client::{Failure, Position, Reply, ShardId, Start, TopicChange};
 use runnel_proto::NEVER;
 use runnel_sim::{ClientId, EPOCH, Setup, Subject, Ticket, World};
 
@@ -323,9 +323,9 @@ fn a_change_of_a_small_topic_s_history_does_not_wait_for_a_large_one_s() {
     });
 }
 
+/// The guarantees ask for one change at a time, so these may wait for the other topic or end as unknown.
 #[test]
-#[should_panic(expected = "a changing history waits for another topic's pass")]
-fn a_history_that_keeps_changing_does_not_wait_for_another_topic_s_pass() {
+fn a_history_that_keeps_changing_beside_another_topic_s_pass_is_changed_all_the_same() {
     play_so_often(1, with_short_memory, |world, client| {
         create_logs(world, client);
         for (topic, prefix) in [("logs", "a"), ("default", "a"), ("default", "b"), ("default", "c")] {
@@ -333,16 +333,30 @@ fn a_history_that_keeps_changing_does_not_wait_for_another_topic_s_pass() {
         }
         let large = begin_change(world, client, "default", 20_000);
         world.run_for(Duration::from_millis(50));
-        let small = begin_change(world, client, "logs", 20_000);
+        let (mut small, mut last) = (vec![begin_change(world, client, "logs", 20_000)], 20_000);
         for number in 1..100 {
             world.run_for(Duration::from_millis(100));
-            if world.has_ended(small) || world.has_ended(large) {
+            if world.has_ended(small[0]) || world.has_ended(large) {
                 break;
             }
-            begin_change(world, client, "logs", 20_000 - 4 * number);
+            last = 20_000 - 4 * number;
+            small.push(begin_change(world, client, "logs", last));
         }
-        let is_first = world.has_ended(small) && !world.has_ended(large);
-        assert!(is_first, "a changing history waits for another topic's pass");
+        world.outcome(large).unwrap();
+        for change in small {
+            let outcome = world.outcome(change);
+            assert!(matches!(outcome, Ok(_) | Err(Failure::Unknown(_))), "{outcome:?}");
+        }
+        assert_eq!(world.cluster().topics.iter().find(|it| it.name == "logs").unwrap().history, last);
+
+        let alone = begin_change(world, client, "logs", last - 4);
+        world.outcome(alone).unwrap();
+        // The large pass has gone over these, and their messages are unread.
+        for batch in 0..50 {
+            for (topic, prefix) in [("default", "b"), ("default", "c")] {
+                world.read_all(client, &Subject::new(topic, &format!("{prefix}-{batch}-{batch}")));
+            }
+        }
     });
 }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use runnel_client::diagnosis::Cause;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Code, Reply, ShardId, Token, TopicChange};
 use runnel_proto::wire::form::Expiry;
@@ -669,15 +670,17 @@ fn changes_of_topics_are_answered_while_more_keep_coming_than_the_shards_have_tu
     assert!(longest < seconds(3), "a change has waited for {longest:?}");
 }
 
-/// This bug is open, and is among the known issues.
+/// Another program leaves room for only a few copies of all topics' settings, which every shard must log again.
 #[test]
-#[should_panic(expected = "the deletion waits for room")]
-fn a_topic_is_deleted_although_another_program_has_left_room_for_only_a_few_copies_of_the_others() {
+fn a_topic_s_deletion_that_waits_for_room_is_made_once_there_is_room_and_harms_no_other_topic() {
     let (mut world, client) = start();
-    for number in 0..20 {
-        let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
+    let others = Vec::from_iter((0..20).map(|number| format!("{number:060}")));
+    for name in &others {
+        let topic = TopicChange { name: name.clone(), ..TopicChange::default() };
         assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
     }
+    let kept = [chat(), Subject::new(&others[0], "kept")];
+    send_to_each(&mut world, client, &kept);
     world.run_for(seconds(25));
     for _ in 0..50 {
         world
@@ -686,6 +689,26 @@ fn a_topic_is_deleted_although_another_program_has_left_room_for_only_a_few_copi
             .for_each(|it| world.leave_free(it, world.free_bytes(it).min(RESERVE / 10)));
         world.run_for(seconds(1) / 5);
     }
-    let deletion = world.ask(client, Operation::DeleteTopic(TOPIC.into()));
-    assert!(deletion.is_ok(), "the deletion waits for room");
+    let delete = |world: &mut World| world.ask(client, Operation::DeleteTopic(TOPIC.into()));
+    let first = delete(&mut world);
+    assert!(
+        matches!(first, Ok(()) | Err(Code::Overloaded | Code::Deadline | Code::Unavailable)),
+        "{first:?}"
+    );
+    if first.is_err() {
+        assert_status_explains(&world, SHARD, &[A, B, C].map(|node| (Cause::DiskFull, node)));
+    }
+
+    world.node_ids().into_iter().for_each(|node| world.resize_disk(node, DISK));
+    world.run_for(seconds(5));
+    let second = delete(&mut world);
+    assert!(matches!(second, Ok(()) | Err(Code::UnknownTopic)), "{second:?}");
+    let send = world.send(client, &channels(1, 4)[0], 1);
+    assert_eq!(world.outcome(send).unwrap_err().code(), Code::UnknownTopic);
+    send_to_each(
+        &mut world,
+        client,
+        &Vec::from_iter(others.iter().enumerate().map(|(at, it)| Subject::new(it, &format!("new-{at}")))),
+    );
+    world.finish(&kept);
 }

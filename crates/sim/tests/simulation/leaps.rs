@@ -10,11 +10,16 @@ use crate::cast::*;
 
 const DAY_MS: i64 = 24 * HOUR_MS;
 const ALL: [NodeId; 3] = [A, B, C];
-const TOLERANCE_MS: i64 = 400;
+pub const TOLERANCE_MS: i64 = 400;
+
+/// The channel in which [`log_errors`] takes the time.
+pub fn probe() -> Subject {
+    Subject::new("default", "probe")
+}
 
 /// How many milliseconds two times are ahead of the true time: a new message's, and the one that its `idle` counts from.
-fn log_errors(world: &mut World, client: ClientId) -> [i64; 2] {
-    let probe = Subject::new("default", "probe");
+pub fn log_errors(world: &mut World, client: ClientId) -> [i64; 2] {
+    let probe = probe();
     let send = |world: &mut World| {
         let send = world.send(client, &probe, 1);
         world.outcome(send).unwrap();
@@ -112,6 +117,20 @@ fn a_small_leap_changes_nothing_although_every_node_has_long_been_cut_off() {
 /// Pauses every node for 4 s, which `wake` ends with a leap of so many milliseconds. The time may then be behind, but
 /// must not be ahead. Monotonic clocks run at `rate`, in millionths.
 fn assert_ignores_a_leap_in_a_pause(leap: i64, rate: u64, wake: fn(&mut World, i64)) {
+    play_a_leap_in_a_pause(leap, rate, wake, |world, client| {
+        // `idle` counts from the latest bound, which is rightly ahead while the time is in doubt.
+        let [error, _] = log_errors(world, client);
+        assert!(error <= TOLERANCE_MS, "the log has followed the leap, by {error} ms");
+        step_clocks(world, &ALL, 0);
+    });
+}
+
+fn play_a_leap_in_a_pause(
+    leap: i64,
+    rate: u64,
+    wake: fn(&mut World, i64),
+    afterwards: impl Fn(&mut World, ClientId),
+) {
     let setup = |seed| Setup { rate: rate..rate + 1, ..Setup::plain(3, seed) };
     play_so_often(4, setup, |world, client| {
         world.run_for(seconds(2));
@@ -119,10 +138,7 @@ fn assert_ignores_a_leap_in_a_pause(leap: i64, rate: u64, wake: fn(&mut World, i
         world.run_for(seconds(4));
         wake(world, leap);
         world.run_for(seconds(1));
-        // `idle` counts from the latest bound, which is rightly ahead while the time is in doubt.
-        let [error, _] = log_errors(world, client);
-        assert!(error <= TOLERANCE_MS, "the log has followed the leap, by {error} ms");
-        step_clocks(world, &ALL, 0);
+        afterwards(world, client);
     });
 }
 
@@ -220,11 +236,25 @@ fn right_clocks_are_believed_at_once_after_a_pause_although_monotonic_clocks_los
     });
 }
 
-/// This bug is among the known issues. Journal 994 shows that it cannot be fixed.
+/// No wall clock is right, which the guarantees assume of a majority. Journal 994 shows that nothing can tell.
 #[test]
-#[should_panic(expected = "the log has followed the leap")]
-fn a_leap_of_a_sixth_of_a_pause_is_not_followed_although_monotonic_clocks_gain() {
-    assert_ignores_a_leap_in_a_pause(700, 1_080_000, wake_with_all_clocks_ahead);
+fn a_leap_that_gaining_monotonic_clocks_hide_puts_the_time_out_by_no_more_than_the_leap() {
+    const LEAP_MS: i64 = 700;
+    play_a_leap_in_a_pause(LEAP_MS, 1_080_000, wake_with_all_clocks_ahead, |world, client| {
+        // The log's time is a few milliseconds from the wall clocks' even when they are right.
+        let limit = LEAP_MS + 10;
+        world.allow_time_error(Duration::from_millis(limit as u64));
+        for error in log_errors(world, client) {
+            assert!((-TOLERANCE_MS..=limit).contains(&error), "the log's time is out by {error} ms");
+        }
+        world.sent(client);
+        step_clocks(world, &ALL, 0);
+        // To the nodes this is a leap back. They follow it after ten minutes, by running an eighth slow.
+        world.run_for(seconds(610));
+        assert_log_error(world, client, 0);
+        world.sent(client);
+        world.read_all(client, &probe());
+    });
 }
 
 #[test]

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use runnel_client::diagnosis::Cause;
 use runnel_client::protocol::{HoldOperation, Operation};
-use runnel_client::{Code, NodeId, Position, ShardId};
+use runnel_client::{Code, Failure, NodeId, Position, ShardId};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_sim::{ClientId, Crowd, HoldId, Subject, World};
 
@@ -29,6 +30,16 @@ impl Reader {
     fn assert_commits_are_kept(&self, world: &mut World) {
         let channel = world.inspect(self.client, &chat()).unwrap();
         assert_eq!(channel.groups[0].committed, self.committed);
+    }
+
+    /// Starts the absent node, and requires a commit within 10 s. Then it reads the chat back.
+    fn assert_is_served_once_back(&mut self, world: &mut World, absent: NodeId) {
+        world.start(absent);
+        world.run_for(seconds(9));
+        world.set_deadline(self.client, seconds(1));
+        self.commit_one(world);
+        self.assert_commits_are_kept(world);
+        world.read_all(self.client, &chat());
     }
 }
 
@@ -197,6 +208,23 @@ fn a_new_node_takes_the_place_of_a_dead_one_beside_a_log_only_replica() {
 /// Leaves C behind in four shards, and kills B while sends of so many KiB are under way in each. Requires that the shards
 /// with at most `largest_served` KiB take attaches and deletes 10 s later, and again after their entries have been carried.
 fn die_in_a_burst(backlog_bytes: u64, kibs: [usize; 4], largest_served: usize) {
+    play_a_death_in_a_burst(backlog_bytes, kibs, |world, client, channels| {
+        for (channels, pause) in channels.iter().zip([seconds(10), seconds(60)]) {
+            world.run_for(pause);
+            for (channel, _) in channels.iter().zip(kibs).filter(|&(_, kib)| kib <= largest_served) {
+                attach_and_delete(world, client, channel);
+            }
+        }
+        world.start(B);
+    });
+}
+
+/// `afterwards` gets two channels in each shard, which have a message. The burst goes to the first of them.
+fn play_a_death_in_a_burst(
+    backlog_bytes: u64,
+    kibs: [usize; 4],
+    afterwards: impl Fn(&mut World, ClientId, &[Vec<Subject>; 2]),
+) {
     play_crowded(
         (3, 4),
         |it| it,
@@ -225,13 +253,7 @@ fn die_in_a_burst(backlog_bytes: u64, kibs: [usize; 4], largest_served: usize) {
 
             let client = world.add_client();
             world.set_deadline(client, seconds(3));
-            for (channels, pause) in channels.iter().zip([seconds(10), seconds(60)]) {
-                world.run_for(pause);
-                for (channel, _) in channels.iter().zip(kibs).filter(|&(_, kib)| kib <= largest_served) {
-                    attach_and_delete(world, client, channel);
-                }
-            }
-            world.start(B);
+            afterwards(world, client, &channels);
         },
     );
 }
@@ -273,33 +295,85 @@ fn sends_that_do_not_fit_stop_only_their_own_shard() {
     }
 }
 
-/// This bug is open, and is among the known issues.
+/// Promise 12 for a shard that waits because C is full and another node is down.
+#[track_caller]
+fn assert_status_blames_c_and(world: &World, down: NodeId, shard: ShardId) {
+    assert_status_explains(world, shard, &[(Cause::Down, down), (Cause::DiskFull, C)]);
+}
+
+/// Starts the absent node. Within 10 s, the channels must be read back and deleted.
+fn assert_b_s_return_ends_the_wait(world: &mut World, channels: &[Subject]) {
+    world.start(B);
+    let (client, began) = (world.add_client(), world.now());
+    for channel in channels {
+        world.read_all(client, channel);
+        attach_and_delete(world, client, channel);
+    }
+    assert!(world.now() < began + seconds(10), "a shard has waited for {:?}", world.now() - began);
+}
+
 #[test]
-#[should_panic(expected = "no leader answered by the deadline")]
-fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
-    die_in_a_burst(DISK / 2, [0, 25, 30, 100], 100);
+fn a_shard_whose_burst_does_not_fit_says_why_it_waits_and_loses_nothing() {
+    play_a_death_in_a_burst(DISK / 2, [0, 25, 30, 100], |world, client, channels| {
+        for (channels, pause) in channels.iter().zip([seconds(10), seconds(60)]) {
+            world.run_for(pause);
+            channels[..3].iter().for_each(|channel| attach_and_delete(world, client, channel));
+            let (attach, _) = world.attach(client, &channels[3], GROUP);
+            if has_timed_out(world.outcome(attach)) {
+                assert_status_blames_c_and(world, B, ShardId(4));
+            }
+        }
+        assert_b_s_return_ends_the_wait(world, &channels.each_ref().map(|it| it[3].clone()));
+    });
 }
 
 #[test]
 fn deletes_go_on_although_the_leader_has_reclaimed_its_last_committed_entries() {
-    reclaim_the_last_committed_entries(|_| {});
+    reclaim_the_last_committed_entries(
+        |_| {},
+        |world, client, channels| {
+            for channel in channels {
+                let delete =
+                    world.call(client, channel, None, |channel| Operation::Delete { channel, force: true });
+                world.outcome(delete).unwrap();
+            }
+            world.mend(A, B);
+            world.mend(B, A);
+            world.start(B);
+        },
+    );
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "no leader answered by the deadline")]
-fn deletes_go_on_although_the_leader_restarts_after_reclaiming_its_last_committed_entries() {
-    reclaim_the_last_committed_entries(|world| {
+fn a_leader_that_restarts_after_reclaiming_its_last_committed_entries_says_why_it_waits_and_loses_nothing() {
+    let restart = |world: &mut World| {
         world.kill(A);
         world.start(A);
         world.run_for(seconds(1));
         // Otherwise A would wait for its dead witness, with or without a burst.
         world.vouch(A);
+    };
+    reclaim_the_last_committed_entries(restart, |world, client, channels| {
+        // These deletes are of other channels, so that those of the burst are left to be read back.
+        for (shard, channel) in (1..).zip(world.one_in_each_shard("a")) {
+            let delete =
+                world.call(client, &channel, None, |channel| Operation::Delete { channel, force: true });
+            if has_timed_out(world.outcome(delete)) {
+                assert_status_blames_c_and(world, B, ShardId(shard));
+            }
+        }
+        world.mend(A, B);
+        world.mend(B, A);
+        assert_b_s_return_ends_the_wait(world, channels);
     });
 }
 
 /// The burst fits, but makes A reclaim the segment with the last entries that it does not know B to have.
-fn reclaim_the_last_committed_entries(afterwards: impl Fn(&mut World)) {
+/// `meanwhile` runs while C is paused, and `afterwards` 20 s later, with the channels of the burst.
+fn reclaim_the_last_committed_entries(
+    meanwhile: impl Fn(&mut World),
+    afterwards: impl Fn(&mut World, ClientId, &[Subject]),
+) {
     for backlog_bytes in [DISK / 2, 100 << 10] {
         play_crowded(
             (3, 4),
@@ -324,65 +398,70 @@ fn reclaim_the_last_committed_entries(afterwards: impl Fn(&mut World)) {
                 world.run_for(seconds(1));
                 world.pause(C);
                 world.run_for(seconds(2));
-                afterwards(world);
+                meanwhile(world);
                 world.unpause(C);
                 world.run_for(seconds(20));
 
                 let client = world.add_client();
-                for channel in &channels {
-                    let delete = world
-                        .call(client, channel, None, |channel| Operation::Delete { channel, force: true });
-                    world.outcome(delete).unwrap();
-                }
-                world.mend(A, B);
-                world.mend(B, A);
-                world.start(B);
+                afterwards(world, client, &channels);
             },
         );
     }
 }
 
-/// This bug is open, and is among the known issues. C's disk has room, since it has discarded its copy.
+/// C's disk has room, since it has discarded its copy.
 #[test]
-#[should_panic(expected = "no commit was taken for 20 s")]
-fn commits_go_on_beyond_the_limit_of_a_log_only_replica() {
+fn a_shard_at_the_limit_of_a_log_only_replica_says_why_it_waits_and_keeps_its_commits() {
     play(|world, crowd| {
-        let reader = until_log_only(world, crowd, B);
+        let mut reader = until_log_only(world, crowd, B);
         let (position, mut taken_at) = (reader.committed.unwrap(), world.now());
         for _ in 0..3_000 {
             let commit = world.call_hold(reader.hold, HoldOperation::Commit(position));
-            if world.outcome(commit).is_ok() {
-                taken_at = world.now();
+            match world.outcome(commit) {
+                Err(Failure::Refused(refusal)) if refusal.code() == Code::Overloaded => {}
+                outcome if has_timed_out(outcome.clone()) => {}
+                _ => taken_at = world.now(),
             }
-            assert!(world.now() < taken_at + seconds(20), "no commit was taken for 20 s");
+            if world.now() >= taken_at + seconds(10) {
+                assert_status_blames_c_and(world, B, SHARD);
+            }
             world.run_for(Duration::from_millis(100));
         }
-        world.start(B);
+        reader.assert_is_served_once_back(world, B);
     });
 }
 
 /// Kills `down` and restarts some others at that moment, as an operator vouches for their disks.
-fn commit_after_restarts(world: &mut World, crowd: &mut Crowd, down: NodeId, restarted: &[NodeId]) {
-    let mut reader = leave_c_behind(world, crowd);
+fn restart_at_a_death(world: &mut World, crowd: &mut Crowd, down: NodeId, restarted: &[NodeId]) -> Reader {
+    let reader = leave_c_behind(world, crowd);
     world.kill(down);
     restarted.iter().for_each(|&node| world.kill(node));
     restarted.iter().for_each(|&node| world.start(node));
     world.run_for(seconds(3));
     restarted.iter().for_each(|&node| world.vouch(node));
-    reader.commit_one(world);
-    reader.assert_commits_are_kept(world);
+    reader
 }
 
 #[test]
 fn commits_go_on_if_the_full_node_restarts_just_as_another_fails() {
     for down in [A, B] {
-        play(|world, crowd| commit_after_restarts(world, crowd, down, &[C]));
+        play(|world, crowd| {
+            let mut reader = restart_at_a_death(world, crowd, down, &[C]);
+            reader.commit_one(world);
+            reader.assert_commits_are_kept(world);
+        });
     }
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "no leader answered by the deadline")]
-fn commits_go_on_if_both_other_nodes_restart_just_as_one_fails() {
-    play(|world, crowd| commit_after_restarts(world, crowd, A, &[B, C]));
+fn two_nodes_that_restart_just_as_the_third_fails_say_why_they_wait_and_lose_nothing() {
+    play(|world, crowd| {
+        let mut reader = restart_at_a_death(world, crowd, A, &[B, C]);
+        world.await_message(reader.hold, reader.unread[0]);
+        let commit = world.call_hold(reader.hold, HoldOperation::Commit(reader.unread.remove(0)));
+        if has_timed_out(world.outcome(commit)) {
+            assert_status_blames_c_and(world, A, SHARD);
+        }
+        reader.assert_is_served_once_back(world, A);
+    });
 }

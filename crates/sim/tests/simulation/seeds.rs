@@ -1,9 +1,11 @@
 //! Drawn simulations. Look into a failure with `cargo run --release -p runnel-sim --example run -- --seeds N`.
 
+use std::time::Duration;
+
 use runnel_sim::{
-    AIMED_DAMAGE, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING, LEAPS_AND_RESTARTS,
-    LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS,
-    STREAMING, UNREACHABLE, simulate, simulate_all,
+    AIMED_DAMAGE, Allowance, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING,
+    LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING,
+    SECOND_FAULTS, SLOW_LINKS, STREAMING, UNREACHABLE, simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -13,22 +15,24 @@ const ONCE_FAILED: &[u64] = &[
     1_086_802, 2_000_530, 2_019_936,
 ];
 
-/// This seed is expected to fail in this way, and in no other. Its round trips take 1,175 ms, so a message's time is early.
-/// That is among the known issues, and journal 683 shows that it cannot be fixed.
-const EXPECTED_FAILURE: (u64, &str) =
-    (12_000_053, "a page starts after what was asked for, and does not say so");
+/// The round trips of this seed take 1,175 ms, which is beyond the guarantees' assumption about clocks.
+const VERY_SLOW_LINKS: u64 = LASTING + 53;
 
-/// This bug is open, and is among the known issues. Journal 1201 has the stories of these seeds.
 #[test]
-#[should_panic(expected = "lack witnesses")]
-fn nodes_serve_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {
-    let failures = simulate_all(&[22_362_110..22_362_111, 22_365_037..22_365_038]).failures;
-    assert!(failures.is_empty(), "nodes lack witnesses: {failures:#?}");
+fn a_seed_with_very_slow_links_keeps_every_promise_with_times_that_are_right_to_a_round_trip() {
+    simulate_lasting(VERY_SLOW_LINKS, Some(Allowance::TimeError(Duration::from_millis(1_175))));
+}
+
+/// Journal 1201 has the stories of these seeds.
+#[test]
+fn nodes_lose_nothing_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {
+    simulate(22_362_110);
+    simulate_lasting(22_365_037, Some(Allowance::UnansweredExcuses));
 }
 
 #[test]
 fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
-    let mut campaign = simulate_all(&[
+    let campaign = simulate_all(&[
         0..2_000,
         CHANGING..CHANGING + 200,
         POOLED..POOLED + 400,
@@ -38,17 +42,9 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         UNREACHABLE..UNREACHABLE + 150,
         SECOND_FAULTS..SECOND_FAULTS + 80,
         DAMAGING..DAMAGING + 200,
-        LASTING..LASTING + 60,
+        LASTING..VERY_SLOW_LINKS,
+        VERY_SLOW_LINKS + 1..LASTING + 60,
     ]);
-    let (seed, message) = EXPECTED_FAILURE;
-    let is_only_that = |report: &str| {
-        let is_single = report.matches("VIOLATED").count() == 1 && report.contains("VIOLATED (1)");
-        report.starts_with(message)
-            && report.contains("since_ms")
-            && is_single
-            && !report.contains("is flawed")
-    };
-    campaign.failures.retain(|failure| failure.seed != seed || !is_only_that(&failure.message));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
 }

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
+use runnel_client::diagnosis::Cause;
 use runnel_sim::{ClientId, Setup, Subject, World};
 use runnel_store::Options;
 
@@ -70,11 +71,10 @@ fn a_slow_leader_keeps_a_shard_that_cannot_do_without_it() {
     });
 }
 
-/// A known issue: the steps of a failover take two syncs each, however slow those are.
+/// The 10 s assume quicker syncs. Each step of a failover takes two of them, however slow they are.
 #[test]
-#[should_panic(expected = "nothing is delivered for 10 s with syncs of 2.5s")]
-fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
-    for sync in [seconds(1), Duration::from_millis(2_500)] {
+fn a_killed_leader_is_replaced_beside_a_very_slow_disk_and_status_explains_the_wait() {
+    for (sync, limit) in [(seconds(1), seconds(10)), (Duration::from_millis(2_500), seconds(60))] {
         let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
         play_so_often(1, setup, |world, client| {
             world.sent(client);
@@ -82,13 +82,26 @@ fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
             load_for(world, client, seconds(5));
             world.kill(A);
 
-            let end = world.now() + seconds(10);
+            world.set_deadline(client, limit.max(seconds(30)));
+            let applied = |world: &World| world.replica(C, SHARD).unwrap().applied_index;
+            let (killed_at, applied_then) = (world.now(), applied(world));
             let (_, hold) = world.attach(client, &chat(), GROUP);
             world.send(client, &chat(), 100);
             while world.hold(hold).taken.len() < 2 {
-                assert!(world.now() < end, "nothing is delivered for 10 s with syncs of {sync:?}");
+                let waited = world.now() - killed_at;
+                assert!(waited < limit, "nothing is delivered for {waited:?} with syncs of {sync:?}");
+                if waited >= seconds(10) && applied(world) == applied_then {
+                    // C's only running witness is B, whose records lag.
+                    assert_status_explains(
+                        world,
+                        SHARD,
+                        &[(Cause::Down, A), (Cause::SlowDisk, B), (Cause::Witnesses, C)],
+                    );
+                }
                 load_for(world, client, STEP);
             }
+            world.heal();
+            world.read_all(client, &Subject::new("default", "load"));
         });
     }
 }

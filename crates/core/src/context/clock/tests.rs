@@ -365,19 +365,26 @@ fn a_node_that_restarts_in_quarantine_does_not_vote_with_the_time_of_the_peer_th
     assert!(node.clock.reckoning().unwrap().latest < time + 50);
 }
 
-/// This bug is among the known issues. Journal 683 shows that it can only be exchanged for another.
+/// The guarantees assume under 400 ms each way. Journal 683 shows that this error can only be exchanged for another.
 #[test]
-#[should_panic(expected = "spans begin early by")]
-fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_suspension() {
+fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_spans_by_at_most_their_delay() {
+    const DELAY: u64 = 700;
     let mut node = Node::new(100);
     node.run(1_000, 0, &[(0, Trust::Right); 2]);
+    let mut confirmed = 0;
     for step in 0..320 {
         node.elapsed += STEP;
         let (now, time) = (node.now(), DAY + node.elapsed);
         node.clock.read_wall(time - 2 * step, now);
-        let late = Reading::new(time - 700, Trust::Right, now - Duration::from_millis(700), now);
+        let late = Reading::new(time - DELAY, Trust::Right, now - Duration::from_millis(DELAY), now);
         node.clock.check([late; 2].into_iter(), 3);
+
+        let (earliest, latest) = node.errors();
+        assert!(earliest <= 0 && latest >= -(DELAY as i64), "the bounds are out by {:?}", node.errors());
+        assert!(node.clock.confirmed(now) >= confirmed, "the time has gone back");
+        confirmed = node.clock.confirmed(now);
     }
-    let (_, latest) = node.errors();
-    assert!(latest >= -400, "spans begin early by {} ms", -latest);
+    // The links are quick again, and the clock is still behind.
+    node.run(1_000, -640, &[(0, Trust::Right); 2]);
+    assert!(node.is_within(400), "{:?}", node.errors());
 }
