@@ -434,13 +434,22 @@ async def test_a_compacted_fork_whose_original_is_not_stored_is_accepted(
     assert await store.load(KEY) == [*fork, last]
 
 
-@pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="see the known issues")
-async def test_a_fork_whose_compaction_has_kept_nothing_can_begin_under_a_gone_key(
+async def test_a_fork_whose_compaction_has_kept_nothing_is_refused_whole_until_its_original_is_loaded(
     client: runnel.Client,
 ) -> None:
-    store = empty_store(client)
+    prefix = uuid.uuid4().hex
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    original = KEY | {"session_id": "original"}
+    fork = [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")]
+    await other.append(original, [message("1"), *fork])
     assert await store.load(KEY) is None
-    await store.append(KEY, [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")])
+    with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+        await store.append(KEY, fork)
+    assert await other.load(KEY) is None
+
+    assert await store.load(original) == [message("1"), *fork]
+    await store.append(KEY, fork)
+    assert await other.load(KEY) == fork
 
 
 @pytest.mark.parametrize("part", ["a subagent's", "from a compaction on"])
