@@ -1,12 +1,13 @@
-"""A damaged node of four must be rebuilt, although an unfinished move has been given back the node that it was leaving."""
+"""A node is damaged while a move has been given back the node that it was leaving. It may exit, and is rebuilt once the moves have ended."""
 # With CONTROL=1 no node is away during the move, so it keeps its aim.
 import asyncio, os, time
 
+from assumptions import RECOVERY_SECONDS, RecordingClient, conclude, flaws_afterwards
 from cluster import Cluster
 from links import Links, host, one_way
 from operator_steps import founded_by_init
 from probes import connect, probe, tally
-from verdict import judge, require, say
+from verdict import require, say
 
 CONTROL = os.environ.get("CONTROL")
 
@@ -23,12 +24,12 @@ async def moving(client, is_wanted):
 
 async def main():
     links, cluster = Links(mtu=1500), founded_by_init(3, shards=4)
-    client, channels = await connect(cluster)
+    client, channels = await connect(cluster, RecordingClient)
     cluster.cli("cluster", "set", "--heal-after", "10s", check=True)
     for _ in range(40):
         await asyncio.gather(*[client.send(name, os.urandom(500_000)) for name in channels.values()])
     # The slow link stands for shards that take minutes to copy.
-    links.harm(one_way(map(host, (1, 2, 3)), [host(4)]), bytes_per_s=200_000)
+    mend = links.harm(one_way(map(host, (1, 2, 3)), [host(4)]), bytes_per_s=200_000)
     cluster.start(4, join=True)
     shard = await moving(client, lambda it: it.joining == [4] and it.leaving)
     damaged, away = sorted(set(shard.nodes) - {4})
@@ -41,7 +42,7 @@ async def main():
     await moving(client, lambda it: it.id == shard.id)
 
     say(f"Node {damaged}'s identity is damaged. All other disks are sound.")
-    cluster.allow_exit(damaged, 1, "")
+    cluster.allow_exit(damaged, 1, "fewer than three nodes")
     cluster.kill(damaged)
     with open(f"{cluster.data(damaged)}/identity", "r+b") as file:
         file.seek(20)
@@ -51,6 +52,18 @@ async def main():
     say(open(f"{cluster.root}/log{damaged}").readlines()[-1].strip())
     say("Sends to each shard:", tally(await probe(client, channels)))
     cluster.show_status()
-    judge(not cluster.down(), f"Node {damaged} has exited." if cluster.down() else f"Node {damaged} is being rebuilt.")
+
+    has_exited = damaged in cluster.down()
+    mend()
+    flaws = []
+    if has_exited:
+        end = time.time() + RECOVERY_SECONDS
+        while any(it.joining or it.leaving for it in (await client.admin.describe(timeout=RECOVERY_SECONDS)).shards) and time.time() < end:
+            await asyncio.sleep(0.5)
+        cluster.start(damaged)
+    if not await asyncio.to_thread(cluster.comes_to_rest, RECOVERY_SECONDS) or cluster.down():
+        flaws.append(f"Node {damaged} was not rebuilt after the moves")
+    flaws += await flaws_afterwards(client, channels)
+    conclude(flaws, f"Node {damaged} {'exited, and was started again after the moves' if has_exited else 'went on running'}.")
 
 asyncio.run(main())

@@ -5,10 +5,11 @@ from callers import client_at
 from modes import Base, Rule, now
 from pulses import Pulses
 
+COMES_TO_REST = Rule("D29 the cluster comes to rest after each fault", "rest", lambda it: it.is_at_rest, lambda it: {"is_at_rest": False})
 RULES = [
     Rule("C31 D19 D20 D21 a shard with a majority serves within 10 s", "wait", lambda it: it.seconds < 10, lambda it: {"seconds": 10}),
     Rule("C33 D28 status names each shard that has stopped", "status", lambda it: not it.left_out, lambda it: {"left_out": [1]}),
-    Rule("D29 the cluster comes to rest after each fault", "rest", lambda it: it.is_at_rest, lambda it: {"is_at_rest": False}),
+    COMES_TO_REST,
 ]
 
 
