@@ -705,3 +705,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1202](1202-a-flood-of-arrays-moves-leaders.md) A flood of arrays still moves leaders now and then.
 - [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
 - [1341](1341-an-answer-that-says-unknown.md) A retried attach without a position ends as unknown.
+- [1305](1305-tests-of-assumptions.md) Twenty-three known issues became assumptions, and their tests must pass.
