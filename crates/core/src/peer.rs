@@ -500,9 +500,9 @@ pub struct MessageCopies {
     /// Tombstones in a request, and messages in an answer.
     #[prost(message, repeated, tag = "4")]
     pub messages: Vec<Positioned>,
-    /// In a request, the last entry that the sender has applied.
-    #[prost(message, optional, tag = "5")]
-    pub applied: Option<LogEnd>,
+    /// In a request, the last entry that the sender has applied of each recent term, oldest first.
+    #[prost(message, repeated, tag = "5")]
+    pub term_ends: Vec<LogEnd>,
     /// In an answer, what is known of the messages that it leaves out.
     #[prost(enumeration = "Remainder", tag = "6")]
     pub remainder: i32,

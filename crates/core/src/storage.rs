@@ -298,7 +298,7 @@ pub struct Import {
 }
 
 /// The most tombstones that one [`Repair`] lists, and that one [`FindCopies`] looks for.
-pub const REPAIR_BATCH: usize = 256;
+pub const REPAIR_BATCH: usize = 1_024;
 
 /// An encoded message or [tombstone](crate::message), with its position.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
@@ -349,7 +349,7 @@ pub struct FindCopies {
     pub space: SpaceId,
     /// As a [`Repair`] listed them, on any node.
     pub tombstones: Vec<Positioned>,
-    /// The replica has committed entries that its checkpoint lacks.
+    /// The replica has entries that its checkpoint lacks, and that are or may be committed.
     pub has_unsaved_entries: bool,
 }
 

@@ -10,6 +10,7 @@ use runnel_proto::{Position, Token};
 use crate::channel::{Cursor, Eras, Key, Record};
 use crate::codec::Malformed;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
+use crate::notes::LogEnd;
 
 /// When the verdicts take up more than this, the older half is dropped.
 const MAX_VERDICT_BYTES: usize = 256 << 10;
@@ -73,6 +74,10 @@ pub struct Summary {
     /// Every generation that this state has lived through, oldest first, but the one in which its first cluster was founded.
     #[prost(uint64, repeated, tag = "18")]
     pub generations: Vec<u64>,
+    /// The last entry of each of the latest terms before `term`, oldest first. By these a replica that the log no longer
+    /// reaches can tell which of its entries are committed.
+    #[prost(message, repeated, tag = "19")]
+    pub ended_terms: Vec<LogEnd>,
     /// The latest that the true time may have been at any entry whose time was in doubt, or 0.
     #[prost(uint64, tag = "25")]
     pub doubted_until: LogTime,
@@ -144,7 +149,25 @@ pub enum Fate {
     Ask,
 }
 
+/// The most terms that [`Summary::ended_terms`] has. Every checkpoint writes them.
+const MAX_ENDED_TERMS: usize = 32;
+
 impl Summary {
+    /// Notes that an entry has been applied.
+    #[inline]
+    pub(crate) fn advance_to(&mut self, index: u64, term: u64) {
+        if term != self.term {
+            self.ended_terms.push(LogEnd::of(self));
+            self.ended_terms.drain(..self.ended_terms.len().saturating_sub(MAX_ENDED_TERMS));
+        }
+        (self.index, self.term) = (index, term);
+    }
+
+    /// The last entry that it reflects of each term that it remembers, oldest first.
+    pub fn term_ends(&self) -> Vec<LogEnd> {
+        self.ended_terms.iter().copied().chain([LogEnd::of(self)]).collect()
+    }
+
     /// All but the topics, the cluster's description and the verdicts, which can be large and seldom all change.
     pub fn head(&self) -> Summary {
         Summary {
@@ -155,6 +178,7 @@ impl Summary {
             going: self.going.clone(),
             doubts: self.doubts.clone(),
             generations: self.generations.clone(),
+            ended_terms: self.ended_terms.clone(),
             topics: Vec::new(),
             cluster: None,
             verdicts: Vec::new(),

@@ -78,7 +78,13 @@ impl Kept {
         }
         let mut guard = self.0.lock();
         let Open { segment, file, length } = match &mut *guard {
-            Some(open) if open.length < parts.options.segment_bytes => open,
+            // The bad sector of a damaged segment may be its last, which the next message would share.
+            Some(open)
+                if open.length < parts.options.segment_bytes
+                    && !parts.segments.damaged().contains(&open.segment) =>
+            {
+                open
+            }
             full => full.insert(begin(parts)?),
         };
 

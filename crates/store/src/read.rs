@@ -155,7 +155,8 @@ pub fn messages(
         if found.stored().is_tombstone() {
             // One sector can hold dozens of a stream's messages. Those that are found now are repaired together.
             for next in (seq + 1..=read.last).take(REPAIR_BATCH) {
-                if !message(next)?.is_some_and(|it| it.stored().is_tombstone()) {
+                slice.lap();
+                if slice.took >= SLICE || !message(next)?.is_some_and(|it| it.stored().is_tombstone()) {
                     break;
                 }
             }

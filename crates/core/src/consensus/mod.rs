@@ -27,6 +27,7 @@ pub use log::EntryLog;
 use crate::command::Membership;
 use crate::ids::{ReplicaId, SpaceId};
 use crate::message::Address;
+use crate::notes::LogEnd;
 use crate::peer;
 use crate::storage::{EntryHeader, Log};
 use crate::summary::Summary;
@@ -218,6 +219,22 @@ impl Consensus {
     /// Takes an entry that this replica has, and that another has applied, as committed.
     pub fn commit_to(&mut self, index: u64) {
         self.raft.raft_log.commit_to(index);
+    }
+
+    /// Commits the entries that another replica's [`Summary::term_ends`] show to be committed. Says whether those reach
+    /// back far enough to judge all of this log.
+    ///
+    /// A term's leader never overwrites its own entries. So if one of them is committed, so are its earlier ones.
+    pub fn commit_within(&mut self, term_ends: &[LogEnd]) -> bool {
+        let (committed, log) = (self.committed(), &self.raft.raft_log);
+        let is_committed =
+            |&index: &u64| term_ends.iter().any(|end| index <= end.index && log.match_term(index, end.term));
+        if let Some(index) = (committed + 1..=self.last_index()).rev().find(is_committed) {
+            self.commit_to(index);
+        }
+        let next_term = self.raft.raft_log.term(self.committed() + 1).unwrap_or_default();
+        self.committed() == self.last_index()
+            || term_ends.first().is_some_and(|oldest| oldest.term <= next_term)
     }
 
     /// Sends a follower that has made no progress whatever will show where it stands.

@@ -278,7 +278,7 @@ impl Node {
         let has_stalled_read = self.worker.local.jobs.has_stalled_read(now)
             || self.worker.shards.iter().any(|replica| replica.awaits_stalled_index(now));
         let reads_hang = has_stalled_read && now >= self.view.dazed_until;
-        let cannot_repair = self.worker.shards.iter().any(|replica| replica.cannot_store_copies(now));
+        let cannot_repair = self.worker.shards.iter().any(|replica| replica.has_unfit_disk(now));
         let is_unfit =
             self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
         self.view.health.reads_crawl = self.worker.local.read_pace.crawls();

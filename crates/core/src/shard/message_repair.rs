@@ -22,7 +22,6 @@ use runnel_proto::{NodeId, Position};
 use super::Shard;
 use crate::config::{BEAT, Instant, SILENCE};
 use crate::context::{Context, CopyRequest, NodeEvent, Purpose, ReadContext};
-use crate::notes::LogEnd;
 use crate::peer::{Kind, MessageCopies};
 use crate::storage::{Copies, FindCopies, Job, JobId, Positioned, Remainder, Repair, Repaired};
 
@@ -30,10 +29,12 @@ use crate::storage::{Copies, FindCopies, Job, JobId, Positioned, Remainder, Repa
 const PAUSES: (Duration, Duration) = (BEAT, Duration::from_secs(30));
 /// A batch goes on without the answers that take longer.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
-/// For how long a disk that could not take a copy counts as unfit for a leader.
+/// For how long a disk counts as unfit for a leader.
 const UNFIT_FOR: Duration = Duration::from_secs(60);
-/// Meanwhile each pass may write copies in vain, so nothing hastens one.
-const PAUSE_WHILE_UNFIT: Duration = Duration::from_secs(5);
+/// So many newly damaged messages are more than one sector's. A reader would wait for each batch of those that follow.
+const MUCH_DAMAGE: u64 = 128;
+/// After a copy could not be stored, each pass may write more in vain, so nothing hastens one.
+const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(5);
 
 /// A replica's missing messages, and its search for them.
 #[derive(Default)]
@@ -52,6 +53,8 @@ pub struct MessageRepair {
     last_pass_ended_at: Instant,
     pause: Duration,
     progress: RepairProgress,
+    /// Until then the disk counts as unable to take copies, and as unfit for a leader.
+    cannot_store_until: Instant,
     unfit_until: Instant,
 }
 
@@ -117,8 +120,9 @@ impl Shard {
         self.message_repair.progress
     }
 
-    /// Whether the disk has lately had no room for a copy of a message, or could not read one back.
-    pub fn cannot_store_copies(&self, now: Instant) -> bool {
+    /// Whether readers are better served by another node. This one's disk has lately had much damage, or had no room
+    /// for a copy, or could not read one back.
+    pub fn has_unfit_disk(&self, now: Instant) -> bool {
         now < self.message_repair.unfit_until
     }
 
@@ -173,7 +177,7 @@ impl Shard {
                 let sources = self.sources_within_reach(cx.read());
                 let is_urgent = repair.is_pass_wanted || !sources.is_subset(&repair.asked);
                 let pause = match is_urgent {
-                    _ if self.cannot_store_copies(cx.now) => PAUSE_WHILE_UNFIT,
+                    _ if cx.now < repair.cannot_store_until => PAUSE_AFTER_A_FAILURE,
                     true => repair.pause.min(PAUSES.0),
                     false => repair.pause,
                 };
@@ -220,6 +224,9 @@ impl Shard {
         }
         if result.has_failed_to_store {
             tracing::warn!(shard = self.shard.0, "a repair has no room, or can't read back what it stores");
+            repair.cannot_store_until = cx.now + UNFIT_FOR;
+        }
+        if result.has_failed_to_store || result.added >= MUCH_DAMAGE {
             repair.unfit_until = cx.now + UNFIT_FOR;
         }
         match result.last {
@@ -243,7 +250,7 @@ impl Shard {
             id,
             cluster_version: cx.view.cluster.version,
             messages: tombstones,
-            applied: Some(LogEnd::of(&self.state.summary)),
+            term_ends: self.state.summary.term_ends(),
             ..MessageCopies::default()
         };
         for &node in &awaited {
@@ -257,17 +264,16 @@ impl Shard {
 
     /// Looks for the messages that the replica on `node` lacks.
     pub fn copies_wanted(&mut self, node: NodeId, wanted: MessageCopies, cx: &mut Context) {
-        // The other replica has applied that entry, so it is committed. There may be no leader to say so.
-        if let Some(applied) = wanted.applied.filter(|it| self.consensus.has_entry(it.index, it.term)) {
-            self.consensus.commit_to(applied.index);
-        }
+        // A wanted message may be in an entry that this replica has never heard to be committed, and no leader may be
+        // able to say so any more.
+        let is_in_doubt = self.can_apply() && !self.consensus.commit_within(&wanted.term_ends);
         let purpose = Purpose::Copies(CopyRequest {
             from: node,
             id: wanted.id,
             cluster_version: cx.view.cluster.version,
         });
         let (job, has_unsaved_entries) =
-            (cx.local.jobs.expect(self.shard, purpose), self.has_unsaved_entries());
+            (cx.local.jobs.expect(self.shard, purpose), is_in_doubt || self.has_unsaved_entries());
         let find = FindCopies { space: self.state.space, tombstones: wanted.messages, has_unsaved_entries };
         cx.local.jobs.push(Job::FindCopies(job, find));
     }
@@ -282,7 +288,7 @@ impl Shard {
             id: request.id,
             cluster_version: request.cluster_version,
             messages: copies.messages,
-            applied: None,
+            term_ends: Vec::new(),
             remainder: copies.remainder.into(),
         };
         match request.from == cx.view.node {
@@ -293,8 +299,11 @@ impl Shard {
 
     /// Whether the replica has messages that its next checkpoint will have, and that its last one lacks.
     pub(super) fn has_unsaved_entries(&self) -> bool {
-        let can_save = !self.state.is_placeholder() && !self.is_repairing();
-        can_save && self.state.saved_index() < self.consensus.committed()
+        self.can_apply() && self.state.saved_index() < self.consensus.committed()
+    }
+
+    pub(super) fn can_apply(&self) -> bool {
+        !self.state.is_placeholder() && !self.is_repairing()
     }
 
     /// Takes a node's answer to a batch.

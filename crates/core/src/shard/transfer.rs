@@ -49,6 +49,8 @@ struct Pull {
     from: NodeId,
     id: u64,
     space: SpaceId,
+    /// The last entry of the replica's own checkpoint, when the transfer began.
+    own_index: u64,
     /// Where the log says that the space is taken. Nothing is stored in it before that is durable.
     noted: Option<Address>,
     chunk: u64,
@@ -187,6 +189,7 @@ impl Shard {
                 from,
                 id,
                 space,
+                own_index: self.state.saved_index(),
                 noted: None,
                 chunk: 0,
                 importing: None,
@@ -264,10 +267,17 @@ impl Shard {
             };
             return;
         }
+        let own_index = pull.own_index;
         self.transfer = Transfer::default();
         let saved = result.map(|saved| saved.expect("it was the last chunk"));
         match saved.and_then(|saved| Ok((saved.missing_messages, State::restore(saved, cx.local.random())?)))
         {
+            Ok((1.., state)) if self.has_entries_after(own_index, &state) => {
+                tracing::info!(
+                    shard = self.shard.0,
+                    "a transfer lacks messages that this replica may have, and will start again"
+                )
+            }
             Ok((missing_messages, state)) => self.install(state, missing_messages, cx),
             Err(_) if cx.view.health.nearly_full => {
                 tracing::warn!(
@@ -280,6 +290,16 @@ impl Shard {
                 tracing::warn!(shard = self.shard.0, %error, "a shard transfer failed, and will start again")
             }
         }
+    }
+
+    /// Whether the replica has committed entries after `index`, going by a state that it has received too. The store has
+    /// not looked for those entries' messages, and finds them only once they are in a checkpoint.
+    fn has_entries_after(&mut self, index: u64, received: &State) -> bool {
+        if !self.can_apply() {
+            return false;
+        }
+        self.consensus.commit_within(&received.summary.term_ends());
+        self.consensus.committed() > index
     }
 
     fn install(&mut self, state: State, missing_messages: u64, cx: &mut Context) {

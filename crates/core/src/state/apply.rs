@@ -97,7 +97,7 @@ impl State {
             self.recent.keep(entry.header.index, entry.address, &entry.data);
         }
         self.sessions.settle();
-        (self.summary.index, self.summary.term) = (entry.header.index, entry.header.term);
+        self.summary.advance_to(entry.header.index, entry.header.term);
         self.release(&entry);
         observer.counters().calls_applied += entry.slots.len() as u64;
         observer.counters().bulk += self.table.take_bulk();

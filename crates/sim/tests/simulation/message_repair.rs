@@ -141,6 +141,50 @@ fn a_hold_waits_for_the_absent_node_that_has_the_last_copy_and_the_shard_serves_
 }
 
 #[test]
+fn a_node_that_never_heard_a_message_to_be_committed_gives_it_after_a_transfer_or_its_replacement() {
+    for is_replaced in [false, true] {
+        play_with_bad_disks(3, |world, client, _| {
+            let late = Subject::new("default", "late");
+            // So the message is acknowledged by C's disk.
+            world.cut(A, B);
+            let body = world.stored_body(client, &late);
+            world.cut_power(C);
+            world.mend(A, B);
+            pass_checkpoints(world, client);
+            // Now no log reaches back to C's, and its last term is over.
+            restart(world, &[A, B]);
+            [A, B].into_iter().for_each(|node| world.vouch(node));
+            pass_checkpoints(world, client);
+            harm(world, &[A, B], &body, Damage::Flip);
+            if is_replaced {
+                world.set_least_heal_after();
+                world.joined("");
+                await_voters(world, A, &[A, B, D]);
+            }
+
+            world.start(C);
+            [A, B].into_iter().for_each(|node| await_repair(world, node));
+            world.await_rest();
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_finds_much_damage_hands_over() {
+    play_with_bad_disks(3, |world, client, _| {
+        let stream = Subject::new("default", "stream");
+        let bodies = Vec::from_iter((0..200).map(|_| world.stored_body(client, &stream)));
+        pass_checkpoints(world, client);
+        bodies.iter().for_each(|body| harm(world, &[A], body, Damage::Flip));
+        let read = world.call(client, &stream, None, |channel| Operation::Read(channel, Start::Oldest, 0));
+        assert!(matches!(world.outcome(read), Ok(Reply::Page(page)) if page.messages.len() == 200));
+        world.run_until("A has handed over", seconds(3), |world| {
+            world.leader(SHARD).is_some_and(|it| it != A)
+        });
+    });
+}
+
+#[test]
 fn a_learner_that_was_declared_dead_keeps_the_last_copy_until_it_has_given_it() {
     play_with_bad_disks(3, |world, client, body| {
         world.joined("");

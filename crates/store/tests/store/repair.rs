@@ -157,6 +157,18 @@ fn a_message_in_a_bad_sector_keeps_its_segment_and_is_its_own_copy_if_the_sector
 }
 
 #[test]
+fn a_copy_is_not_stored_in_the_bad_sector_at_the_end_of_the_open_kept_segment() {
+    let (drive, mut rig, sound, _) = replicas(1);
+    rig.wait(2 * HISTORY);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    drive.spoil_sector("0000000000.kept", 0);
+    scrub(&rig.store);
+    assert_eq!(repair_from(&rig.store, SPACE, &sound.store).unwrap(), 1);
+    assert_eq!(rig.check(), 1);
+}
+
+#[test]
 fn damage_to_a_message_that_is_no_longer_held_leaves_no_tombstone_and_keeps_no_segment() {
     for is_found_first in [false, true] {
         let (drive, mut rig, _, places) = replicas(1);
