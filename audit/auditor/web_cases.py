@@ -3,7 +3,7 @@
 import asyncio
 
 from .record import now
-from .web import JSON, Stream, Web
+from .web import JSON, Stream, Web, name
 
 TYPED = {"Content-Type": JSON}
 
@@ -53,10 +53,15 @@ async def run(load):
     await expect("a producer's gap", 409, "GAP", "POST", plain, {}, producer(0, 1), b"4")
     await expect("a producer's first append", 200, None, "POST", plain, {}, producer(0, 0), b"5")
     await expect("an epoch that begins late", 400, "EPOCH_BEGUN_LATE", "POST", plain, {}, producer(1, 1), b"6")
-    await expect("too many elements", 413, "MESSAGE_TOO_LARGE", "POST", plain, {}, TYPED, b"[1" + b",1" * 10_000 + b"]")
+    elements = list(map(str, range(10_001)))
+    large, ordered = f"[{','.join(elements)}]".encode(), TYPED | {"Stream-Seq": "a"}
+    await expect("too many elements for one append", 413, "MESSAGE_TOO_LARGE", "POST", plain, {}, ordered, large)
     page = await ask("GET", plain)
     load.record.expect("calls", "only what was accepted is stored", 2, len(page.get("ids", ())))
     await expect("an ETag that matches", 304, None, "GET", plain, {}, {"If-None-Match": page.get("etag")})
+    await expect("a large array without a condition", 204, None, "POST", plain, {}, TYPED, large)
+    rest = await ask("GET", plain, {"offset": page["offset"]})
+    load.record.expect("calls", "its parts are stored in order", True, rest.get("ids") == list(map(name, elements)))
     await expect("a DELETE", 204, None, "DELETE", plain)
     await rebirth(load, plain, page["offset"])
 
