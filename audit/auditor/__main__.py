@@ -21,6 +21,8 @@ from . import (
     planted_rights,
     planted_trials,
     planted_web,
+    restore_rules,
+    restores,
     rights,
     trial_rules,
     web_cases,
@@ -49,6 +51,7 @@ from .workload import Workload
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
 ACTS |= {"failovers": Failovers, "overload": Overload, "full": FullDisks}
 ACTS |= {"outages": Outages, "relays": Relays, "crowded": Crowded, "agents": Cluster}
+ACTS |= {"restores": restores.Restores}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
@@ -201,6 +204,8 @@ def examine(path, harms):
 
 def verdict(paths, verbose):
     paths, tally, counts, caught = sorted(paths), Tally(), collections.Counter(), {}
+    if paths[0].name == "restores.jsonl":
+        return restore_rules.verdict(paths[0], verbose)
     harms = [event for path in paths if path.name == "faults.jsonl" for event in load(path)]
     judge.expectations(harms, tally.require)
     operations.judge(harms, tally.require)
@@ -218,7 +223,7 @@ def verdict(paths, verbose):
     print(f"\n{len(faults)} faults, " + ", ".join(f"{count} {name}" for name, count in counts.items() if count) + "\n")
     # An act that got nowhere has recorded what it gave up on.
     secured = any(path.name == "record-x0.jsonl" for path in paths)
-    unaimed = ["members", "salvage"] + ["pools"] * (not harms) + judge.SECURED * (not secured)
+    unaimed = ["members", "salvage", "15"] + ["pools"] * (not harms) + judge.SECURED * (not secured)
     unaimed += ["pools", "read"] if counts["requests"] else ["streams", "leases"]
     if any(path.name == "record-o0.jsonl" for path in paths):
         unaimed = [promise for promise in judge.PROMISES if promise != "pipelines"]
@@ -243,7 +248,7 @@ def verdict(paths, verbose):
 def run(options, act):
     folder = Path(tempfile.mkdtemp(prefix="runnel-audit-"))
     print(f"\n{act}: {options.nodes} nodes, seed {options.seed}, in {folder}", flush=True)
-    asyncio.run(harm(options, act, folder))
+    asyncio.run(restores.run(options, folder) if act == "restores" else harm(options, act, folder))
     passed = verdict(folder.glob("*.jsonl"), options.verbose)
     if passed and not options.keep:
         shutil.rmtree(folder)
@@ -263,7 +268,7 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all twelve")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all thirteen")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="only this step, after the one that the act must begin with")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")

@@ -19,6 +19,7 @@ PROMISES = {
     "10": "Bad disks catch up; no damage delivered",
     "11": "A majority serves",
     "12": "Status is truthful",
+    "15": "A restore is never mistaken for the past",
     "pipelines": "Pipelined sends leave no holes",
     "copies": "A copy's call is not taken for a retry",
     "conditions": "An append can require the last position",

@@ -28,7 +28,7 @@ def parts(offset):
     if offset in (None, "-1", "now"):
         return None, None, None
     position, *rest = offset.split(";")[0].split(".")
-    return (tuple(map(int, position.split("-"))), *(map(int, rest) if rest else (None, None)))
+    return (tuple(map(int, position.split("_")[0].split("-"))), *(map(int, rest) if rest else (None, None)))
 
 
 def name(message):
