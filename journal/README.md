@@ -706,3 +706,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
 - [1341](1341-an-answer-that-says-unknown.md) A retried attach without a position ends as unknown.
 - [1305](1305-tests-of-assumptions.md) Twenty-three known issues became assumptions, and their tests must pass.
+- [1395](1395-breaking-the-restore.md) A restore under load loses and skips nothing, but the id of an undone closure passes.
