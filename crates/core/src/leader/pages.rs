@@ -335,7 +335,11 @@ impl Leading<'_> {
             let may_be_stale = slot.is_none() && began.saved_index != self.state.saved_index();
             if may_be_stale && record.as_ref().is_ok_and(|record| !record.is_in_use()) {
                 if began.eras != self.began(topic).eras {
-                    return self.list(asker, topic, unread_by, *list);
+                    // The connection may have closed while the disk was listing.
+                    if self.cx.local.clients.all.contains_key(&asker.connection) {
+                        self.list(asker, topic, unread_by, *list);
+                    }
+                    return;
                 }
                 record = self.state.summary.record_at(topic, copy, began.time);
             }
