@@ -187,6 +187,7 @@ impl Worker {
         ledger.paused(ends, &rules);
         let pause = self.pauses.get_mut(&channel).expect("a pause lasts while its call is on its way");
         pause.ends = ends;
+        pause.awaits_resume = resumed;
         pause.first_later_hold = HoldId(self.calls_made + 1);
         // An earlier suspend or resume of unknown outcome may yet replace this one.
         let silent_until = silent_until.filter(|_| !ledger.in_doubt());

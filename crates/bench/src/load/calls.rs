@@ -180,7 +180,13 @@ impl Worker {
     fn pause(&mut self, channel: ChannelId, asked_by: Option<HoldId>) {
         self.excuse(channel);
         self.channels[channel].paused = true;
-        let pause = Pause { ends: Moment::NEVER, audit: None, asked_by, first_later_hold: HoldId(u64::MAX) };
+        let pause = Pause {
+            ends: Moment::NEVER,
+            audit: None,
+            asked_by,
+            first_later_hold: HoldId(u64::MAX),
+            awaits_resume: false,
+        };
         self.pauses.insert(channel, pause);
     }
 

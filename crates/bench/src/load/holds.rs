@@ -58,7 +58,10 @@ impl Worker {
         self.judge(channel, verdict);
         self.count_birth(channel, earlier_life, now);
         // When many pauses end at once, a delivery can overtake the step that ends its channel's pause.
-        if self.channels[channel].paused && self.pauses[&channel].ends <= now {
+        if self.channels[channel].paused
+            && self.pauses[&channel].ends <= now
+            && !self.pauses[&channel].awaits_resume
+        {
             self.unpause(channel, self.pauses[&channel].ends);
         }
 

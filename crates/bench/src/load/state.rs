@@ -203,6 +203,8 @@ pub struct Pause {
     pub asked_by: Option<HoldId>,
     /// This hold and newer ones began after it was answered.
     pub first_later_hold: HoldId,
+    /// A `Step::Resume` is planned. Nothing else may end this pause, or that step would resume the next one.
+    pub awaits_resume: bool,
 }
 
 /// Something to do at a set time.
