@@ -20,6 +20,7 @@ A system that refused every old offset would pass that rule, so a second one req
 - **The id of a closure passes after the closure was undone.** A `Last-Event-ID` that ends in `;closed` gets 204 without a look at the channel, where the page on disasters promises 410.
   That reader had already been told that the stream was over, and an `EventSource` stops at either status, so it is a known issue: `undone-closure-passes`.
   A fix would have to read the channel, and still answer 204 once it has expired or its hold has moved.
+  It was fixed in just that way afterwards, since it is a wrong answer: `check_closure`. A holder's closure id still gets 204 unchecked.
 - **Four nodes stop beside an emptied disk and one cut link,** in seed 22814013. Nodes 2 and 4 cannot reach each other, so each needs node 1's records to confirm writes. Node 1 is empty, and its
   records count only once its shards have leaders. `first_run.rs` breaks that circle for a peer that needs the record to start or to end an excuse, but not for one that merely needs it to confirm.
   That rule is older than this round. A script was still stopped after 120 s, and served once the link was mended. It is a known issue, since [the last change to that rule](1120-a-returned-volume-revived-an-excuse.md) was about lost data.

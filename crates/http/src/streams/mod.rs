@@ -96,7 +96,7 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
     if asked.exchange.is_too_late() {
         let refusal = Problem::unavailable("the node is stopping; go on at another");
         return if asked.method == Method::GET {
-            live::resume(&asked, async { Err(refusal) }).await
+            live::resume(&streams, &asked, async { Err(refusal) }).await
         } else {
             Err(refusal)
         };
@@ -110,7 +110,7 @@ async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result
         Method::POST => write::append(&streams, &asked, body).await,
         Method::DELETE => write::delete(&streams, &asked).await,
         Method::HEAD => read::head(&streams, &asked).await,
-        Method::GET => live::resume(&asked, get(&streams, &asked)).await,
+        Method::GET => live::resume(&streams, &asked, get(&streams, &asked)).await,
         _ => {
             let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("a stream takes {METHODS}"));
             Ok(([(header::ALLOW, METHODS)], problem).into_response())

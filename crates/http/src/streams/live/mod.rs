@@ -13,11 +13,12 @@ use std::sync::Arc;
 use axum::http::{HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
-use runnel_client::Channel;
+use runnel_client::{Channel, Code, Error, Follow};
 
 use super::Streams;
 use super::asked::Asked;
-use super::offset::Offset;
+use super::chunk::Chunk;
+use super::offset::{Bookmark, Offset};
 use crate::Problem;
 use cursor::Cursor;
 pub use feed::Feeds;
@@ -72,6 +73,7 @@ pub fn offset(asked: &Asked) -> Result<Option<&str>, Problem> {
 /// Answers a GET by `read`, but for an `EventSource` that has come back. That takes any status but 200 to mean never
 /// again, and any end of a 200 to mean try again.
 pub async fn resume(
+    streams: &Streams,
     asked: &Asked,
     read: impl Future<Output = Result<Response, Problem>>,
 ) -> Result<Response, Problem> {
@@ -80,12 +82,32 @@ pub async fn resume(
     else {
         return read.await;
     };
-    if id.ends_with(events::CLOSED_ID) {
-        return Ok(StatusCode::NO_CONTENT.into_response());
-    }
-    match read.await {
+    let answer = match id.strip_suffix(events::CLOSED_ID) {
+        Some(offset) => {
+            check_closure(streams, asked, offset).await.map(|()| StatusCode::NO_CONTENT.into_response())
+        }
+        None => read.await,
+    };
+    match answer {
         Err(problem) if problem.status.is_server_error() => Ok(events::only_end(&problem, id)),
         answer => answer,
+    }
+}
+
+/// Refuses the id of a closure that a restore or a salvage has undone. A channel that has gone since is no reason to.
+async fn check_closure(streams: &Streams, asked: &Asked, offset: &str) -> Result<(), Problem> {
+    // A holder's offset is no bookmark, and its hold may have moved on.
+    let (Ok(bookmark), Ok(channel)) = (offset.parse::<Bookmark>(), asked.channel(Action::Read)) else {
+        return Ok(());
+    };
+    let follow = Follow { max_bytes: 1, goes_on: true, ..bookmark.follow() };
+    match streams.client()?.follow(&channel, follow).await.map(Chunk::from).map_err(Problem::from) {
+        Ok(chunk) if chunk.is_last() && chunk.messages.is_empty() => Ok(()),
+        Ok(_) => {
+            Err(Error::new(Code::NotHeld, "the stream no longer ends there; read it again from -1").into())
+        }
+        Err(problem) if problem.status == StatusCode::NOT_FOUND => Ok(()),
+        Err(problem) => Err(problem),
     }
 }
 
