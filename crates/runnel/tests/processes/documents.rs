@@ -207,3 +207,35 @@ fn no_document_has_npx_fetch_the_package_of_another() {
         assert!(!text.contains("npx runnel"), "{}", path.display());
     }
 }
+
+/// The anchors that GitHub gives a page's headings.
+fn anchors(page: &str) -> Vec<String> {
+    let headings =
+        page.lines().filter(|line| line.starts_with('#')).map(|line| line.trim_start_matches(['#', ' ']));
+    let is_kept = |letter: char| letter.is_alphanumeric() || "-_ ".contains(letter);
+    headings
+        .map(|heading| heading.to_lowercase().replace(|letter| !is_kept(letter), "").replace(' ', "-"))
+        .collect()
+}
+
+#[test]
+fn every_link_between_documents_leads_somewhere() {
+    let folders = ["", "docs", "deploy", "audit", "crates/client", "clients/python", "clients/typescript"];
+    let mut broken = vec![];
+    for page in folders.into_iter().flat_map(files_in).filter(|path| path.extension() == Some("md".as_ref()))
+    {
+        let text = fs::read_to_string(&page).unwrap();
+        let prose: String = text.split("```").step_by(2).collect();
+        let links = prose.split("](").skip(1).filter_map(|rest| rest.split_once(')')).map(|(link, _)| link);
+        for link in links.filter(|link| !link.contains(':')) {
+            let (path, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if path.is_empty() { page.clone() } else { page.with_file_name(path) };
+            let has_anchor = || anchors(&fs::read_to_string(&target).unwrap()).iter().any(|it| it == anchor);
+            let needs_anchor = !anchor.is_empty() && target.extension() == Some("md".as_ref());
+            if !target.exists() || needs_anchor && !has_anchor() {
+                broken.push(format!("{}: {link}", page.display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}

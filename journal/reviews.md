@@ -1,0 +1,24 @@
+# Independent audits and reviews
+
+- [050](050-audit.md) The first black-box audit, with a client and a checker written from the documents alone.
+- [051](051-audit-of-members-and-pools.md) The audit of membership changes, pools and recovery without a quorum.
+- [052](052-audit-of-security.md) The audit of TLS, access tokens and limits.
+- [053](053-audit-after-the-last-fixes.md) The audit repeated after the security fixes.
+- [054](054-audit-of-narrow-moments.md) The audit of faults that strike at one particular step of an operation.
+- [055](055-review-of-changed-tests.md) The first review of tests that were changed after they failed.
+- [056](056-audit-of-http.md) The audit of the HTTP interface.
+- [057](057-audit-after-streams.md) The audit repeated after streams were added, which found a wrong notice to a pool worker.
+- [232](232-audit-of-pipelines-and-failovers.md) The audit of pipelined sends, copies of a client, quick failovers and full disks.
+- [285](285-audit-of-serving-and-status.md) The audit of serving and status during faults, relays, deaths of workers and turns.
+- [115](115-second-review-of-changed-tests.md) The second review of changed tests.
+- [139](139-third-review-of-changed-tests.md) The third review of changed tests, and an attack on the rule that a cluster bootstraps only once.
+- [185](185-three-fault-tests-restored.md) Three fault tests that had been made easier are restored, and an overloaded node now serves its operator.
+- [186](186-an-event-that-ran-on.md) A test of live readers failed because it assumed where an event ends.
+- [230](230-fourth-review-of-changed-tests.md) The fourth review of changed tests, which made eight checks strict again and closed a hole in TypeScript's pipelined sends.
+- [287](287-fifth-review-of-changed-tests.md) The fifth review of changed tests, which made eight checks strict again and found status calling a stopped shard serving.
+- [233](233-a-paused-leader-and-a-late-commit.md) A paused leader accepts a loan's calls for at most 1 s after its deadline.
+- [450](450-the-promises-checked-again.md) The promises were checked again with seven new kinds of load and fault, which found three more bugs.
+- [615](615-the-third-check.md) The parts of the promises that had no check, and the documents' exceptions, were checked, which found five more bugs.
+- [710](710-the-fourth-check.md) The whole check ran again. Of 128 promises, 91 held, 33 are broken and 4 were not checked. Open: a status behind a balancer gave no report.
+- [530](530-sixth-review-of-changed-tests.md) The sixth review of changed tests, which found two checks that had become weaker, and a reading of the last fixes.
+- [1395](1395-breaking-the-restore.md) A restore under load loses and skips nothing, but the id of an undone closure passes.
