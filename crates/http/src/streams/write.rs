@@ -27,7 +27,7 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     }
     let form = form(asked, content_type(asked)?.unwrap_or(headers::BYTES))?;
     let content_type = [(header::CONTENT_TYPE, headers::content_type(&form))];
-    let messages = messages(&form, &body.bytes)?;
+    let messages = messages(asked, &form, &body.bytes)?;
     body.make_room_for(messages.len())?;
     let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..required.append() };
     asked.caller.confirm()?;
@@ -117,7 +117,8 @@ async fn append_whole(
 ) -> Result<Appended, Problem> {
     let (form, uploaded_bytes) = (terms.form.clone().unwrap_or_default(), body.bytes.len());
     let is_list = extensions::lists_messages(asked)? && uploaded_bytes != 0;
-    let messages = if is_list { extensions::sends(&body.bytes)? } else { messages(&form, &body.bytes)? };
+    let messages =
+        if is_list { extensions::sends(&body.bytes)? } else { messages(asked, &form, &body.bytes)? };
     body.make_room_for(messages.len())?;
     if messages.is_empty() && !(form.closed && uploaded_bytes == 0) {
         return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
@@ -239,12 +240,16 @@ fn form(asked: &Asked, content_type: &str) -> Result<Form, Problem> {
     })
 }
 
-fn messages(form: &Form, body: &Bytes) -> Result<Vec<wire::Send>, Error> {
+fn messages(asked: &Asked, form: &Form, body: &Bytes) -> Result<Vec<wire::Send>, Error> {
+    // The protocol's writers send a run of bytes. Any other body is one message, and its holder must not get half of it.
+    let may_be_cut = asked.family == Family::Stream || asked.headers.contains_key(headers::PRODUCER_ID);
     let bodies = match body.is_empty() {
         true => Vec::new(),
         false if json::is_json(&form.content_type) => json::split(body)?,
-        false if body.len() <= MAX_MESSAGE_BYTES => vec![body.clone()],
-        false => vec![body.slice(..MAX_MESSAGE_BYTES), body.slice(MAX_MESSAGE_BYTES..)],
+        false if may_be_cut && body.len() > MAX_MESSAGE_BYTES => {
+            vec![body.slice(..MAX_MESSAGE_BYTES), body.slice(MAX_MESSAGE_BYTES..)]
+        }
+        false => vec![body.clone()],
     };
     Ok(bodies.into_iter().map(|body| wire::Send { body, headers: Vec::new() }).collect())
 }

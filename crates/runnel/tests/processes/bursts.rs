@@ -112,3 +112,18 @@ fn two_mebibytes_of_text_are_one_append_and_more_are_refused() {
     expect(204, http[0], "POST /v1/stream/text", &[TEXT], &text);
     assert!(answers(http[0], "/v1/stream/text").concat() == text);
 }
+
+#[test]
+fn a_message_that_is_too_large_for_a_topic_is_refused_and_not_cut_in_two() {
+    let (_cluster, http) = watched_cluster(1);
+    let (path, text) = ("/v1/topics/default/job", "x".repeat((1 << 20) + 1));
+    for method in ["PUT", "POST"] {
+        expect(413, http[0], &format!("{method} {path}"), &[TEXT], &text);
+    }
+    expect(404, http[0], &format!("GET {path}"), &[], "");
+
+    // The stock producer joins its messages into one body, and cannot split one that is refused.
+    let of_producer = [&[TEXT], &producer("0")[1..]].concat();
+    expect(200, http[0], &format!("POST {path}"), &of_producer, &text);
+    assert!(answers(http[0], path).concat() == text);
+}
