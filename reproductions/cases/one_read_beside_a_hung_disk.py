@@ -5,7 +5,7 @@ from assumptions import RECOVERY_SECONDS, RecordingClient, conclude, flaw_in, fl
 from cluster import Cluster
 from machine import Machine
 from probes import connect
-from pulses import Pulses, observe
+from pulses import Pulses, observe, require_quick
 from verdict import say
 
 SYNC_MS = int(os.environ.get("SYNC_MS", 1500))
@@ -18,9 +18,9 @@ async def main():
     pulses = Pulses(cluster, client, channels)
     await pulses.prepare()
     load = pulses.spawn(pulses.run(600))
-    await asyncio.sleep(3)
+    await require_quick(pulses, 3, "before any fault")
     machines[2].set("sync_ms", SYNC_MS)
-    await asyncio.sleep(9)
+    await require_quick(pulses, 9, "with the slow disk alone")
     mends = [machines[1].add(knob) for knob in os.environ.get("HANG", "syncs_hang").split(",")]
 
     async def read(name: str) -> list[runnel.Message]:

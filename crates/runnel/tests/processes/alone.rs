@@ -129,6 +129,7 @@ async fn a_disk_from_when_its_node_was_alone_never_serves_once_it_has_heard_of_a
     cluster.start_node(A).unwrap();
     ledger.write(&client).await;
     ledger.verify(&client).await;
+    assert!(!cluster.folder(A).join("irreplaceable").exists(), "a later repair would get no room");
 
     cluster.kill(A).unwrap();
     disk::copy(&copy, &cluster.folder(A)).unwrap();
@@ -217,6 +218,21 @@ async fn a_lone_disk_that_has_overtaken_its_cluster_gives_way_and_is_kept() {
     until("the lone disk is set aside for good", is_kept).await;
     until_healthy(&cluster, 3).await;
     ledger.verify(&cluster.client().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_disk_that_has_overtaken_its_cluster_and_still_serves_displaces_nothing() {
+    let (mut cluster, ledger) = overtake_alone(3).await;
+    [B, C].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    let exited = until_some("a node stops", async || cluster.exited().unwrap().pop()).await;
+    assert_eq!((exited.0, exited.1.code()), (A, Some(REMOVED)));
+    assert!(cluster.folder(A).join("index").exists());
+
+    disk::wipe(&cluster.folder(A)).unwrap();
+    cluster.start_node(A).unwrap();
+    until_healthy(&cluster, 3).await;
+    ledger.verify(&cluster.client().await).await;
+    assert!(!operate(&cluster, "topic list").await.ok().contains("restored"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -166,7 +166,9 @@ impl<'a> Judge<'a> {
         let logged = self.replay.outcomes.get(&(exchange.session, exchange.call.number));
         let Some((place, outcome)) = logged else { panic!("an answer is not in the log\n{exchange:?}") };
         // Only a hold whose group has gone ends as unknown, since no simulated client loses a right.
-        let is_untold = matches!((&said, outcome), (Ok(answer::Kind::Unknown(_)), Ok(answer::Kind::Held(_))));
+        let Call { topic, group, .. } = &exchange.call;
+        let is_untold = (group == PASSING_GROUP || topic == UNRECORDED_TOPIC)
+            && matches!((&said, outcome), (Ok(answer::Kind::Unknown(_)), Ok(answer::Kind::Held(_))));
         assert!(
             is_untold || said == *outcome,
             "an answer is not the model's: {said:?} for {outcome:?}\n{exchange:?}"
