@@ -3,6 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use runnel_core::ids::ConnectionId;
+use runnel_core::storage::Done;
 use runnel_proto::Code;
 use runnel_proto::limits::MAX_FRAME_BYTES;
 use runnel_proto::wire::{self, Call, Empty, TopicChange, admin, answer, call, event, request};
@@ -161,8 +162,8 @@ fn a_sweep_s_page_that_a_checkpoint_has_overtaken_hides_no_channel() {
     assert!(node.run(100).iter().any(|event| matches!(event, event::Kind::Offer(_))));
 }
 
-#[test]
-fn a_listing_that_a_checkpoint_has_overtaken_hides_no_channel() {
+/// Gives a listing's page from the disk, which is so late that the listing must begin again.
+fn overtaken_listing() -> (Node, Done) {
     let mut node = Node::with(runnel_core::config::Config { retained_eras: 1, ..Default::default() });
     node.connect(BYSTANDER, 1);
     let lengthen_idle = |node: &mut Node, days: u64| {
@@ -185,6 +186,22 @@ fn a_listing_that_a_checkpoint_has_overtaken_hides_no_channel() {
     let [page] = node.late_listings.take().unwrap().try_into().expect("one page was asked for");
     // The record is written again, stored and evicted, and its former era is forgotten.
     (3..6).for_each(|days| lengthen_idle(&mut node, days));
+    (node, page)
+}
+
+#[test]
+fn a_listing_that_a_checkpoint_has_overtaken_ends_if_its_connection_has_closed() {
+    let (mut node, page) = overtaken_listing();
+    node.broker.handle_disconnected(BYSTANDER);
+    node.late_listings = Some(Vec::new());
+    node.broker.handle_done(page);
+    node.run(10);
+    assert!(node.late_listings.unwrap().is_empty());
+}
+
+#[test]
+fn a_listing_that_a_checkpoint_has_overtaken_hides_no_channel() {
+    let (mut node, page) = overtaken_listing();
     node.broker.handle_done(page);
     let listed = node.run(10).into_iter().find_map(|event| match event {
         event::Kind::Answer(wire::Answer { kind: Some(wire::answer::Kind::Listing(listing)), .. }) => {
