@@ -269,9 +269,10 @@ impl Node {
             || self.worker.shards.iter().any(|replica| replica.is_lagging(now));
         // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
         // Where slow links explain the wait, the next leader would soon wait too, and hand everything back.
+        // TCP may stall for three round trips on such a link.
         let witnesses = self.witnessing.witnesses().filter_map(|node| self.view.peers.all.get(&node));
         let allowance =
-            witnesses.map(|peer| peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
+            witnesses.map(|peer| 3 * peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
         let is_unwitnessed =
             !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.dazed_until;
         let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);
