@@ -500,8 +500,12 @@ fn a_replica_that_needs_a_transfer_catches_up_although_all_disks_are_full() {
                 _ = world.inspect(client, &chat());
                 world.run_for(seconds(1));
             }
+            let missed = world.replica(A, SHARD).unwrap().applied_index;
             leave_behind(world, crowd, C);
-            world.run_until("C has a new copy", seconds(60), |world| world.counter(C, "transfers") > 0);
+            // The count of transfers includes the control group's.
+            world.run_until("C has a new copy", seconds(60), |world| {
+                world.counter(C, "transfers") > 0 && world.replica(C, SHARD).unwrap().applied_index >= missed
+            });
             world.run_for(seconds(5));
             assert!(!world.replica(C, SHARD).unwrap().lacks_room);
         },
