@@ -7,7 +7,7 @@ Someone who had written none of them checked the changed tests, and read the cha
 | Defect | How it showed | Fix, and what was rejected |
 |---|---|---|
 | A POST or PUT of 1 to 2 MiB that is not JSON was stored as two messages under `/v1/topics/`, so a holder or a worker got half. `4c8de10f` answered 413. | By reading. The new test got 201 and two positions. | Only `/v1/stream/` and producers' bodies are cut, as with arrays in parts. To refuse under all of `/v1/topics/` would lose the stock producer's bursts there ([1360](1360-bursts-of-the-stock-producer.md)). |
-| A node crashed when a listing had to begin again after its connection had closed. Fair reads look up the connection's subject. | Seed 24000022, after other changes had given it a new course. | The result is dropped. |
+| A node crashed when a listing had to begin again after its connection had closed. Fair reads look up the connection's subject. | Seed 24000022, after other changes had given it a new course. | It is not begun again, which "List no page again for a connection that has closed" did meanwhile. A script now shows it without a seed. |
 | A leader on slow links handed over after a stall of three round trips. It may stay for that long, but counted as unwitnessed after one, and the order in which the late answers came decided. | `a_leader_stays_through_a_stall_of_three_round_trips` began to fail. With 300 seeds in place of its 4, 44 failed. Whether `4c8de10f` had the race was not measured; the rule is the same there. | Witnesses get three round trips too, and none of the 300 fails. Nothing changes on links under 100 ms. Beyond that, a leader that is cut from its witnesses hands over up to 1.2 s later. |
 
 `a_replica_that_needs_a_transfer_catches_up_although_all_disks_are_full` failed too, and was itself wrong. It took the control group's transfer for the data shard's, which came 13 s after the start.

@@ -219,5 +219,3 @@ When you add an entry, add one line for it to the list where it belongs.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
 - [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found five defects.
 - [1305](1305-tests-of-assumptions.md) Twenty-three known issues became assumptions, and their tests must pass.
-- [1395](1395-breaking-the-restore.md) A restore under load loses and skips nothing, but the id of an undone closure passes.
-- [1396](1396-a-review-by-reading.md) A review found a message cut in two, a crash in a listing, a needless handover and four weakened checks.

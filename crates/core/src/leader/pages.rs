@@ -322,9 +322,6 @@ impl Leading<'_> {
             self.unread_page(job, stored);
             return self.pool_page(job, stored);
         };
-        if !self.cx.local.clients.all.contains_key(&asker.connection) {
-            return;
-        }
         let all: BTreeMap<&[u8], &[u8]> =
             stored.iter().chain(unsaved.iter()).map(|(key, record)| (key.name, record)).collect();
         let (mut listing, mut bytes, limit) = (Listing::default(), 0, list.limit as usize);
