@@ -27,6 +27,6 @@ Its heartbeats say that its disk crawls, and it stays if every peer says so too.
 | `one-slow-disk-fails-every-page` | Passed | Passes, with the first page after 3 s |
 | `short-pages-are-never-the-end` | | Python, TypeScript, the command and HTTP each give all 150 messages, in pages of about 20 |
 
-A third run of the first case counted two handovers, on cores that the simulator's tests had filled. Its read also took 9 s, so its own leader had not moved. The case counts from the founding, and the cause was not found.
+A third run of the first case counted two handovers, on cores that the simulator's tests had filled. Its read also took 9 s, so its own leader had not moved. The case then counted from the founding, after which a busy machine evens out its leaders. It now counts from the read.
 
 **What is left.** A plain `read` that needs longer than its timeout on every disk still fails. In a large cluster, a node may hand over to a replica whose disk crawls too, because some other peer's does not.
