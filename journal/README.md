@@ -72,6 +72,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [241](241-a-restart-keeps-what-a-follower-lacks.md) While disks are short of room, a checkpoint keeps the entries that a follower lacks, so that it needs no transfer after a restart.
 - [216](216-catching-up-in-the-room-that-there-is.md) How a replica gets a new copy of a shard when its disk has no room for two.
 - [217](217-the-places-of-old-entries.md) The places of old entries are archived in the log, so that a node which was long away needs no transfer.
+- [1350](1350-fair-reads.md) Fair reads: memory, small reads, shares, slices and deadlines, each measured by itself.
+- [1351](1351-short-pages.md) A page is short only if its caller allows it, and a disk that crawls is judged by its pace.
 - [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
 
 ## Latency and CPU
@@ -218,496 +220,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1300](1300-test-suites-side-by-side.md) The test suites run side by side, and those that only compute get the time that the others leave.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
 - [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found five defects.
-
-## Independent audits and reviews
-
-- [050](050-audit.md) The first black-box audit, with a client and a checker written from the documents alone.
-- [051](051-audit-of-members-and-pools.md) The audit of membership changes, pools and recovery without a quorum.
-- [052](052-audit-of-security.md) The audit of TLS, access tokens and limits.
-- [053](053-audit-after-the-last-fixes.md) The audit repeated after the security fixes.
-- [054](054-audit-of-narrow-moments.md) The audit of faults that strike at one particular step of an operation.
-- [055](055-review-of-changed-tests.md) The first review of tests that were changed after they failed.
-- [056](056-audit-of-http.md) The audit of the HTTP interface.
-- [057](057-audit-after-streams.md) The audit repeated after streams were added, which found a wrong notice to a pool worker.
-- [232](232-audit-of-pipelines-and-failovers.md) The audit of pipelined sends, copies of a client, quick failovers and full disks.
-- [285](285-audit-of-serving-and-status.md) The audit of serving and status during faults, relays, deaths of workers and turns.
-- [115](115-second-review-of-changed-tests.md) The second review of changed tests.
-- [139](139-third-review-of-changed-tests.md) The third review of changed tests, and an attack on the rule that a cluster bootstraps only once.
-- [185](185-three-fault-tests-restored.md) Three fault tests that had been made easier are restored, and an overloaded node now serves its operator.
-- [186](186-an-event-that-ran-on.md) A test of live readers failed because it assumed where an event ends.
-- [230](230-fourth-review-of-changed-tests.md) The fourth review of changed tests, which made eight checks strict again and closed a hole in TypeScript's pipelined sends.
-- [287](287-fifth-review-of-changed-tests.md) The fifth review of changed tests, which made eight checks strict again and found status calling a stopped shard serving.
-- [233](233-a-paused-leader-and-a-late-commit.md) A paused leader accepts a loan's calls for at most 1 s after its deadline.
-- [450](450-the-promises-checked-again.md) The promises were checked again with seven new kinds of load and fault, which found three more bugs.
-- [615](615-the-third-check.md) The parts of the promises that had no check, and the documents' exceptions, were checked, which found five more bugs.
-- [710](710-the-fourth-check.md) The whole check ran again. Of 128 promises, 91 held, 33 are broken and 4 were not checked. Open: a status behind a balancer gave no report.
-- [530](530-sixth-review-of-changed-tests.md) The sixth review of changed tests, which found two checks that had become weaker, and a reading of the last fixes.
-
-## Bugs
-
-Each of these entries says how one bug showed, what caused it, how it was fixed and which test shows it.
-
-- [430](430-a-copy-from-before-a-node-was-given-up.md) An old disk passed the witnesses of a node that had missed being given up.
-- [431](431-a-worker-that-was-already-back.md) A pool worker that had already reconnected was taken for dead.
-- [380](380-an-open-turn-lost-its-text.md) A turn that stayed open for an hour without a worker lost the text that readers had seen.
-- [381](381-an-adapters-topic-expired.md) The adapters wrote to topics that expired their data.
-- [382](382-the-page-was-told-the-wrong-outcome.md) The browser's module reported a stored message as rejected, and a dropped message or stop as done.
-- [383](383-a-conversation-that-no-server-could-hold.md) One user's messages could exhaust a turns server's memory, or make their conversation unreadable.
-- [384](384-a-stop-that-no-worker-saw.md) A stop did nothing to a parked or postponed turn, and a long answer could block a topic with small messages.
-- [311](311-a-follow-returned-expired-messages.md) A follow that went on returned messages that had expired or been deleted.
-- [310](310-a-change-of-topics-waits-for-every-shard.md) A change of topics was answered before every shard had it, and messages were lost under the old settings.
-- [312](312-a-snapshot-restored-twice.md) A snapshot that was restored twice gave out the same lives again, and running clients were refused for good.
-- [345](345-room-is-counted-when-it-is-promised.md) Calls on full disks spent the room that deletes and merges need.
-- [346](346-a-pinned-log.md) Entries that a replica could not apply kept the log until the disk was full.
-- [347](347-a-move-that-never-ended.md) A move under load copied its shard again and again on a half empty disk.
-- [348](348-a-transfer-waited-with-room.md) A transfer that had not fitted waited 10 s although room had come.
-- [349](349-a-bad-sector-in-a-new-table.md) A bad sector in a table that had just been written stopped the node.
-- [400](400-strangers-took-all-files.md) Strangers on both ports could take all of a node's open files.
-- [401](401-unfinished-https-handshakes.md) Unfinished HTTPS handshakes took memory without a useful bound.
-- [402](402-limits-only-for-each-connection.md) One token multiplied every limit by opening more connections.
-- [403](403-stale-turns.md) A ready set grew without bound with the turns of follows that had ended.
-- [404](404-blocked-log-pipe.md) A log that nobody read froze the node.
-- [405](405-prefetch-took-a-hold.md) Another site's prefetch took a hold.
-- [406](406-expiry-in-milliseconds.md) A token whose expiry was in milliseconds never expired.
-- [407](407-reasons-shown-to-watchers.md) A token that may only watch saw the reasons of failures.
-- [408](408-npx-ran-a-stranger.md) The README's command could run a stranger's package.
-- [432](432-a-death-behind-a-relay.md) A pool worker's death behind a relay was never counted.
-- [433](433-a-slow-worker-s-attempts.md) A living worker's slow reconnects parked its channel.
-- [434](434-isolated-channels-in-the-way.md) Isolated channels kept a pool from lending any other.
-- [560](560-a-message-that-froze-the-fleet.md) A message that blocked its handler froze server after server, and was never parked.
-- [561](561-isolated-turns-stood-still.md) After two crashes and no poison, half of the answers stood still.
-- [562](562-poison-parked-a-bystander.md) Several poison messages parked a harmless job.
-- [563](563-a-verdict-lost-in-a-failover.md) A slow worker's attempt stayed counted if its shard changed leader.
-- [564](564-a-death-in-the-middle-of-a-frame.md) Behind a relay, a worker that died in the middle of a frame cost no attempt.
-- [435](435-a-timely-extend.md) A loan was recalled although its `extend` had come in time.
-- [385](385-turns-deadlocked-at-an-unread-limit.md) At a limit on what is unread, no turn could start, so none could make room.
-- [460](460-a-borrower-passed-every-limit.md) That fix let any client with a loan pass the limits on what is unread without bound.
-- [461](461-cluster-wait-misjudged-a-token.md) `cluster wait` gave up on a good token that one node refused, and not on a bad one beside a frozen node.
-- [462](462-python-3-10-still-skipped-messages.md) On Python 3.10 a signal could still make a blocking hold skip a message.
-- [463](463-the-audit-planted-a-violation-that-was-none.md) The audit could fail by chance, on a planted violation that was none.
-- [464](464-the-attack-on-the-clients-and-turns.md) What an independent attack on the fixes to the clients and to turns tried and found.
-- [360](360-refusals-that-nobody-saw.md) Sends were dropped without a word behind a refusal that nobody had looked at.
-- [361](361-an-interrupted-wait-skipped-a-message.md) A signal made Python's blocking `next` skip a message, and a cancelled wait ended `tail` as if the channel had closed.
-- [362](362-a-refused-detach-ended-the-hold.md) A detach that Python refused on the spot ended the hold in the library only.
-- [363](363-event-loops-that-stopped-the-client.md) A busy default executor, or eager tasks, stopped the Python client for good.
-- [364](364-exceptions-that-escaped-a-pool.md) A Python handler's `StopIteration` hung its pool, and its `CancelledError` counted no attempt.
-- [365](365-offers-that-were-never-answered.md) After a long upload, a Python or TypeScript worker was lent nothing more.
-- [366](366-a-slow-frame-looked-like-a-dead-node.md) A message that took more than 4 s to upload never arrived.
-- [367](367-one-node-shut-a-client-out.md) A new client gave up on a good token because the first node that it asked refused it.
-- [368](368-too-many-attempts-at-once.md) A cluster that fell silent cost each client seven sockets a node.
-- [436](436-an-overrun-that-looked-ordinary.md) After a reconnect, an overrun was reported as a loan's ordinary end.
-- [437](437-a-pledge-that-outlasted-an-index.md) A node that had replaced its index waited for a witness because of a pledge that nothing relied on.
-- [300](300-damage-to-the-last-batch.md) Damage to the last batch passed for a torn write, and lost an acknowledged message.
-- [301](301-bytes-that-imitate-structure.md) A message's body could pass for a log header, and a channel's name for the end of a table.
-- [302](302-older-data-taken-for-damage.md) Formats changed under the same version, and what could not be read was taken for damage.
-- [303](303-set-aside-data-deleted-after-a-salvage.md) A node deleted what it had set aside after a salvage, although that could be the only copy.
-- [304](304-public-data-files.md) Every user of the machine could read the data files.
-- [305](305-a-learner-that-could-not-make-room.md) A learner that needed a second transfer could not make room while a voter was down.
-- [480](480-set-aside-data-beside-one-copy.md) Set-aside data was deleted although only one other node had the data, or none.
-- [481](481-a-new-log-went-missing.md) A kill and then a power cut made a new log look damaged. Also what else was tried against 300 to 304.
-- [313](313-a-late-fail-after-a-skip.md) A late `fail` counted against the message after a skipped one.
-- [570](570-a-late-fail-without-a-round.md) It still did if it named no round.
-- [571](571-a-timely-commit-and-a-paused-leader.md) A leader that was paused refused a loan's commit that had been made in time.
-- [572](572-each-watcher-held-its-own-copy.md) Each watcher of a conversation held its own copy of it, so one user could exhaust a turns server's memory.
-- [573](573-turns-and-their-headroom-again.md) Open: why turns still wait once their headroom above a limit is used up.
-- [574](574-a-test-awaited-a-release-that-was-not-due.md) A test of the Python client timed out on a busy machine, because it awaited a `release` that was not due.
-- [314](314-two-lost-nodes-could-not-be-removed.md) Without healing, two lost nodes that were witnesses for each other could not be removed.
-- [315](315-a-replaced-machine-woke.md) A machine that woke after it was replaced made its replacement discard its data again and again.
-- [320](320-replicas-disagreed-on-a-limit.md) A rebuilt replica acknowledged sends that the other replicas refused.
-- [321](321-many-settings-stalled-every-shard.md) Hundreds of changes of one topic's settings stalled every other topic.
-- [322](322-invisible-leases.md) Leases on names that did not exist filled the disks, and were neither counted nor listed.
-- [323](323-expired-channels-still-counted.md) Long suspensions made expired channels count towards `max_channels` for hours.
-- [324](324-one-stream-filled-the-disks.md) No setting could keep one stream from filling the disks.
-- [409](409-many-subjects-filled-a-shard.md) A few dozen subjects locked new clients out of a shard.
-- [410](410-one-subject-took-all-places.md) One subject could take all room for bodies, live reads, pools or waiting follows.
-- [411](411-frames-that-stalled-a-node.md) A few frames stalled nodes for seconds.
-- [412](412-trace-context-multiplied.md) A trace context multiplied an upload by 364 on each disk.
-- [413](413-listed-readers-each-followed.md) Live readers of listed messages each fetched their own copy.
-- [490](490-large-reads-piled-up.md) Large reads piled up faster than the engine took them.
-- [491](491-slow-readers-were-closed.md) The limit on unread answers closed honest readers.
-- [492](492-one-subject-took-all-connections.md) One subject could take all of a node's connections.
-- [493](493-the-attack-on-the-bounds.md) The attack on the bounds, and two queues that were not counted.
-- [600](600-one-subject-filled-the-disks.md) One subject filled the disks for everybody, in a topic without limits.
-- [601](601-arrays-of-tiny-elements.md) Arrays of tiny elements took 33 times their size, and stalled nodes.
-- [602](602-eras-piled-up.md) Eras piled up. They are now forgotten after a recount.
-- [603](603-a-leased-name-could-not-be-deleted.md) A name that had only a lease could not be deleted.
-- [604](604-large-reads-delayed-others.md) One subject's large reads delayed everybody's reads from disk.
-- [605](605-socket-buffers-were-not-counted.md) The system kept megabytes for each client that did not read.
-- [606](606-the-store-ran-out-of-files.md) Under a low limit on open files, reads could stop a node.
-- [660](660-the-share-refused-a-steady-load.md) A subject's share refused a steady load on a well-filled disk.
-- [661](661-status-hid-the-share.md) Status was healthy while the share refused every send.
-- [662](662-reasons-filled-the-disks.md) The reasons of `fail` filled the disks past the share.
-- [663](663-queued-reads-moved-the-leaders.md) One token's reads made a node hand over all its shards.
-- [664](664-the-attack-on-the-shares.md) The attack on the shares, and the check of the changed tests.
-- [665](665-a-delete-gave-no-share-back.md) With shares, a delete made no room.
-- [330](330-a-drifting-clock.md) One drifting clock ended suspensions early.
-- [331](331-tokens-and-a-wrong-clock.md) One wrong clock refused good tokens.
-- [332](332-no-clock-over-slow-links.md) Over slow links, nodes could not connect or learn the time.
-- [333](333-a-hung-leader-stayed.md) A leader with a hung disk kept its shards for good.
-- [334](334-hanging-reads.md) A leader whose reads hung kept its shards.
-- [335](335-timers-and-slow-majorities.md) A majority with slow links or a slow disk did not serve.
-- [438](438-a-witness-that-returns-too-late.md) Open: why two nodes must wait when the third fails just as one of them returns.
-- [521](521-two-answers-to-a-fail-after-a-delete.md) A `fail` after a delete had two answers.
-- [470](470-the-first-of-two-relays-failed.md) The failure of the first of two relays counted as a worker's death.
-- [471](471-a-deposed-leader-denied-a-new-topic.md) A deposed leader denied a topic whose creation had been answered.
-- [472](472-a-restored-node-passed-for-a-majority.md) A restored node passed for a majority, and the salvage left it waiting.
-- [473](473-the-attack-on-topics-witnesses-and-pools.md) The attack on the fixes to topics, salvage, witnesses and pools, and a late `fail` that still counts.
-- [500](500-the-attack-on-limits-and-clocks.md) A delete ended a lease, connections outlived their tokens under a stopped wall clock, and a lease let an attach past a limit.
-- [510](510-a-busy-host-kept-disks-full.md) A busy host starved the threads that give a full disk its room back.
-- [513](513-the-attack-on-full-disks.md) The attack that found that a flood of new sessions took the room that deletes need.
-- [580](580-set-aside-data-of-unknown-origin.md) Set-aside data was deleted although nothing showed that it was this cluster's.
-- [581](581-a-restored-identity-stayed-public.md) An identity that was restored with a wide mode stayed readable by everybody.
-- [582](582-sessions-took-the-last-room.md) A flood of new sessions took the room that deletes need.
-- [583](583-the-leaders-own-commands.md) Recalls of loans and other entries of the leader's own were not counted against a full disk.
-- [584](584-the-ration-had-no-queue.md) On full disks, the same consumers could be refused again and again.
-- [585](585-a-replica-without-room-on-full-disks.md) While all disks were full, a replica that needed a transfer never got one.
-- [586](586-a-full-node-restarted.md) Commits stopped if a full node restarted just as another failed. With both survivors restarted, that is still open.
-- [587](587-two-waits-for-room.md) Open: a log-only replica's limit stops commits, and a move repeats if its sender cannot keep the log.
-- [588](588-garbage-kept-a-disk-nearly-full.md) Unmerged tables and an unfinished segment kept a disk nearly full after a delete.
-- [511](511-readers-kept-a-delete-out.md) On full disks, readers kept a delete out.
-- [512](512-reads-over-http-without-headroom.md) Reads over HTTP were refused when the disks had room only for deletes.
-- [439](439-a-late-suspension-between-two-clocks.md) A gaining clock lengthened suspensions while the third node was down.
-- [540](540-a-drifting-clock-during-a-leap.md) A drifting clock was followed while all clocks had leapt.
-- [550](550-spans-counted-from-a-time-that-lagged.md) Streams, leases and back-offs ended early when the log's time had lagged.
-- [551](551-a-third-witness-between-two-clocks.md) A drifting wall clock counted as much as a steady one while the third node was down.
-- [552](552-a-leap-took-the-votes-away.md) A drifting clock was followed while other clocks had leapt.
-- [553](553-two-clocks-that-nothing-tells-apart.md) Open: things end late if a node's two clocks drift together while the third node is down. No fix is possible.
-- [554](554-a-runaway-time-passed-on.md) A node whose two clocks had run away passed its time to a peer that restarted.
-- [555](555-serving-between-two-clocks-after-a-reboot.md) Two nodes that rebooted with clocks some seconds apart never served. Larger differences are open.
-- [680](680-a-jump-renewed-a-lease-for-an-hour.md) A jump of both clocks of a leader renewed a lease for an hour.
-- [681](681-slow-links-hid-a-clock-that-lost.md) Over slow links, a clock that had lost time ended suspensions early.
-- [682](682-three-ways-round-the-check-of-the-time.md) A short jump, a restart beside a drifting node and a late seal each made things end early.
-- [683](683-what-slow-links-cannot-tell.md) Open: over slow links, times can be out by as much as a link's delay. No fix is possible.
-- [684](684-the-attack-on-the-fixes-to-clocks.md) What else was tried against the fixes to clocks, and whether their tests stayed as strict.
-- [440](440-what-the-fixes-cost.md) What the fixes cost in speed, as far as that has been measured.
-- [441](441-a-deposed-leader-took-a-holder-back.md) A deposed leader told a displaced holder that its token was still good.
-- [610](610-two-runs-without-a-verdict.md) Two faults of the check gave no verdict, and fault tests could miss a node's crash.
-- [611](611-round-trips-of-two-seconds.md) Open: round trips of two seconds stop shards.
-- [612](612-a-reboot-with-a-wrong-clock.md) Open: two nodes that reboot while the third is down wait for their clocks to agree.
-- [613](613-inspect-hides-the-holder.md) After a handover, `inspect` said that nobody held a channel.
-- [620](620-a-stop-just-before-the-parking.md) A stop that came just before the parking left the conversation parked.
-- [621](621-a-handler-let-go-of-its-loan.md) A pool handler that let go of its loan while it raised got its message again without end, and no attempt was counted.
-- [622](622-a-page-s-large-message-and-cut-receipt.md) A page could not send a large message over a slow link, and took a receipt that was cut short for a refusal.
-- [623](623-adapters-in-a-topic-with-other-settings.md) The adapters gave partial data after a topic's history had been shortened, and failed in a topic with small messages.
-- [624](624-a-silent-handler-s-output-expired.md) A turn whose handler was silent for longer than the output topic's `idle` was started again for ever.
-- [614](614-sends-fill-a-log-only-replica.md) Sends that were under way when a node died used up the room of log-only replicas. See 690.
-- [690](690-room-for-log-only-replicas.md) Log-only replicas get the reserve, and sends leave some of it for calls. Open: a burst that does not fit stops its own shard.
-- [691](691-the-limit-of-log-only-replicas.md) Open: without its limit in memory, a log-only replica would still stop at the end of its disk.
-- [625](625-a-deeply-nested-task.md) One deeply nested A2A task made itself and its owner's list unreadable.
-- [626](626-a-skipped-turn-stayed-queued.md) A turn that was skipped before it had started stayed queued, and kept its conversation busy.
-- [627](627-a-deposed-leader-refused-a-ttl.md) A deposed leader refused a ttl by an `idle` that had been made longer.
-- [628](628-the-search-for-siblings.md) What else was tried against the fixes to clients, turns and HTTP.
-- [630](630-each-open-repeated-every-acquittal.md) One frame of `Open`s made a node log gigabytes.
-- [631](631-a-woken-server-took-its-freeze-back.md) A server that woke from a freeze took its own verdict back.
-- [632](632-living-servers-taken-for-frozen.md) Living servers were taken for frozen.
-- [633](633-the-attack-on-verdicts-loans-and-watchers.md) What else was tried against verdicts, loans and watchers, and whether their tests stayed as strict.
-- [634](634-a-fail-refused-after-a-parking.md) After a parked message was skipped, a lease could not fail the next.
-- [635](635-a-second-late-commit-excused-the-first.md) A paused leader accepted a late commit if another was pipelined behind it.
-- [640](640-a-cut-parked-a-turn.md) A cut during a last attempt parked the turn for good.
-- [641](641-an-open-left-before-the-freeze-was-noticed.md) A server that woke to a new leader took its freeze back.
-- [642](642-a-stale-verdict-outlasted-a-resume.md) A death that `resume` had cleared was taken back from later ones.
-- [643](643-a-late-answer-silenced-a-server.md) A Python server whose `extend` was answered late was taken for frozen, for good.
-- [644](644-each-late-extend-searched-the-verdicts.md) Each of a flood of refused `extend`s searched all verdicts, and logged an acquittal.
-- [645](645-a-bystander-shares-a-third-death.md) Open: with too few servers, a harmless turn shares a third death with a poison message.
-- [646](646-a-second-attack-on-verdicts.md) What else was tried against freezes, isolation and relays' reports, and whether their tests stayed as strict.
-- [590](590-a-slow-disk-and-a-death-under-load.md) Under load, a death beside a slow disk stopped shards.
-- [591](591-a-fix-whose-test-had-a-lull.md) The test of late witnesses passed without its fix.
-- [592](592-status-over-very-slow-links.md) Over very slow links, status named no shard or no cause.
-- [593](593-a-hung-disk-was-called-full.md) Status called a hung disk full.
-- [594](594-stopped-shards-that-no-metric-counted.md) Stopped shards that no metric counted.
-- [595](595-an-excuse-for-a-witness-that-fell-silent-first.md) A node that heard no witness excused the one that fell silent first.
-- [596](596-seeds-and-scripts-that-were-wrong.md) Seeds and scripts whose failures were not the broker's.
-- [740](740-relays-only-through-the-balancer.md) A client sought relays only through a load balancer. One that has no other way still depends on chance.
-- [741](741-a-machine-that-missed-a-restore.md) A machine that missed a restore made the restored nodes discard their disks.
-- [597](597-the-storm-test-on-a-starved-machine.md) The test of a storm of handshakes fails on a starved machine.
-- [1301](1301-two-cases-on-a-busy-machine.md) Why `heavy-frame` and `unread-answers` failed on a busy machine.
-- [616](616-a-vanished-worker.md) A worker whose machine vanished cost no attempt, until 752.
-- [650](650-a-released-loan-went-on-delivering.md) A Python handler that released its loan in an `except` block was given the next message, and its commit passed over the failed one.
-- [651](651-a-handler-detached-and-then-raised.md) A pool handler that detached and then raised counted no attempt.
-- [652](652-a-stop-relied-on-a-living-worker.md) A stop just before a postponed turn's suspension was lost if the worker then died.
-- [653](653-a-conversation-lost-its-start.md) After a topic's `history` had been shortened, part of a conversation passed for the whole.
-- [654](654-a-skipped-turn-changed-its-end.md) A skipped turn that was shown as failed became stopped or interrupted.
-- [655](655-watchers-of-many-tiny-turns.md) Each watcher's snapshot copied every finished turn.
-- [656](656-attacks-on-the-fixes-to-turns.md) What else was tried against the fixes in 572 and 620 to 628.
-- [670](670-filler-that-kept-a-disk-slow.md) The filler for slow disks could halve a disk's bandwidth, and lengthened the file with every sync.
-- [671](671-an-operator-behind-a-fleet.md) On full disks, an operator without a token of their own waited for a session behind a whole fleet.
-- [672](672-changes-of-topics-took-the-last-room.md) Changes of topics took the last room.
-- [673](673-the-attack-on-slow-and-full-disks.md) What else was tried against 580 to 597, and two checks that had become too loose.
-- [674](674-slow-links-twice-in-a-row.md) Open: a leader whose links become very slow just after all links were is replaced too late.
-- [725](725-a-commit-after-a-release.md) A handler's commit after its release passed over the message that it had given back.
-- [726](726-a-second-reading-of-changed-tests.md) Whether changed tests and checkers are as strict as before. Some are not quite.
-- [720](720-a-paused-lease-missed-an-abandonment.md) A paused lease that had committed the last message was told late that its channel was abandoned.
-- [721](721-a-log-that-the-leader-has-reclaimed.md) A log-only replica could begin at an entry that its leader had reclaimed.
-- [722](722-a-review-of-late-repairs.md) What else was tried against the fixes from 630 to 690.
-- [723](723-witnesses-replaced-too-soon.md) A change of witnesses just after a start could end without a mark from after it.
-- [711](711-a-slow-holder-passed-for-a-stuck-cluster.md) The check of promises took its own slow holder for a stuck cluster.
-- [750](750-a-report-behind-two-relays.md) Behind two relays, a death in a frame needed a token that had expired.
-- [751](751-a-parking-that-ended-by-itself.md) A channel was shown as parked, and then ran again with no operator.
-- [752](752-a-vanished-worker.md) TCP's acknowledgments tell a vanished machine from a blocked process.
-- [753](753-a-distant-relay-s-silence.md) A distant relay's silence was taken for a worker's freeze.
-- [754](754-what-isolation-cannot-do.md) Open: why no rule fixes the three known issues of isolation.
-- [755](755-a-holder-ended-a-parking.md) A holder's `resume` set a parked message loose.
-- [756](756-damage-to-a-dead-copy.md) A seed waited for damage to be found in a copy that nobody reads.
-- [760](760-a-skip-during-a-stop.md) A turn that was skipped during its stop, or just before its start, did not stay failed.
-- [761](761-a-late-stop-resumed-the-next-turn.md) A stop that was held up cleared the next turn's attempts, or ended its suspension.
-- [762](762-an-outage-passed-for-a-writer-s-silence.md) Readers of a resumable stream closed a living writer's answer after an outage of the brokers.
-- [763](763-a-start-was-rounded-up.md) In Python, a read since a time left out a message that was sent just after it.
-- [712](712-status-through-a-slow-balancer.md) Behind a slow load balancer, status said that no node answers.
-- [770](770-topics-and-moves-ran-a-full-node-out-of-space.md) Changes and deletions of topics, and moves, ran a full node out of space.
-- [771](771-a-fast-subject-was-refused.md) A fast subject was refused on a disk that got no fuller.
-- [772](772-a-slow-filler-hides-behind-a-busy-subject.md) Open: a subject that fills the disks over days is refused after a busy honest one.
-- [730](730-the-fifth-check.md) The fifth check of the promises, with an exact model, real losses of power and the rows about scale.
-- [731](731-the-sixth-check.md) The sixth check of the promises. The exact model is now a case, and a plain freeze was taken for a cut.
-- [800](800-backlogs-starved-reads.md) A connection's backlogs starved its own reads.
-- [801](801-reads-held-up-a-failover.md) Clients' reads held up a failover.
-- [802](802-tiny-messages-were-never-copied.md) A shard of tiny messages was never copied from a cold disk.
-- [803](803-repeated-pulls-filled-a-link.md) Repeated pulls filled a narrow link.
-- [804](804-a-long-read-passed-for-a-hang.md) A long read passed for a hung disk.
-- [805](805-a-stop-cut-http-requests.md) A node that stopped left HTTP requests without an answer.
-- [806](806-an-offset-was-ignored.md) The command line ignored a time's offset.
-- [764](764-an-old-backlog-used-up-the-headroom.md) Turns could not work off a backlog from before its limit. Open: their own records can still use the headroom up.
-- [765](765-a-stalled-reader-held-back-its-feed.md) A new live reader waited while its feed went through a stalled reader's backlog.
-- [766](766-a-session-s-tail-passed-for-the-whole.md) A Claude session that expired while in use came back as only its tail.
-- [767](767-an-ok-stop-left-its-conversation-paused.md) A stop or an interruption was ok although an outage had kept it from resuming its conversation.
-- [790](790-a-shorter-history-kept-old-messages.md) After `history` was shortened, far older messages stayed. Open: their bytes count towards a limit for a while.
-- [791](791-a-status-outgrew-a-frame.md) With many topics and shards, a status outgrew a frame and could not be read.
-- [792](792-limits-on-many-topics-stopped-a-cluster.md) The counts for limits on many topics stopped a cluster with very many shards.
-- [793](793-reclaiming-hid-a-full-disk.md) A long step of reclaiming kept a node from noticing that its disk was nearly full.
-- [794](794-checkpoints-starved-sweeps.md) On a slow disk, checkpoints kept recounts and the sweeps of pools from ever ending.
-- [807](807-a-stop-ended-an-event-source.md) That fix made an EventSource give up at a stopping node.
-- [780](780-a-salvage-that-left-a-survivor-waiting.md) A salvage gave a survivor a removed witness, or counted on one that its witnesses had forgotten.
-- [781](781-a-replaced-machine-was-restarted.md) A supervisor restarted a replaced machine until its successor was down, which then lost its copy.
-- [782](782-too-few-copies-looked-healthy.md) After a salvage, status called shards with one copy healthy.
-- [783](783-a-paced-rebuild-after-a-salvage.md) After a salvage, `--move-rate` held back the rebuilding of lost copies.
-- [784](784-a-button-with-an-old-handler.md) The console's skip button kept the message and the group that it was first drawn for.
-- [785](785-the-file-won-over-the-environment.md) `insecure = true` in the file won over `RUNNEL_INSECURE=false`.
-- [821](821-an-attack-on-probes-and-parking.md) An attack on probes and parking: a short cut parked a turn, and a busy shard hid a vanished machine.
-- [810](810-a-new-group-s-channels-were-not-found.md) A new group's unread channels were missing from its listings, and on full disks from its pools.
-- [811](811-a-new-group-escaped-a-suspension.md) A new group escaped an operator's suspension of the whole channel.
-- [812](812-a-raised-limit-still-refused.md) A raised limit still refused sends by its old value.
-- [813](813-a-skip-dropped-an-untried-message.md) After a commit of a parked message, a `skip` dropped the next one.
-- [823](823-an-attack-on-paused-reads-and-stops.md) An attack on paused reads, stops and shared feeds, which found three regressions.
-- [786](786-a-disk-from-before-growth.md) A disk from before its cluster grew served stale answers, and was never rebuilt.
-- [822](822-an-attack-on-missed-restores.md) An attack on the fix for a missed restore: the undone description still spread, and a frozen machine was not stopped.
-- [820](820-an-attack-on-forgotten-eras.md) An attack on forgotten eras: nothing was lost, but a slow listing left out living channels.
-- [808](808-a-crawling-disk-kept-its-shards.md) A disk that crawled kept its shards.
-- [809](809-a-slow-listing-missed-channels.md) A slow listing left out living channels.
-- [757](757-a-short-cut-parked-a-turn.md) A short cut parked a healthy turn.
-- [758](758-only-the-first-loans-were-probed.md) Only the first loans' workers were probed.
-- [814](814-paused-reads-all-ended-late.md) Paused reads all ended together, and too late.
-- [825](825-an-attack-on-stops-and-adapters.md) An attack on stops and adapters: a flood starved a stop, and an expired session's id was refused.
-- [824](824-an-attack-on-split-stamps-and-sweeps.md) An attack on split stamps and sweeps: doubt about the time undid a split, and limits on many topics came late.
-- [840](840-a-flood-starved-a-stop.md) A stop never got in while other records kept coming.
-- [841](841-an-expired-session-s-id-was-refused.md) A new Claude session under an expired session's id was refused.
-- [842](842-a-stop-during-a-suspension.md) A stop during an operator's suspension was ok, but left its conversation parked.
-- [843](843-a-skipped-start-stayed-running.md) A started turn stayed running after all its records had been skipped.
-- [830](830-a-restore-forks-the-history.md) A machine that missed a restore could still delete restored topics and disks. Nodes now compare their histories first.
-- [826](826-an-attack-on-the-operator-s-tools.md) An attack on the operator's tools: a salvage trusted an old disk, and a successor was marked as replaced.
-- [827](827-an-attack-on-new-groups-and-mended-reads.md) An attack on new groups, limits and mended reads: replicas agreed, but pages and listings on slow disks did not end.
-- [831](831-status-beside-a-frozen-node.md) Through a load balancer, status called a living node unreachable while another was frozen.
-- [828](828-an-attack-on-bounded-stops-and-wakes.md) An attack on bounded stops and wakes, which found two regressions and three loops that a flood starves.
-- [844](844-a-note-lets-a-tail-pass.md) After a batch without a message, an expired Claude session's rest loaded as the whole.
-- [845](845-racing-stops-end-too-few-turns.md) Four stops that raced were all ok, but ended fewer turns.
-- [846](846-a-flood-starves-a-send.md) A send to a conversation waited while other records kept coming.
-- [847](847-a-flood-starves-a-start.md) No turn started while other records kept coming.
-- [848](848-a-flood-starves-a-stop-after-a-skip.md) After an operator's skip, a stop waited while other records kept coming.
-- [849](849-readers-cannot-end-a-skipped-turn.md) Open: a skipped turn stays running if its readers cannot send.
-- [860](860-a-split-refused-a-read-since-a-time.md) After a stamp was split, a read since a time was refused although it would have missed nothing.
-- [861](861-doubt-undid-a-split.md) Doubt about the time undid a split, and an old doubt was added again.
-- [862](862-limits-take-turns-too-slowly.md) Open: with limits on many topics and very many shards, a limit is passed by more than two seconds' births.
-- [815](815-pages-on-slow-disks-again.md) A page on slow disks moves leaderships.
-- [816](816-a-busy-listing-never-ended.md) A listing on busy disks never ended.
-- [817](817-expiries-before-a-handover-were-not-counted.md) Expiries just before a handover were not counted.
-- [818](818-a-summary-without-eras.md) A forged summary could make a transfer's receiver panic.
-- [870](870-a-salvage-trusted-a-waiting-node.md) A salvage counted a rolled-back node's vote, and did not name shards that had lost messages.
-- [871](871-a-successor-was-marked-as-replaced.md) A stale name put the file `replaced` on the successor, so that file is gone again.
-- [872](872-a-removed-lone-disk-served.md) A disk from when its node was alone served after that node had been removed.
-- [873](873-cluster-wait-on-a-small-cluster.md) `cluster wait` ends well on one or two nodes, which cannot spare one.
-- [850](850-a-lone-disk-that-nobody-reaches.md) Open: a disk from when its node was alone serves if no member is within reach.
-- [852](852-a-needed-node-cut-http-requests.md) A single node that stopped left HTTP requests without an answer.
-- [853](853-a-commit-left-a-long-back-off.md) A holder's commit left the 10-minute back-off on later messages.
-- [854](854-remainders-of-late-fixes.md) Open: what some late fixes left, each with its test.
-- [832](832-an-attack-on-exact-splits-and-slow-pages.md) An attack on exact splits and slow pages found that pages on one slow disk fail without a handover.
-- [834](834-an-attack-on-racing-stops-and-loads.md) An attack on racing stops and loads, which found two bugs and gave two remainders their tests.
-- [835](835-a-distant-stop-ends-no-turn.md) A distant stop was ok, but ended no turn, while short turns followed one another.
-- [836](836-two-sessions-under-one-key.md) An expired Claude session's rest was stored in a new session under its key.
-- [837](837-racing-stops-after-a-skip.md) After a skip of a postponed turn, stops that raced in a flood ended too few turns.
-- [838](838-a-late-load-refuses-a-new-session.md) A `load` that ended late made a Claude store refuse a new session.
-- [874](874-a-salvage-deleted-good-copies.md) A salvage after a loss of power deleted good copies.
-- [875](875-the-restored-side-stopped.md) After a salvage and a restore, the restored nodes stopped.
-- [833](833-an-attack-on-the-salvage-of-waiting-nodes.md) An attack on the salvage of waiting nodes, which found that it deletes good copies.
-- [829](829-an-attack-on-forked-histories.md) An attack on forked histories: tolerated faults passed, but a second restore stopped the restored nodes.
-- [855](855-an-attack-on-stops-under-http-load.md) An attack on stops under HTTP load found no regression.
-- [819](819-a-stop-left-before-the-election.md) A stopping node ended before its successor was elected.
-- [880](880-a-salvage-preferred-a-waiting-copy.md) A salvage preferred a waiting node's copy.
-- [881](881-a-lone-disk-forgot-its-removal.md) A lone old disk forgot its removal.
-- [900](900-a-salvage-doubts-waiting-disks.md) A salvage trusted a rolled-back survivor. Its shards are now named and begin a new generation, with all their copies.
-- [901](901-a-salvage-vouches-again.md) A salvage left a shard without a leader, since it no longer vouched for a forgotten survivor.
-- [902](902-the-seat-went-to-a-waiting-node.md) A salvage put the control group on a waiting node, although another served.
-- [903](903-a-second-salvage-gave-node-ids-again.md) A second salvage could give out node ids again.
-- [904](904-a-vouch-chooses-a-branch.md) A newer backup that was restored after a snapshot lost to the machine that missed it.
-- [905](905-a-lost-log-hid-a-missed-restore.md) A machine that missed a restore and lost its log deleted a restored topic.
-- [906](906-a-restore-was-forgotten.md) A restore was forgotten after 512 starts. Now only starts of several nodes at once count.
-- [907](907-a-lone-disk-asks-its-second-node.md) A rolled-back lone disk served beside a cluster that had grown only to two.
-- [908](908-the-restore-of-a-single-node.md) Open: machines that missed the restore of a single node are not recognised. The restored disk is no longer deleted.
-- [909](909-a-replaced-machine-calls-itself.md) A replaced machine took its place back while its successor was down.
-- [910](910-cluster-wait-refuses-a-small-cluster.md) `cluster wait` ended with status 0 although no node could be spared.
-- [876](876-an-attack-on-the-last-fixes.md) An attack on the last fixes, which found two ways in which a salvage loses data.
-- [877](877-a-newer-backup-after-a-restore.md) Open: after a snapshot and then a newer backup are restored, the restored nodes stop.
-- [878](878-a-salvage-deletes-forgotten-copies.md) A salvage deletes the good copies of nodes that a witness has forgotten.
-- [879](879-a-salvage-prefers-a-forgotten-copy.md) A salvage prefers a forgotten node's old disk to another waiting node's copy.
-- [882](882-an-attack-on-ties-removals-and-freezes.md) An attack on a salvage's ties, a lone disk's removal and doubtful freezes.
-- [883](883-a-freeze-passes-for-a-cut.md) A plain freeze sometimes passes for a cut, so a poison turn is parked late.
-- [759](759-a-prompt-acknowledgment-was-missed.md) A prompt acknowledgment was missed, so a freeze passed for a cut.
-- [732](732-the-check-after-the-last-fixes.md) The check after the last fixes, with one run and one seed that failed.
-- [930](930-a-subscriber-missed-lost-events.md) An A2A subscriber was not told that a shorter history had taken its events.
-- [931](931-writers-that-lose-races.md) A writer of turns requires only what its record depends on, so that no flood starves it.
-- [932](932-a-problem-event-had-no-id.md) An `EventSource` could forget its offset, because a lone `problem` event had no id.
-- [891](891-a-stray-file-passed-for-damage.md) A stray file among the index's tables made every restored node set its index aside.
-- [945](945-every-shard-logged-the-topics-at-once.md) Every shard logged the topics at once, which ran a full node out of space.
-- [946](946-a-damaged-leader-kept-a-log-only-replica-from-helping.md) A damaged leader kept a log-only replica from bringing its successor up to date.
-- [947](947-nodes-that-stopped-together-counted-on-each-other.md) Nodes that stopped together counted on each other, and left HTTP appends unanswered.
-- [948](948-long-pages-hid-a-read-that-hung.md) Long pages hid a read that hung.
-- [949](949-a-slow-page-is-judged-by-its-age.md) A slow page was judged by its age, and one of over 7 s still moved leaderships.
-- [1350](1350-fair-reads.md) Fair reads: memory, small reads, shares, slices and deadlines, each measured by itself.
-- [1351](1351-short-pages.md) A page is short only if its caller allows it, and a disk that crawls is judged by its pace.
-- [892](892-a-command-with-an-effect-ended-as-refused.md) A command that had had an effect ended as refused.
-- [893](893-a-probe-passed-a-node-without-witnesses.md) A probe passed a node that confirmed no writes.
-- [894](894-a-json-log-ended-in-plain-text.md) A JSON log ended in plain text.
-- [895](895-an-empty-stream-seq-was-no-guard.md) An empty `Stream-Seq` was no guard.
-- [896](896-a-wrong-clock-dated-a-run.md) A clock that was once wrong stopped a restored node.
-- [897](897-four-mutants-survived.md) Four mutants survived, because later fixes had blunted their tests.
-- [916](916-a-second-fail-blamed-the-next-message.md) A second `fail` blamed the message after a parked one that was committed.
-- [917](917-a-suspension-went-with-the-last-group.md) An operator's suspension ended when the topic's last group was removed.
-- [918](918-a-message-was-dated-before-its-send.md) A message's time could be a millisecond before its send.
-- [919](919-changes-outran-a-recount.md) Changes of a topic outran its recount, and eras piled up without bound.
-- [915](915-doubt-ended-before-the-seal.md) Doubt that ended before an entry was sealed let a message leave early after a split.
-- [920](920-a-shorter-history-was-answered-early.md) A shorter `history` was answered while far older messages could still be read.
-- [960](960-a-stalled-log-counted-as-absence.md) A stalled log counted as a holder's absence.
-- [961](961-an-old-offer-displaced-a-holder.md) An old offer displaced a holder that had been away for 0.2 s.
-- [962](962-rising-names-kept-a-sweep-from-ending.md) Rising names kept a sweep from ending, and starved a channel.
-- [963](963-short-lived-workers-starved-a-channel.md) Short-lived workers were lent the same channels every time.
-- [964](964-a-new-pool-lent-the-newest-first.md) A new pool lent the newest channels first. Its order is still only an estimate.
-- [965](965-readers-waited-in-a-deleted-topic.md) Readers that awaited a creation waited in a deleted topic.
-- [966](966-short-lived-workers-starved-a-shard.md) Short-lived workers served the same shards every time.
-- [967](967-untaken-loans-lost-their-turn.md) Loans that a library had borrowed ahead lost their turn when the worker left.
-- [968](968-many-pools-starved-a-channel.md) With over 64 pools in rotation, the same channel of each got every loan. Open: pools whose queues overflow.
-- [1010](1010-a-closing-client-cost-a-turn.md) A borrow that was answered while its client closed lost its place.
-- [1011](1011-short-lived-workers-starved-a-far-node.md) Short-lived workers with room for several loans served only near nodes.
-- [950](950-a-relay-hid-a-vanished-worker.md) A relay hid a vanished worker.
-- [956](956-a-full-socket-hid-a-vanished-worker.md) A full socket hid a vanished worker from its relay.
-- [955](955-the-first-shards-took-every-turn.md) The first shards took every turn at the topics, so that changes were not answered.
-- [954](954-every-checkpoint-wrote-all-topics.md) Every checkpoint wrote all topics for each shard, which stopped a whole cluster.
-- [890](890-the-seventh-check.md) The seventh check of the promises: a stall costs a holder its channel, and write load makes times early.
-- [980](980-a-late-lease-displaced-a-holder.md) A library's lease displaced a holder that it had not seen.
-- [981](981-a-stop-was-spent-on-a-stopped-turn.md) A stop without an `id` was spent on a turn that had been stopped already.
-- [982](982-a-hold-lapsed-during-a-read.md) A hold over HTTP lapsed while its holder was slowly reading a large message.
-- [983](983-a-fork-passed-for-a-lost-session-s-rest.md) A fork of a compacted Claude session was refused under a deleted session's id.
-- [990](990-readings-of-the-clock-waited-behind-entries.md) Readings of the clock waited behind entries, so load made messages' times early.
-- [991](991-a-longer-history-kept-old-messages.md) A longer history kept a message for 1.5 times itself.
-- [992](992-a-new-group-hid-the-age.md) A new group hid the age of the oldest unread message.
-- [1020](1020-an-append-undid-a-load.md) An append that ended after a Claude store's load undid it, and a new session was refused.
-- [1021](1021-a-new-store-kept-a-tail.md) After a restart, the rest of a gone Claude session loaded as the whole.
-- [1022](1022-a-refused-session-was-continued.md) What a refused Claude session left was taken for the latest session.
-- [1023](1023-a-nested-reply-spoiled-a-task.md) A deeply nested A2A reply made its task and its owner's list unreadable.
-- [1024](1024-a-deletion-failed-a-read.md) A deletion made a read of turns fail with `NOT_HELD`.
-- [1025](1025-an-unparked-turn-passed-for-skipped.md) Ending a parking made a stopped turn pass for skipped.
-- [1026](1026-a-long-outage-ended-a-stream.md) A long outage ended a resumable stream whose writer was alive.
-- [970](970-a-boot-without-volumes-condemned-them.md) A boot without their volumes condemned two intact disks.
-- [971](971-a-damaged-only-copy-was-never-copied.md) One damaged message kept a shard's only copy from being copied.
-- [972](972-one-vouch-was-not-enough.md) One vouch did not release a node that had excused a witness.
-- [973](973-an-old-copy-passed-for-a-restore.md) A copy from before its node was given up passed for a restore.
-- [974](974-an-empty-witness-blocked-restarts.md) Beside an emptied node that waited for a leader, no other node could restart.
-- [975](975-status-offered-a-vouch-for-an-empty-disk.md) Status offered a vouch for a node that had booted without its volume.
-- [976](976-a-damaged-voter-of-two.md) Copying a damaged only copy stopped its shard.
-- [977](977-records-on-a-temporary-folder.md) Records on a temporary empty folder hid a rollback.
-- [1000](1000-the-eighth-check.md) The eighth check of the promises: a death just after growth stops every shard, and three tests were wrong.
-- [1100](1100-the-ninth-check.md) The ninth check of the promises: a hung disk beside a slow one stops shards, and a freeze over slow links took 15 s.
-- [1200](1200-the-tenth-check.md) The tenth check of the promises: no message was lost, four runs failed, and one open case does not judge its bug.
-- [951](951-a-file-in-set-aside-stopped-a-node.md) A plain file in `set-aside/` stopped its node.
-- [952](952-a-relay-gave-up-before-the-leader.md) A relay closed a vanished worker's connection before the leader could count an attempt.
-- [953](953-a-drained-node-cut-its-requests.md) A drained node cut its HTTP requests when all nodes stopped.
-- [898](898-a-salvage-ignored-a-right-clock.md) A salvage ignored its node's right clock, and lives went back.
-- [899](899-json-lost-a-refusal.md) `send --lines --json` did not print its refusal.
-- [921](921-a-late-split-left-doomed-messages.md) A late split left messages that then went at the next change of groups.
-- [1030](1030-a-lone-disk-overtook-its-cluster.md) A restored single node that had restarted passed for current.
-- [1031](1031-a-salvaged-lone-disk-served.md) A disk that a salvage had left alone served although it had heard of a second node.
-- [1032](1032-damage-deleted-irreplaceable-data.md) Damage got the older data of an irreplaceable disk deleted.
-- [1033](1033-a-snapshot-that-nobody-remembered.md) Old machines were let in after the restore of a removed node's snapshot.
-- [1034](1034-a-newer-backup-without-a-vouch.md) One machine stopped a newer backup that had needed no vouch. Two still do.
-- [1035](1035-an-idle-caller-hid-a-node-from-itself.md) An idle connection made a rightful machine stop as replaced.
-- [1036](1036-a-restored-single-node-grew-again.md) A restored single node that had grown again let in the machines of its first growth.
-- [1037](1037-old-machines-that-reach-one-node.md) Old machines that reach only a restored first node go on serving.
-- [1038](1038-idle-callers-filled-every-place.md) Many idle connections still made a rightful machine stop as replaced.
-- [1040](1040-a-leader-deposed-its-successor.md) A leader deposed its own successor, which cut HTTP requests when all nodes stopped.
-- [1041](1041-the-only-witness-of-two-joiners.md) The first node was the only witness of both joiners, so its death stopped every shard.
-- [1050](1050-a-page-stopped-a-stopped-turn.md) A page's stop named a turn that had been stopped already.
-- [1051](1051-a-refused-run-s-notes-still-loaded.md) A refused Claude run's notes still loaded, after a long answer or a kill.
-- [1052](1052-a-refused-session-was-listed.md) The Claude store's `list_sessions` named a refused session.
-- [1053](1053-a-fork-s-import-was-refused.md) The import of a compacted Claude session's fork was refused.
-- [1054](1054-rests-that-look-like-beginnings.md) Two rests of a Claude session passed for beginnings.
-- [1170](1170-a-cancel-erased-rounds.md) An A2A cancel erased the rounds that other replicas had run.
-- [1171](1171-an-outage-left-a-hole-in-a-session.md) An outage left a hole in a Claude session.
-- [1172](1172-a-subscriber-hung-at-an-earlier-replica.md) An A2A subscriber hung at a replica that had run an earlier round.
-- [1173](1173-an-outage-left-a-task-working.md) A long outage left an A2A task working for ever.
-- [1174](1174-a-cancel-dropped-stored-events.md) An A2A cancel dropped artifacts that subscribers had been shown.
-- [1175](1175-an-expired-task-came-back-in-part.md) A running A2A task that had expired came back in part.
-- [1176](1176-a-late-token-left-a-task-working.md) A late token left an A2A task working for ever.
-- [1177](1177-a-task-at-its-limit-hung-subscribers.md) An A2A task at its topic's limit hung its subscribers.
-- [1178](1178-a-subagent-s-last-batch-was-never-written.md) A Claude subagent's last batch was never written after an outage.
-- [1179](1179-an-outage-at-the-start-of-a-round.md) An outage at the start of a round failed an A2A task, until entry 1374.
-- [1055](1055-no-room-to-settle-a-parked-turn.md) A limit on unread messages leaves no room to settle a parked turn. One form is open.
-- [993](993-an-empty-disk-ignored-late-beats.md) An empty disk ignored its leaders over slow links.
-- [994](994-a-leap-within-widened-bounds.md) A leap just outside bounds which a pause had widened was followed. One that a gaining monotonic clock hides still is.
-- [1042](1042-messages-that-had-gone-still-counted.md) Messages that a shorter history had taken still counted towards `max_unread_bytes`.
-- [1070](1070-a-lone-disk-ignored-high-ids.md) A lone old disk ignored members with high ids, and the news of its removal.
-- [1072](1072-a-second-growth-took-the-first-name.md) A restored single node gave its second growth the first one's name.
-- [1074](1074-a-lone-backup-waited-for-an-emptied-node.md) A single node's backup and an emptied second node wait for each other. A fix was undone.
-- [1073](1073-a-sound-disk-stayed-irreplaceable.md) A sound disk that had crashed as it grew could never be repaired on a tight disk.
-- [1071](1071-a-crash-hid-a-salvage.md) A crash of the restored node during a salvage hid the restore.
-- [1075](1075-a-vouched-backup-yields-to-a-snapshot.md) A snapshot's machine stops a newer backup that was vouched for.
-- [1076](1076-a-snapshots-own-disk-returns.md) A snapshot's original disk was not recognised as having missed the restore.
-- [1043](1043-measuring-kept-old-messages.md) Measuring a split kept old messages readable.
-- [1044](1044-changes-of-history-wait-for-the-last.md) Changes of `history` waited for the last of them.
-- [1061](1061-tombstones-for-what-a-learner-had.md) An only voter sent tombstones for messages that a learner had intact.
-- [1062](1062-an-old-tombstone-refused-a-read-since-now.md) An old tombstone refused a read since now.
-- [1110](1110-old-damage-refused-a-read-since.md) A damaged message refused a read since a later time.
-- [1111](1111-damage-in-a-cluster-of-two.md) Damage can stop a shard of a cluster of two, or keep the cluster from rest. It is open.
-- [1112](1112-a-full-learner-was-replaced.md) A learner without room was replaced, although it had the last intact copy of a message.
-- [1113](1113-a-full-learner-held-up-an-empty-one.md) A learner without room kept an empty one from getting a copy. It is partly open.
-- [1114](1114-a-failed-read-became-a-tombstone.md) A learner stored a tombstone because one read of its own message had failed.
-- [978](978-a-waiting-empty-disk-confirmed-writes.md) An empty disk that waited for its witnesses confirmed writes, and its volume's return hid a rollback.
-- [979](979-slowly-returned-volumes.md) Volumes that return after a slow reboot left nodes waiting.
-- [1120](1120-a-returned-volume-revived-an-excuse.md) A returned volume let a rolled-back disk use an excuse that had ended.
-- [1121](1121-a-flood-hid-a-node-from-itself.md) A flood of idle connections made a rightful machine stop as replaced.
-- [1140](1140-untaken-loans-were-recalled.md) Untaken loans were recalled, and the same channels lost their turn in every round. It is open.
-- [1160](1160-a-cut-link-kept-a-topic-full.md) A cut link kept an empty topic full.
-- [1161](1161-advice-emptied-the-only-good-copy.md) A node's last words told the operator to empty the only good copy.
-- [1162](1162-status-hid-that-a-folder-was-empty.md) Status offered a vouch, and did not say that the node's folder was empty.
-- [1163](1163-a-removed-node-joined-again.md) A removed node that had never served joined again. It is open for a member with an emptied disk.
-- [1101](1101-a-hung-disk-beside-a-slow-one.md) A leader whose disk hung found no successor beside a slow disk.
-- [1102](1102-a-freeze-over-slow-links.md) A freeze over slow links sometimes kept a send waiting for over 10 s, through needless elections and elections that could not be won.
-- [1130](1130-the-audit-of-relays-on-starved-cores.md) Starving the audit's own clients gives both symptoms of its one failure with relays, and starving the nodes gives neither.
-- [1180](1180-a-narrower-token-reset-an-attach.md) A retried attach under a narrower token gave the position 0-0.
-- [1181](1181-bodies-were-stored-undecoded.md) Two kinds of HTTP body were stored undecoded.
-- [1182](1182-a-huge-deadline-panicked.md) A huge deadline made a command panic.
-- [1183](1183-a-refused-salvage-hid-waiting-nodes.md) A refused salvage hid the nodes that were waiting.
-- [1184](1184-a-backup-was-copied-over-a-folder.md) The guide let a backup be copied over newer files.
-- [1185](1185-watchers-of-a-closed-conversation-spun.md) Watchers of a closed conversation looped without waiting.
-- [1122](1122-an-empty-folder-counted-a-damaged-replica.md) An empty folder counted a damaged replica, and condemned the only good copy.
-- [1131](1131-a-needless-handover-between-slow-disks.md) Slow disks, which used to serve, stopped shards for 15 s and more.
-- [1150](1150-a-second-split-was-not-measured.md) A change of `history` during a pass left a split unmeasured.
-- [1141](1141-settling-took-a-stops-room.md) The settling of a later turn took the room of a parked turn's stop.
-- [1190](1190-a-restart-ended-a-quarantine.md) One node's restart ended its clock's quarantine.
-- [1191](1191-a-stopped-turn-is-parked-again.md) A stopped turn that is parked a second time stays parked. It is open.
-- [1192](1192-damage-after-a-move-is-aimed-back.md) A damaged node exits instead of rebuilding, after a move is aimed back. It is open.
-- [1153](1153-a-watcher-of-a-closed-conversation-missed-its-parking.md) A watcher of a closed conversation missed its parking.
-- [1154](1154-a-carry-panicked-the-parser-of-durations.md) A carry made the parser of durations panic.
-- [1151](1151-measuring-held-up-other-topics.md) Measuring one long channel held up other topics.
-- [1152](1152-a-changing-history-waits-for-other-topics.md) A `history` that keeps changing waits for other topics' passes. It is open.
-- [1186](1186-an-old-batch-hid-a-subagents-messages.md) An old failed batch hid a Claude subagent's later messages.
-- [1201](1201-thirty-thousand-fresh-seeds.md) Ten of 30,000 fresh seeds failed, and ten of 621 mutants needed attention.
-- [1202](1202-a-flood-of-arrays-moves-leaders.md) A flood of arrays still moves leaders now and then.
-- [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
-- [1341](1341-an-answer-that-says-unknown.md) A retried attach without a position ends as unknown.
 - [1305](1305-tests-of-assumptions.md) Twenty-three known issues became assumptions, and their tests must pass.

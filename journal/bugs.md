@@ -323,7 +323,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [946](946-a-damaged-leader-kept-a-log-only-replica-from-helping.md) A damaged leader kept a log-only replica from bringing its successor up to date.
 - [947](947-nodes-that-stopped-together-counted-on-each-other.md) Nodes that stopped together counted on each other, and left HTTP appends unanswered.
 - [948](948-long-pages-hid-a-read-that-hung.md) Long pages hid a read that hung.
-- [949](949-a-slow-page-is-judged-by-its-age.md) Open: a slow page is judged by its age, and one of over 7 s still moves leaderships.
+- [949](949-a-slow-page-is-judged-by-its-age.md) A slow page was judged by its age, and one of over 7 s still moved leaderships.
 - [892](892-a-command-with-an-effect-ended-as-refused.md) A command that had had an effect ended as refused.
 - [893](893-a-probe-passed-a-node-without-witnesses.md) A probe passed a node that confirmed no writes.
 - [894](894-a-json-log-ended-in-plain-text.md) A JSON log ended in plain text.
