@@ -32,11 +32,14 @@ def grant(action, topic, **scope):
 # Each just misses the channel.
 NEAR_MISSES = {
     "useless": lambda topic, name: credentials.NOTHING,
-    "longer prefix": lambda topic, name: [grant("admin", topic, prefix=name + "0")],
-    "other prefix": lambda topic, name: [grant("admin", topic, prefix=name[1:])],
+    "longer prefix": lambda topic, name: [
+        grant("admin", topic, starts_with=name + "0"),
+        grant("admin", topic, prefix=name + "/"),
+    ],
+    "other prefix": lambda topic, name: [grant("admin", topic, starts_with=name[1:])],
     "other channel": lambda topic, name: [grant("admin", topic, channel=name[:-1])],
     "other topic": lambda topic, name: [grant("admin", topic[:-1]), grant("admin", topic + "0")],
-    "crossed": lambda topic, name: [grant("admin", GUESTS, prefix=name), grant("admin", topic, prefix="guest/")],
+    "crossed": lambda topic, name: [grant("admin", GUESTS, starts_with=name), grant("admin", topic, prefix="guest/")],
     "send only": lambda topic, name: [grant("send", "*")],
     "consume only": lambda topic, name: [grant("consume", "*")],
 }
