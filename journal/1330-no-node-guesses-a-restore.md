@@ -27,6 +27,8 @@ different stories leave the same bytes. The nodes lacked a fact, and only the op
 - **A salvage cannot list an epoch that only its lost nodes knew,** as when the first node to take an order dies, and the operator salvages again without it. So a node also stops for an epoch that has removed it, unless each has removed the other.
 - **A disk without replicas may change its identity on a peer's word.** An empty node may hear from an old machine first. To stop it for good would let that machine cost the new cluster a node.
 - **The HTTP server's own client gets its node's id.** It is told of the nodes in `--join`, and would have ended for good if an old machine had answered first.
+  Taking the id once was not enough. An empty node without `--cluster` may take the old cluster's id first, and a request in that time left streams answering `WRONG_CLUSTER` until a restart, as a process test showed.
+  The console's client had only the id of `--cluster`. Both are now made again when the node's id changes.
 
 **Running alone.** [850](850-a-lone-disk-that-nobody-reaches.md) rejected a vouch for every single node, since each crash would need an operator. `--alone` avoids that, and lives in the command line, which a rolled-back disk does not take with it. A node with the flag admits
 nobody, or one command line would again mean both a single node and a grown cluster. This removed the search for a later description before each start, and the threads that marked and unmarked a disk as it grew.

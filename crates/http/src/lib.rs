@@ -129,7 +129,7 @@ fn routes(config: Arc<Config>, roster: Arc<Roster>) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
     let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(roster)));
-    let api = console::api(console::Lookouts::new(config.client.clone()))
+    let api = console::api(console::Lookouts::new(config.client.clone(), config.vitals.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());
     Router::new()

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use runnel_client::{Builder, Channel, Client, Cluster, Failure, ShardId};
+use runnel_node::Vitals;
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -38,6 +39,7 @@ const UNWATCHED: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Lookouts {
     builder: Arc<Builder>,
+    vitals: Arc<Vitals>,
     present: Arc<Mutex<Option<Arc<Lookout>>>>,
 }
 
@@ -57,9 +59,10 @@ pub struct Picture {
 }
 
 impl Lookouts {
-    pub fn new(builder: Builder) -> Lookouts {
+    pub fn new(builder: Builder, vitals: Arc<Vitals>) -> Lookouts {
         Lookouts {
             builder: Arc::new(builder.name("console").deadline(CALL_PATIENCE)),
+            vitals,
             present: Arc::default(),
         }
     }
@@ -70,22 +73,24 @@ impl Lookouts {
             *lookout.visited_at.lock() = Instant::now();
             return Ok(lookout.clone());
         }
+        let cluster_id = self.vitals.cluster_id();
         let lookout = Arc::new(Lookout {
-            client: Builder::clone(&self.builder).build().map_err(Failure::Refused)?,
+            client: Builder::clone(&self.builder).cluster_id(cluster_id).build().map_err(Failure::Refused)?,
             recent: Recent::default(),
             lagging: Mutex::default(),
             pace: Pace::default(),
             visited_at: Mutex::new(Instant::now()),
             picture: watch::Sender::default(),
         });
-        tokio::spawn(self.clone().keep(lookout.clone()));
+        tokio::spawn(self.clone().keep(lookout.clone(), cluster_id));
         Ok(present.insert(lookout).clone())
     }
 
-    async fn keep(self, lookout: Arc<Lookout>) {
+    async fn keep(self, lookout: Arc<Lookout>, cluster_id: Option<u64>) {
         let search = tokio::spawn(look_for_lagging(lookout.clone()));
         let mut history = History::default();
-        while lookout.unvisited() < LINGER {
+        // An empty node may first hear of a cluster that a restore has replaced. The next visit then makes another lookout.
+        while lookout.unvisited() < LINGER && self.vitals.cluster_id() == cluster_id {
             let (began, mut pause) = (Instant::now(), ROUND);
             if let Ok(cluster) = lookout.client.ready().await {
                 pause = period(&cluster);

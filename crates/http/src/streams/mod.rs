@@ -24,7 +24,7 @@ mod trace;
 mod turns;
 mod write;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
@@ -32,6 +32,7 @@ use axum::http::{Method, StatusCode, header};
 use axum::middleware::{from_fn_with_state, map_request, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
+use parking_lot::Mutex;
 use runnel_client::{Client, Failure};
 
 use crate::{Config, Problem};
@@ -46,7 +47,8 @@ const METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 /// What all requests share.
 pub struct Streams {
     config: Arc<Config>,
-    client: OnceLock<Result<Client, Failure>>,
+    /// With the id that the node's cluster had when the client was made.
+    client: Mutex<Option<(Option<u64>, Client)>>,
     tokens: caller::Tokens,
     bodies: body::Bodies,
     feeds: Arc<live::Feeds>,
@@ -54,26 +56,31 @@ pub struct Streams {
 }
 
 impl Streams {
-    /// It is made for the first request, so a node that gets none has no connections for it.
-    fn client(&self) -> Result<&Client, Problem> {
+    /// It is made for the first request, so a node that gets none has no connections for it. It is made again when the
+    /// node's cluster changes, since an empty node may first hear of one that a restore has replaced.
+    fn client(&self) -> Result<Client, Problem> {
         if self.config.token_keys.is_some() && self.config.tls.is_none() {
             return Err(Problem::unavailable(
                 "with tokens, streams need --tls, for they are served with the rights of the node's certificate",
             ));
         }
+        let (mut present, cluster_id) = (self.client.lock(), self.config.vitals.cluster_id());
+        if let Some((_, client)) = present.as_ref().filter(|(id, _)| *id == cluster_id) {
+            return Ok(client.clone());
+        }
         // One user's refused request must not fail another's, and an overloaded node must answer 503 at once.
-        let builder = || self.config.client.clone().name("http").independent_sends();
+        let builder = self.config.client.clone().name("http").independent_sends();
         // The other servers that it knows may be machines that a restore has replaced.
-        let build =
-            || builder().cluster_id(self.config.vitals.cluster_id()).build().map_err(Failure::Refused);
-        self.client.get_or_init(build).as_ref().map_err(|failure| failure.clone().into())
+        let client = builder.cluster_id(cluster_id).build().map_err(Failure::Refused)?;
+        *present = Some((cluster_id, client.clone()));
+        Ok(client)
     }
 }
 
 pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
     let streams = Streams {
         config: config.clone(),
-        client: OnceLock::new(),
+        client: Mutex::default(),
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),
         feeds: Arc::default(),

@@ -22,7 +22,7 @@ const PAGE_BYTES: u32 = 128 << 10;
 pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Read)?;
     let offset = Offset::parse(asked.parameter("offset")?)?;
-    let client = streams.client()?;
+    let client = &streams.client()?;
     let read = gather(client, &channel, offset.follow());
     let (chunk, body) = streams.reads.in_turn(asked, client, &channel, read).await?;
     Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(&asked.headers, body) })

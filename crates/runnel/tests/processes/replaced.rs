@@ -302,6 +302,35 @@ async fn an_empty_node_that_has_heard_of_the_old_cluster_first_goes_over_to_the_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn streams_and_the_console_follow_their_empty_node_from_the_old_cluster_to_the_restored_one() {
+    let (mut cluster, plan) = leave_an_old_machine_beside_an_empty_one().await;
+    let http = free_addresses(1).unwrap()[0];
+    let _empty = Running::start(cluster.command(C).arg(format!("--http={http}")));
+    let old = cluster.description().await.id;
+    until_in_cluster(&cluster, C, &format!("{old:016x}")).await;
+    // The first request of each kind makes its client, whatever the answer is.
+    let routes = ["POST /v1/topics/default/chat", "GET /api/channel?topic=default&name=chat"];
+    let headers = [("content-type", "text/plain"), ("runnel-console", "1")];
+    let ask = |route| web::request(http, route, &headers, "hello");
+    for route in routes {
+        drop(ask(route));
+    }
+
+    cluster.start_node(A).unwrap();
+    until_in_cluster(&cluster, C, &plan).await;
+    until_superseded(&mut cluster, &[B]).await;
+    disk::wipe(&cluster.folder(B)).unwrap();
+    let (archive, address) = (cluster.root().join("archive"), cluster.address(B).to_string());
+    restore_node(&archive, &plan, &address, &cluster.folder(B)).await.ok();
+    cluster.start_node(B).unwrap();
+    [A, B].into_iter().for_each(|node| cluster.vouch(node));
+    cluster.client().await.send("other", "the restored cluster serves").await.unwrap();
+    for route in routes {
+        until(route, async || ask(route).is_ok_and(|answer| answer.status < 300)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_given_its_clusters_id_joins_founds_and_starts_no_other() {
     let (mut cluster, plan) = leave_an_old_machine_beside_an_empty_one().await;
     let join = format!("--join={}", cluster.servers());

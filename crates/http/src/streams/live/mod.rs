@@ -127,7 +127,7 @@ pub async fn open(
     offset: Offset,
     live: &Live,
 ) -> Result<(Step, Reader), Problem> {
-    let (feeds, client) = (Arc::clone(&streams.feeds), streams.client()?);
+    let (feeds, client) = (Arc::clone(&streams.feeds), &streams.client()?);
     let open = Reader::open(feeds, client.clone(), channel.clone(), offset, live.awaits_creation);
     streams.reads.in_turn(asked, client, channel, open).await
 }
