@@ -28,3 +28,14 @@ messages. That takes no second disaster: kill the nodes under load, back up, and
 Both refuse some readers who could have gone on: those that had read the last entry of a lone copy.
 
 **What is left.** A bare position, which an application keeps for itself, has no generation. And a shard that a salvage only doubts keeps its replicas and elects a leader as usual, so its uncommitted entries are not moved.
+
+**That does skip messages,** and one rolled-back disk is enough. A leader logs a message and dies. Its two followers give that position to another, which is read. One of them is then lost, and the other rolled back. The old leader has the longer log,
+wins the first election, and commits its message in the old generation. The reader gets 200 and never sees it. `a_doubted_shard_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_read` shows it with five processes, as an expected failure.
+
+| Option | Why it was not built |
+|---|---|
+| Each replica appends `Redate` when it raises its term, as a salvage's source does | Several replicas would write different entries in one term, with no leader. |
+| The first leader appends `Redate` after its first entry | That first entry begins the generation, and may be committed alone. If the leader dies then, its successor cannot tell which entries had been in doubt. The two would have to be one entry, which changes the path of every election. |
+| Salvage a doubted shard from one copy | After a loss of power all survivors wait, so this would delete sound copies of every shard. |
+
+The second is the one to build. It is neither small nor plainly safe, so this is a [known issue](../docs/known-issues.md).

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use runnel_bench::cluster::disk;
 use runnel_bench::cluster::streams::{Event, Events, Route};
 use runnel_client::{Code, NodeId, ShardId, Token};
 use rustix::process::Signal;
@@ -237,6 +238,54 @@ async fn a_salvage_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_
     diverged.cluster.start_node(diverged.deposed).unwrap();
     disasters::salvage(&diverged.cluster, &diverged.cluster.others(diverged.deposed)).await;
     diverged.assert_reader_is_told().await;
+}
+
+/// A known issue: a shard that keeps its majority elects a leader as usual, which redates nothing.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reader has skipped a message")]
+async fn a_doubted_shard_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_read() {
+    let (mut cluster, _) = watched_cluster(5);
+    let (client, description) = (cluster.client().await, cluster.description().await);
+    let shard = description.shard(ShardId(1)).unwrap();
+    let name = names_in(&client, ShardId(1), "default", "chat").next().unwrap();
+    let deposed = cluster.leader(ShardId(1)).await;
+    let followers = Vec::from_iter(shard.node_ids().filter(|&node| node != deposed));
+    let rolled_back = followers[0];
+    let chat = Chat(cluster.http(rolled_back).unwrap(), name);
+    let shared = chat.post("[1]");
+    client.inspect(&chat.1).await.unwrap();
+    followers.iter().for_each(|&node| cluster.pause(node).unwrap());
+    let unconfirmed = client.with_deadline(QUIET).send(&chat.1, r#""uncommitted""#);
+    until("the leader has it", async || cluster.find_in_log(deposed, b"uncommitted").is_some()).await;
+    cluster.kill_all();
+    // The client must have given up, or it would send the message again.
+    unconfirmed.await.unwrap_err();
+    let copy = disasters::copy_folder(&cluster, rolled_back);
+
+    let successors = Vec::from_iter(cluster.nodes().filter(|&node| node != deposed));
+    successors.iter().for_each(|&node| cluster.start_node(node).unwrap());
+    successors.iter().for_each(|&node| cluster.vouch(node));
+    until("the successors serve", async || chat.is_served()).await;
+    let read = chat.post("[2]");
+    assert_eq!(chat.get(200, "").body, "[1,2]");
+    cluster.kill_all();
+
+    disk::copy(&copy, &cluster.folder(rolled_back)).unwrap();
+    for node in [deposed, rolled_back] {
+        cluster.start_node(node).unwrap();
+        cluster.until_waiting(node).await;
+    }
+    let lost = Vec::from_iter(successors.into_iter().filter(|&node| node != rolled_back));
+    disasters::salvage(&cluster, &lost).await;
+    until("the channel is served", async || chat.is_served()).await;
+    let shard = client.describe().await.unwrap().shard(ShardId(1)).unwrap().clone();
+    assert!(shard.doubted_version > 0 && shard.salvaged_version == 0, "{shard:?}");
+    chat.post("[3]");
+    assert_eq!(chat.get(200, &format!("offset={shared}")).body, r#"["uncommitted",3]"#);
+    let answer = web::request(chat.0, &format!("GET /v1/topics/default/{}?offset={read}", chat.1), &[], "");
+    let answer = answer.unwrap();
+    assert_ne!((answer.status, answer.body.as_str()), (200, "[3]"), "the reader has skipped a message");
+    chat.assert_void(&read);
 }
 
 #[tokio::test(flavor = "multi_thread")]
