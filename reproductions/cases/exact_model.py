@@ -4,7 +4,7 @@
 # closure, producers, orders, headers, large bodies, odd names, reads of the last N, listings and counts of what is unread.
 # SEED, NODES, CHANNELS, SECONDS_OF_FAULTS, GAP, FAULTS and KEEP are as they are there. FAULTS=none is the control.
 # With PLANT=1 another client makes calls behind the model's back, and the run must fail.
-import asyncio, collections, contextlib, copy, logging, math, os, random, shutil, signal, time, zlib
+import asyncio, collections, contextlib, copy, dataclasses, logging, math, os, random, shutil, signal, time, zlib
 
 import runnel
 from callers import BALANCER, client_at, start_balancer
@@ -180,6 +180,16 @@ def digest(body, headers):
     return zlib.crc32(repr(tuple(headers)).encode(), zlib.crc32(body))
 
 
+async def follow_to_the_end(lease: runnel.Lease, timeout: float) -> runnel.Followed:
+    """A follow may stop short, as before a damaged message, and then says that there is more."""
+    page = await lease.follow(timeout=timeout)
+    messages = list(page.messages)
+    while page.messages and page.next_after != page.end:
+        page = await lease.follow(page.next_after, round=page.held.round, timeout=timeout)
+        messages += page.messages
+    return dataclasses.replace(page, messages=messages)
+
+
 class Channel:
     def __init__(self, topic, name):
         self.topic, self.name, self.random = topic, name, random.Random(f"{SEED}{topic}{name}")
@@ -311,7 +321,7 @@ class Channel:
         elif kind == "commit" and seq:
             await self.call(kind, (group, seq), lambda t: lease.commit(Position(life, seq), timeout=t), holder=holder)
         elif kind in ("take", "fail"):
-            answer = await self.call("take", (group,), lambda t: lease.follow(timeout=t), self.page, holder)
+            answer = await self.call("take", (group,), lambda t: follow_to_the_end(lease, t), self.page, holder)
             if answer and kind == "fail":
                 reason = draw.choice(["", "x", "why " * 20])
                 await self.call(kind, (group, reason), lambda t: lease.fail(reason, round=answer.held.round, timeout=t), pause_of, holder)
