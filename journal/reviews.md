@@ -21,5 +21,5 @@
 - [615](615-the-third-check.md) The parts of the promises that had no check, and the documents' exceptions, were checked, which found five more bugs.
 - [710](710-the-fourth-check.md) The whole check ran again. Of 128 promises, 91 held, 33 are broken and 4 were not checked. Open: a status behind a balancer gave no report.
 - [530](530-sixth-review-of-changed-tests.md) The sixth review of changed tests, which found two checks that had become weaker, and a reading of the last fixes.
-- [1395](1395-breaking-the-restore.md) A restore under load loses and skips nothing, but the id of an undone closure passes.
+- [1395](1395-breaking-the-restore.md) A restore under load lost and skipped nothing. Four nodes can wait for each other.
 - [1396](1396-a-review-by-reading.md) A review found a message cut in two, a crash in a listing, a needless handover and four weakened checks.
