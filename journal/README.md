@@ -93,6 +93,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [140](140-waking-cores-that-the-host-has-taken.md) Why the p99 rises when the host takes cores away, and seven remedies that did not help.
 - [151](151-what-a-null-pointer-cost.md) What an unused optional field cost on the path of every send.
 - [226](226-a-crowd-that-resumes-at-once.md) Suspensions that end together resume at a pace that the cluster shares, because the consumers are the bottleneck.
+- [1393](1393-what-the-new-structure-costs.md) The new structure and fair reads cost no CPU, but a quarter more memory.
 - [1392](1392-the-changelog-up-to-4c8de10f.md) Every change that users could notice up to `4c8de10f`.
 - [1391](1391-every-figure-up-to-4c8de10f.md) Every measured figure up to `4c8de10f`, with the plots.
 
