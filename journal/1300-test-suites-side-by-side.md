@@ -48,3 +48,8 @@ the simulator's session would get half of two cores.
 - **A faster build for the simulator.** It already has `opt-level = 2`, and its profile is flat: allocation has 12%, and no function of ours has more than 1.2%. Its 41 minutes of
   CPU are 80 s on 32 cores, beside a test of 290 s. A second build would cost more than it could save.
 - **Shorter sleeps.** What is left waits for the product's own timers. A shorter checkpoint interval, or a sweep split among clusters, would change a fault test.
+
+## On a quiet machine
+
+A fresh clone of `fdba3980` took 7:03 on 30 cores, of which the build took 2:29 and `power` the other 4:33. The same machine had needed 37 minutes at `4c8de10f`.
+That run found one race that earlier ones had missed: two browser tests started the chat example at once, and both made its virtual environment. `examples/chat/run` now takes a lock.
