@@ -1,0 +1,105 @@
+//! The threads that write checkpoints, compact the index, measure the disk's room, scrub and reclaim.
+
+use std::io;
+use std::thread::Scope;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use runnel_core::storage::{Done, Job};
+use runnel_store::{Error, Store};
+
+use super::{Worker, spawn};
+
+/// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
+/// Then it is mostly there to notice that something else has filled the disk.
+const RESTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// The scrub checks about 1 MiB at a time. It also looks for garbage, so it must keep up with a node
+/// that writes; on one that does not, it would be most of what the node costs.
+const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
+/// The scrub takes its shorter pause only once the log has grown by this much. A step looks at over 4,000 entries of
+/// the index, which is about as many as this much log can have changed.
+const SCRUB_AFTER_BYTES: u64 = 512 << 10;
+
+/// End the long rests of the background threads.
+#[derive(Clone)]
+pub(super) struct Bells([Sender<()>; 3]);
+
+impl Bells {
+    pub fn ring(&self) {
+        self.0.iter().for_each(|bell| _ = bell.try_send(()));
+    }
+}
+
+/// The threads end when this is dropped.
+pub(super) struct Maintenance {
+    writes: Sender<Job>,
+    /// Never sent on. The background threads notice that it has gone.
+    _running: Sender<()>,
+    bells: Bells,
+}
+
+impl Maintenance {
+    pub fn start<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        worker: Worker<impl Fn(Result<Done, Error>) + Clone + Send + 'scope>,
+    ) -> io::Result<Maintenance> {
+        let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
+        let ((for_compact, compact_bell), (for_tidy, tidy_bell)) = (bounded(1), bounded(1));
+        let (for_room, room_bell) = bounded(1);
+        let has_reclaimed = for_room.clone();
+        let bells = Bells([for_compact, for_tidy, for_room]);
+
+        let (saver, has_saved) = (worker.clone(), bells.clone());
+        let save = move |job| {
+            saver.run(job);
+            has_saved.ring();
+        };
+        spawn(scope, "checkpoint", move || to_write.into_iter().for_each(save))?;
+        let (compactor, stop) = (worker.clone(), stopped.clone());
+        let compact = move || compactor.step(|store, _| store.compact());
+        spawn(scope, "compact", move || repeat(&stop, &compact_bell, compact))?;
+        let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
+        let (gauge, stop) = (worker.clone(), stopped.clone());
+        let report_room = move || gauge.step(|store, done| store.room(done).map(|()| false));
+        // The broker must know its room before it takes a backlog.
+        report_room();
+        spawn(scope, "room", move || repeat(&stop, &room_bell, report_room))?;
+        let tidy = move || {
+            let is_writing = worker.store.log_bytes() >= logged + SCRUB_AFTER_BYTES;
+            if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {
+                worker.step(Store::scrub);
+                (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());
+            }
+            let has_work = worker.step(Store::reclaim);
+            if has_work {
+                _ = has_reclaimed.try_send(());
+            }
+            has_work
+        };
+        spawn(scope, "tidy", move || repeat(&stopped, &tidy_bell, tidy))?;
+        Ok(Maintenance { writes, _running: running, bells })
+    }
+
+    pub fn bells(&self) -> Bells {
+        self.bells.clone()
+    }
+
+    pub fn run(&self, job: Job) {
+        self.writes.send(job).expect("the disk's threads outlive this");
+    }
+}
+
+/// `bell` rings after every write, and ends a long rest.
+fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() -> bool) {
+    loop {
+        let (has_work, has_rung) = (step(), bell.try_recv().is_ok());
+        let rested = match (has_work, has_rung) {
+            (true, _) => stopped.recv_timeout(Duration::ZERO),
+            (false, true) => stopped.recv_timeout(RESTS.0),
+            (false, false) => bell.recv_timeout(RESTS.1),
+        };
+        if rested == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The threads that may block on the disk, so that the engine never does.
+//!
+//! Each kind of work has its own, so that a sync never waits for a read, nor a read for a checkpoint,
+//! nor a checkpoint for a compaction. They all end when [`Disk`] is dropped.
+//!
+//! None of them has a lowered priority. A full disk gets its room back only by compacting and tidying, which a busy
+//! host would then starve, and an unprivileged thread cannot raise its priority again.
+
+mod log;
+mod maintenance;
+mod readers;
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::{Builder, Scope};
+use std::time::Duration;
+
+use runnel_core::read_queue::Ticket;
+use runnel_core::storage::{Done, Job};
+use runnel_store::{Error, LogBuffer, LogWriter, Store};
+
+use self::log::LogThread;
+use self::maintenance::Maintenance;
+use self::readers::Readers;
+use crate::log_queue::LogQueue;
+
+pub struct Disk {
+    log: LogThread,
+    readers: Readers,
+    maintenance: Maintenance,
+}
+
+impl Disk {
+    /// `synced` gets the result of each sync and how long it took, and `report` every other, on the thread that had it.
+    pub fn start<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        store: &Arc<Store>,
+        buffer: LogBuffer,
+        writer: LogWriter,
+        report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
+        synced: impl Fn(Result<Done, Error>, Duration) + Send + 'scope,
+    ) -> io::Result<Disk> {
+        // If a thread can't be started, dropping these ends those before it.
+        let worker = Worker { store: Arc::clone(store), report };
+        let readers = Readers::start(scope, &worker)?;
+        let maintenance = Maintenance::start(scope, worker)?;
+        let log = LogThread::start(scope, buffer, writer, maintenance.bells(), synced)?;
+        Ok(Disk { log, readers, maintenance })
+    }
+
+    pub fn log(&self) -> &LogQueue {
+        &self.log.queue
+    }
+
+    /// A job without a ticket is the node's own. A failover can depend on one, so it waits for no client's.
+    pub fn run(&self, job: Job, ticket: Option<Ticket>) {
+        match job {
+            Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => self.maintenance.run(job),
+            _ => self.readers.run(job, ticket),
+        }
+    }
+
+    /// For how long the oldest read or listing that is running has run. Its time in a queue does not count.
+    pub fn longest_read(&self) -> Duration {
+        self.readers.longest_read()
+    }
+
+    /// Starts this turn's lookups and reads, on fewer threads if another turn will come `soon`.
+    pub fn wake(&self, soon: bool) {
+        self.readers.wake(soon);
+    }
+}
+
+fn spawn<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    work: impl FnOnce() + Send + 'scope,
+) -> io::Result<()> {
+    // A node that had lost a thread would still look alive to its peers. This is not a panic
+    // hook, because the store catches the index's panics on damaged files, and recovers.
+    let work = || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::abort());
+    Builder::new().name(name.into()).spawn_scoped(scope, work).map(drop)
+}
+
+#[derive(Clone)]
+struct Worker<R> {
+    store: Arc<Store>,
+    report: R,
+}
+
+impl<R: Fn(Result<Done, Error>)> Worker<R> {
+    fn run(&self, job: Job) {
+        self.step(|store, done| store.run(job, done).map(|()| false));
+    }
+
+    /// Does one piece of work, reports what came of it, and says whether more is waiting.
+    fn step(&self, work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>) -> bool {
+        let mut news = Vec::new();
+        let result = work(&self.store, &mut news);
+        news.into_iter().map(Ok).for_each(&self.report);
+        result.unwrap_or_else(|error| {
+            (self.report)(Err(error));
+            false
+        })
+    }
+}
