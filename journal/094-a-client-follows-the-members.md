@@ -25,4 +25,4 @@ A client that is away while every address that it knows goes out of use is lost,
 A name that always leads to some member, given as a server, covers that.
 
 The rules are in [protocol.md](../docs/protocol.md#when-members-change), and the cases in
-[`members.rs`](../crates/client/tests/machine/members.rs).
+[`members.rs`](../crates/client-core/tests/machine/members.rs).

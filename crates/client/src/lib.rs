@@ -44,15 +44,11 @@
 
 #![deny(missing_docs)]
 
-mod channel;
 pub mod diagnosis;
-mod message;
-mod outcome;
-mod pool;
-pub mod protocol;
 mod runtime;
 
 pub use bytes::Bytes;
+pub use runnel_client_core as protocol;
 pub use runnel_proto::wire::node_status::State as NodeState;
 pub use runnel_proto::wire::replica_status::Role as ReplicaRole;
 pub use runnel_proto::wire::{
@@ -68,11 +64,10 @@ pub use runnel_proto::{
 };
 pub use runnel_tls::{Error as TlsError, Tls};
 
-pub use channel::Channel;
-pub use message::{Held, HoldEvent, Message, Page, Start};
-pub use outcome::{Failure, Outcome, Reply};
-pub use pool::{Lent, Pool};
-pub use protocol::{Location, Stats};
+#[doc(inline)]
+pub use protocol::{
+    Channel, Failure, Held, HoldEvent, Lent, Location, Message, Outcome, Page, Pool, Reply, Start, Stats,
+};
 pub use runtime::{
     Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report, Survey, Worker,
     node_status, vouch,

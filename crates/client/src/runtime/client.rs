@@ -25,11 +25,10 @@ use super::pending::{CLUSTER, Check, DONE, FOLLOWED, Finish, PAUSED, Pending};
 use super::pool::Worker;
 use super::provider::Provider;
 use super::shared::Shared;
-use crate::channel::Channel;
-use crate::message::{Page, Start};
-use crate::outcome::Reply;
-use crate::pool::Pool;
-use crate::protocol::{Access, Config, Location, Machine, Operation, Secret, Stats, Suspension};
+use crate::protocol::{
+    Access, Channel, Config, Location, Machine, Operation, Page, Pool, Reply, Secret, Start, Stats,
+    Suspension,
+};
 
 /// Long enough to sit out several elections.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(10);

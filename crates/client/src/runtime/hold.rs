@@ -12,8 +12,7 @@ use runnel_proto::{Code, Error, Position, Token};
 use super::clock::{Patience, now};
 use super::handle::Handle;
 use super::pending::{DONE, Finish, PAUSED, Pending};
-use crate::message::{Held, HoldEvent, Message};
-use crate::protocol::{HoldId, HoldOperation, Suspension};
+use crate::protocol::{Held, HoldEvent, HoldId, HoldOperation, Message, Suspension};
 
 /// The calls that only a channel's holder can make. Dropping it detaches the channel.
 ///

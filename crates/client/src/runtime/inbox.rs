@@ -11,10 +11,7 @@ use super::handle::Handle;
 use super::hold::Holder;
 use super::pool::Loan;
 use super::waiters::{Entry, Tagged};
-use crate::message::{Held, HoldEvent, Message};
-use crate::outcome::{Outcome, Reply};
-use crate::pool::Lent;
-use crate::protocol::{Ending, HoldId};
+use crate::protocol::{Ending, Held, HoldEvent, HoldId, Lent, Message, Outcome, Reply};
 
 /// What an [`Inbox`] gives, beside the tag.
 #[derive(Debug)]

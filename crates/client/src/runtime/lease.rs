@@ -6,8 +6,7 @@ use runnel_proto::{Position, Token};
 use super::clock::Patience;
 use super::handle::Handle;
 use super::pending::{DONE, FOLLOWED, Finish, PAUSED, Pending};
-use crate::channel::Channel;
-use crate::protocol::{HoldOperation, LeaseOperation, Operation, Suspension};
+use crate::protocol::{Channel, HoldOperation, LeaseOperation, Operation, Suspension};
 
 /// The calls of a [lease](crate::Client::lease). Each renews it. Dropping this changes nothing.
 ///

@@ -7,9 +7,7 @@ use runnel_proto::wire::ChannelInfo;
 use super::clock::Patience;
 use super::handle::Handle;
 use super::pending::{CLUSTER, Finish, Pending};
-use crate::channel::keep_invalid;
-use crate::outcome::{Outcome, Reply};
-use crate::protocol::Operation;
+use crate::protocol::{Operation, Outcome, Reply, keep_invalid};
 
 const PAGE: Finish<(Vec<ChannelInfo>, Bytes)> =
     Finish::Reply(

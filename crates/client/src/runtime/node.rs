@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::client::{Builder, Client};
 use super::stream::{Stream, closed_by_node};
-use crate::outcome::{Failure, Outcome};
+use crate::protocol::{Failure, Outcome};
 
 /// How much room each read is given.
 const READ_BYTES: usize = 16 << 10;

@@ -12,9 +12,7 @@ use super::clock::Patience;
 use super::handle::Handle;
 use super::shared::State;
 use super::waiters::Tagged;
-use crate::message::Held;
-use crate::outcome::{Failure, Outcome, Reply};
-use crate::protocol::{CallId, Ending, HoldId, Operation};
+use crate::protocol::{CallId, Ending, Failure, Held, HoldId, Operation, Outcome, Reply};
 
 /// Turns an ok answer into what the method promised.
 pub(super) enum Finish<T> {

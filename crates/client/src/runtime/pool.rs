@@ -11,10 +11,7 @@ use super::clock::{Patience, now};
 use super::handle::Handle;
 use super::hold::Holder;
 use super::pending::Pending;
-use crate::channel::Channel;
-use crate::message::{HoldEvent, Message};
-use crate::pool::Lent;
-use crate::protocol::{HoldId, MemberId};
+use crate::protocol::{Channel, HoldEvent, HoldId, Lent, MemberId, Message};
 
 /// A member of a pool, which is lent channels that have unread messages and no holder. Dropping it leaves
 /// the pool; the loans that it has given out go on.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::client::Builder;
 use super::node::Line;
 use crate::diagnosis::Diagnosis;
-use crate::outcome::{Failure, Outcome};
+use crate::protocol::{Failure, Outcome};
 
 /// A leader calls its probe stalled after 3 s, so by this time every probe has a result.
 const PROBE_PATIENCE: Duration = Duration::from_secs(4);

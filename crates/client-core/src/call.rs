@@ -1,0 +1,120 @@
+//! One unanswered call, and what can honestly be said of it if no answer comes.
+
+use runnel_proto::wire::{self, call::Kind};
+use runnel_proto::{Error, Token, limits};
+
+use super::agenda::{CallId, Ending};
+use crate::outcome::Failure;
+use crate::time::Instant;
+
+/// The application's interest in a call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub id: CallId,
+    pub deadline: Instant,
+}
+
+#[derive(Debug)]
+pub(crate) struct Call {
+    pub wire: wire::Call,
+    /// `None` for the machine's own reattaches, detaches, joins, borrows and releases, which have no deadline.
+    pub caller: Option<Caller>,
+    /// Whether it has been handed to the driver, which may or may not have got it to a node.
+    pub is_sent: bool,
+    /// It is for a lease, of which the machine knows nothing, and not for one of its holds.
+    pub is_leased: bool,
+    /// Whether it is a send or an append that has a place in its channel's pipeline.
+    pub is_pipelined: bool,
+    /// For a follow: when its wait is over, however often it is sent.
+    pub waits_until: Option<Instant>,
+}
+
+impl Call {
+    pub fn new(wire: wire::Call, caller: Option<Caller>) -> Box<Call> {
+        Box::new(Call {
+            wire,
+            caller,
+            is_sent: false,
+            is_leased: false,
+            is_pipelined: false,
+            waits_until: None,
+        })
+    }
+
+    pub fn is_follow(&self) -> bool {
+        self.waits_until.is_some()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Follow(follow)) if follow.wait != 0)
+    }
+
+    /// Leaves a follow only what is left of its wait, and says in a call that may need the disk what is left of its timeout.
+    pub fn update_times(&mut self, now: Instant) {
+        if let (Some(Kind::Read(_) | Kind::List(_) | Kind::Follow(_)), Some(caller)) =
+            (&self.wire.kind, self.caller)
+        {
+            let left = caller.deadline.saturating_duration_since(now).as_millis();
+            self.wire.timeout = left.clamp(1, u32::MAX.into()) as u32;
+        }
+        if let (Some(Kind::Follow(follow)), Some(until)) = (&mut self.wire.kind, self.waits_until) {
+            follow.wait = until.saturating_duration_since(now).as_nanos().div_ceil(1_000_000) as u32;
+        }
+    }
+
+    pub fn token(&self) -> Token {
+        Token(self.wire.token)
+    }
+
+    pub fn is_attach(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Attach(_)))
+    }
+
+    /// Whether it gives back one of the machine's holds. A lease lapses by itself.
+    pub fn is_detach(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Detach(_))) && !self.is_leased
+    }
+
+    pub fn is_release(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Release(_)))
+    }
+
+    pub fn is_renewal(&self) -> bool {
+        matches!(self.wire.kind, Some(Kind::Commit(_) | Kind::Extend(_)))
+    }
+
+    /// What it counts for against the bound on queued bytes.
+    pub fn bytes(&self) -> usize {
+        match &self.wire.kind {
+            Some(Kind::Send(send)) => limits::message_bytes(&send.body, &send.headers),
+            Some(Kind::Append(append)) => limits::append_bytes(&append.messages),
+            _ => 0,
+        }
+    }
+
+    pub fn may_have_taken_effect(&self) -> bool {
+        let only_looks = matches!(
+            self.wire.kind,
+            Some(
+                Kind::Read(_)
+                    | Kind::Follow(_)
+                    | Kind::Inspect(_)
+                    | Kind::List(_)
+                    | Kind::Describe(_)
+                    | Kind::Reattach(_)
+                    | Kind::Join(_)
+            )
+        );
+        self.is_sent && !only_looks
+    }
+
+    /// The outcome of giving up on it, provided that it is never sent again.
+    pub fn given_up(&self, cause: Error) -> Failure {
+        if self.may_have_taken_effect() { Failure::Unknown(cause) } else { Failure::Refused(cause) }
+    }
+}
+
+/// A failure in the form that the caller of an attach, or of anything else, expects.
+pub(crate) fn failed(is_attach: bool, failure: Failure) -> Ending {
+    if is_attach { Ending::Attached(Err(failure)) } else { Ending::Done(Err(failure)) }
+}

@@ -1,0 +1,225 @@
+//! One hold: what is buffered for the application, and how far the application has got.
+//!
+//! A message counts only once it is taken. Until then it can be dropped at any moment, because a
+//! reattach asks for everything after the last one taken. So a failover shows neither a gap nor a
+//! repeat, and a suspension holds back even what has already arrived.
+
+use std::collections::VecDeque;
+
+use runnel_proto::wire::{self, call::Kind};
+use runnel_proto::{Error, Position, ShardId, Token, limits};
+
+use super::agenda::CallNumber;
+use crate::channel::PackedChannel;
+use crate::message::{Held, HoldEvent, Message};
+
+#[derive(Debug)]
+pub(crate) struct Hold {
+    pub shard: ShardId,
+    pub token: Token,
+    channel: PackedChannel,
+    round: u64,
+    /// The last position that the application took in this round.
+    taken: Position,
+    /// The cost of what has been taken, and not yet credited to the node.
+    uncredited: u32,
+    /// `None` while the hold is idle, which nearly all holds nearly always are.
+    activity: Option<Box<Activity>>,
+}
+
+#[derive(Debug, Default)]
+struct Activity {
+    state: State,
+    /// Whether the driver has been told that there is something to take.
+    announced: bool,
+    /// The start of a round that the application has not heard of. It comes before the messages.
+    handed_back: Option<Held>,
+    /// While there is one, the round that the application is still in.
+    known_round: u64,
+    messages: VecDeque<Message>,
+    /// The last position of a closed channel, which comes behind the messages up to it.
+    end: Option<Position>,
+    /// The end that the application has taken in this round. A reattach brings it again.
+    taken_end: Option<Position>,
+}
+
+#[derive(Debug, Default)]
+enum State {
+    #[default]
+    Delivering,
+    /// Deliveries are dropped until this reattach is answered.
+    Restarting(CallNumber),
+    Lost {
+        reason: Error,
+        told: bool,
+    },
+}
+
+impl Activity {
+    fn is_readable(&self) -> bool {
+        self.handed_back.is_some()
+            || !self.messages.is_empty()
+            || self.end.is_some()
+            || matches!(self.state, State::Lost { told: false, .. })
+    }
+
+    fn take_end(&mut self) -> Option<Position> {
+        let end = self.end.take_if(|end| self.messages.front().is_none_or(|next| next.position > *end))?;
+        self.taken_end = Some(end);
+        Some(end)
+    }
+}
+
+impl Hold {
+    pub fn new(attach: &wire::Call, held: &Held) -> Hold {
+        Hold {
+            shard: held.shard,
+            token: held.token,
+            channel: PackedChannel::of(attach),
+            round: held.round,
+            taken: Position::START,
+            uncredited: 0,
+            activity: None,
+        }
+    }
+
+    /// A call on the hold's behalf.
+    pub fn call(&self, mut kind: Kind) -> wire::Call {
+        if let Kind::Fail(fail) = &mut kind {
+            let behind = self.activity.as_ref().filter(|activity| activity.handed_back.is_some());
+            fail.round = Some(behind.map_or(self.round, |activity| activity.known_round));
+        }
+        wire::Call { token: self.token.0, ..self.channel.unpack().into_call(kind) }
+    }
+
+    /// The number of the reattach whose answer it waits for.
+    pub fn reattach_number(&self) -> Option<CallNumber> {
+        if let State::Restarting(number) = self.activity.as_ref()?.state { Some(number) } else { None }
+    }
+
+    pub fn lost(&self) -> Option<&Error> {
+        if let State::Lost { reason, .. } = &self.activity.as_ref()?.state { Some(reason) } else { None }
+    }
+
+    /// Whether it has nothing buffered and awaits no reattach, so that a restart would change nothing for the application.
+    pub fn is_idle(&self) -> bool {
+        self.activity.as_ref().is_none_or(|activity| {
+            matches!(activity.state, State::Delivering)
+                && activity.messages.is_empty()
+                && activity.end.is_none()
+        })
+    }
+
+    pub fn uncredited(&self) -> u32 {
+        self.uncredited
+    }
+
+    /// Whether there is something to take that the driver has not been told of. It is then told.
+    pub fn announce(&mut self) -> bool {
+        let readable = self.activity.as_mut().filter(|activity| activity.is_readable());
+        readable.is_some_and(|activity| !std::mem::replace(&mut activity.announced, true))
+    }
+
+    pub fn deliver(&mut self, message: wire::Message) {
+        let activity = self.activity.get_or_insert_default();
+        if matches!(activity.state, State::Delivering) {
+            activity.messages.push_back(Message::from_wire(message, self.round));
+        }
+    }
+
+    pub fn finish(&mut self, end: Position) {
+        let activity = self.activity.get_or_insert_default();
+        if matches!(activity.state, State::Delivering) && activity.taken_end != Some(end) {
+            activity.end = Some(end);
+        }
+    }
+
+    pub fn take(&mut self) -> Option<HoldEvent> {
+        let activity = self.activity.as_mut()?;
+        activity.announced = false;
+        if let State::Lost { reason, told } = &mut activity.state {
+            return (!std::mem::replace(told, true)).then(|| HoldEvent::last(reason));
+        }
+        let event = if let Some(held) = activity.handed_back.take() {
+            Some(HoldEvent::HandedBack(held))
+        } else if let Some(end) = activity.take_end() {
+            Some(HoldEvent::Finished(end))
+        } else {
+            self.take_message_if(|_| true).map(HoldEvent::Message)
+        };
+        self.rest_if_idle();
+        event
+    }
+
+    /// A commit can cross a redelivery on the wire. What it covers is not passed on again.
+    pub fn skip_through(&mut self, committed: Position) {
+        while self.take_message_if(|message| message.position <= committed).is_some() {}
+        self.rest_if_idle();
+    }
+
+    pub fn take_credit(&mut self) -> Option<wire::Credit> {
+        let cost = std::mem::take(&mut self.uncredited);
+        (cost > 0).then(|| {
+            let channel = self.channel.unpack();
+            let (shard, token) = (self.shard.0, self.token.0);
+            wire::Credit { shard, topic: channel.topic, channel: channel.name, token, cost }
+        })
+    }
+
+    /// Drops the buffered messages, and returns the reattach to be sent under `number`. Only a loan has a
+    /// deadline, of which `elapsed` has passed.
+    pub fn restart(&mut self, number: CallNumber, window: u32, deadline: u32, elapsed: u32) -> wire::Call {
+        let activity = self.activity.get_or_insert_default();
+        (activity.messages, activity.end) = (VecDeque::new(), None);
+        activity.state = State::Restarting(number);
+        self.uncredited = 0;
+        self.call(Kind::Reattach(wire::Reattach {
+            window,
+            round: self.round,
+            taken: Some(self.taken),
+            deadline,
+            elapsed,
+        }))
+    }
+
+    /// The latest reattach has been answered.
+    pub fn restarted(&mut self, held: Held) {
+        let activity = self.activity.get_or_insert_default();
+        activity.state = State::Delivering;
+        if held.round != self.round {
+            if activity.handed_back.is_none() {
+                activity.known_round = self.round;
+            }
+            self.round = held.round;
+            self.taken = Position::START;
+            (activity.handed_back, activity.taken_end) = (Some(held), None);
+        }
+        self.rest_if_idle();
+    }
+
+    pub fn lose(&mut self, reason: Error) {
+        let activity = self.activity.get_or_insert_default();
+        let state = State::Lost { reason, told: false };
+        **activity = Activity { state, announced: activity.announced, ..Activity::default() };
+    }
+
+    fn take_message_if(&mut self, wanted: impl FnOnce(&mut Message) -> bool) -> Option<Message> {
+        let message = self.activity.as_mut()?.messages.pop_front_if(wanted)?;
+        self.taken = message.position;
+        self.uncredited =
+            self.uncredited.saturating_add(limits::window_cost(&message.body, &message.headers));
+        Some(message)
+    }
+
+    fn rest_if_idle(&mut self) {
+        self.activity.take_if(|activity| {
+            matches!(activity.state, State::Delivering)
+                && !activity.announced
+                && !activity.is_readable()
+                && activity.taken_end.is_none_or(|end| end < self.taken)
+        });
+    }
+}
+
+// A client may have millions of holds. Growing one should be a decision, not an accident.
+const _: () = assert!(size_of::<Hold>() <= 64);

@@ -1,0 +1,56 @@
+//! All of the client's logic, without sockets, clocks or randomness.
+//!
+//! Most programs want `runnel_client::Client`, which drives a [`Machine`] on tokio. This crate is for
+//! other runtimes and languages, and for simulation: the same inputs at the same times give the same outputs.
+//!
+//! A driver makes calls with [`Machine::call`] and [`Machine::call_hold`], reports what happens through
+//! the `handle_*` methods, and after each input acts on [`Machine::poll_output`] until it is `None`. It
+//! calls [`Machine::handle_timeout`] when [`Machine::poll_timeout`] says. [`Machine::join`] makes a member of a pool.
+//! When it has passed a call's ending on to the application, it calls [`Machine::handle_reported`].
+//!
+//! ```
+//! use std::time::Instant;
+//! use runnel_client_core::{Config, Machine, Output};
+//!
+//! let config = Config { servers: vec!["10.0.0.1:7400".into()], ..Config::default() };
+//! let mut machine = Machine::new(config, [7; 16], Instant::now()).unwrap();
+//! let Some(Output::Connect { connection, .. }) = machine.poll_output() else { panic!() };
+//! machine.handle_connected(connection);
+//! assert_eq!(machine.poll_output(), Some(Output::Transmit(connection)));
+//! assert!(machine.poll_transmit(connection).unwrap().starts_with(b"RUNNELC"));
+//! ```
+//!
+//! `docs/protocol.md` gives the rules that it follows.
+
+#![deny(missing_docs)]
+
+mod agenda;
+mod call;
+mod channel;
+mod config;
+mod connection;
+mod connections;
+mod fallback;
+mod hold;
+mod machine;
+mod member;
+mod message;
+mod operation;
+mod outcome;
+mod pipelines;
+mod pool;
+mod salt;
+mod session;
+mod throttle;
+mod time;
+mod tokens;
+
+pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
+pub use channel::{Channel, keep_invalid};
+pub use config::{Access, Config, Secret};
+pub use machine::{Location, Machine, Stats};
+pub use message::{Held, HoldEvent, Message, Page, Start};
+pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};
+pub use outcome::{Failure, Outcome, Reply};
+pub use pool::{Lent, Pool};
+pub use time::Instant;

@@ -1,0 +1,299 @@
+//! A call's life, from the moment it is made to its one ending.
+//!
+//! A call is refused only if the shard says so, or if it changes nothing or has never been handed to the
+//! driver, or if it is a send behind one that was refused. Once it has ended it is never sent again, but for
+//! a detach, which is never reported refused while it may still be sent.
+
+use std::time::Duration;
+
+use runnel_proto::limits::MAX_WAIT;
+use runnel_proto::wire::{self, answer, call::Kind};
+use runnel_proto::{Code, Error, ShardId};
+
+use super::{Machine, Phase};
+use crate::agenda::{CallId, CallNumber, Ending, MemberId, Output, Timer};
+use crate::call::{self, Call, Caller};
+use crate::connection::{Haste, LINGER};
+use crate::operation::Operation;
+use crate::outcome::{Failure, Reply};
+use crate::pipelines::ChannelKey;
+use crate::session::State;
+use crate::time::Instant;
+
+impl Machine {
+    /// Makes a call, which takes its place in the order now. It ends by `deadline` with an
+    /// [`Output::Ended`], as does one that is refused on the spot.
+    pub fn call(&mut self, now: Instant, deadline: Instant, operation: Operation) -> CallId {
+        let caller = self.new_caller(deadline);
+        let is_attach = matches!(operation, Operation::Attach(_));
+        let is_leased = matches!(operation, Operation::Leased(..));
+        let pipeline = (operation.destination().filter(|_| !self.config.independent_sends))
+            .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
+        let is_pipelined = pipeline.is_some();
+        let call = operation.into_call(self.config.window).map(|wire| {
+            let waits_until = match wire.kind {
+                Some(Kind::Follow(follow)) => {
+                    Some(now + Duration::from_millis(follow.wait.min(MAX_WAIT).into()))
+                }
+                _ => None,
+            };
+            Box::new(Call {
+                wire,
+                caller: Some(caller),
+                is_sent: false,
+                is_leased,
+                is_pipelined,
+                waits_until,
+            })
+        });
+        // A send that is wrong in itself gets its own error, even if its channel is blocked.
+        if call.is_ok()
+            && let Some(error) =
+                pipeline.as_ref().and_then(|key| self.pipelines.refuse_if_blocked(key, caller.id))
+        {
+            self.refuse(caller, false, error);
+            return caller.id;
+        }
+        match call.and_then(|call| self.admit(call)) {
+            Ok(call) => {
+                if let Some(key) = pipeline {
+                    self.pipelines.push(key, caller.id);
+                } else if let Some(Kind::Delete(_)) = call.wire.kind {
+                    self.keep_sends_ahead_of(&call);
+                }
+                self.route(now, call)
+            }
+            Err(error) => {
+                if let Some(key) = pipeline {
+                    self.pipelines.block(&key, caller.id, &error);
+                }
+                self.refuse(caller, is_attach, error)
+            }
+        }
+        caller.id
+    }
+
+    pub(super) fn new_caller(&mut self, deadline: Instant) -> Caller {
+        self.last_call += 1;
+        Caller { id: CallId(self.last_call), deadline }
+    }
+
+    /// Counts a call against the bounds on what is queued. It must then be seen to its [`end`](Self::end).
+    pub(super) fn admit(&mut self, call: Box<Call>) -> Result<Box<Call>, Error> {
+        if self.phase != Phase::Running {
+            return Err(self.closed_by.clone());
+        }
+        let is_full = *self.queued.count_of(&call) >= self.config.max_queued_calls
+            || (call.bytes() > 0 && self.queued.bytes >= self.config.max_queued_bytes);
+        // There is one detach at most for each hold, and refusing it would free nothing.
+        if is_full && !call.is_detach() {
+            let message = "the client has too many unanswered calls; wait for some, or raise its bounds";
+            return Err(Error::new(Code::Overloaded, message));
+        }
+        *self.queued.count_of(&call) += 1;
+        self.queued.bytes += call.bytes();
+        Ok(call)
+    }
+
+    /// Ends a call that was not admitted.
+    pub(super) fn refuse(&mut self, caller: Caller, is_attach: bool, error: Error) {
+        self.agenda.emit(Output::Ended(caller.id, call::failed(is_attach, Failure::Refused(error))));
+    }
+
+    /// Routes a call that had to wait for the cluster's description.
+    pub(super) fn route_late(&mut self, now: Instant, call: Box<Call>) {
+        if let Some(caller) = call.caller {
+            self.agenda.cancel(caller.deadline, Timer::Unrouted(caller.id));
+        }
+        self.route(now, call);
+    }
+
+    /// Gives a call its number in a shard.
+    pub(super) fn enqueue(&mut self, now: Instant, shard: ShardId, mut call: Box<Call>) {
+        let can_linger = match call.caller {
+            Some(caller) => {
+                matches!(call.wire.kind, Some(Kind::Commit(_))) && caller.deadline > now + 2 * LINGER
+            }
+            None => (call.is_detach() || call.is_release()) && self.phase == Phase::Running,
+        };
+        let caller = call.caller;
+        call.wire.shard = shard.0;
+        call.wire.salt = self.salt.stir(now) as u32;
+        call.update_times(now);
+        let session = self.sessions.entry(shard).or_default();
+        if call.is_pipelined {
+            call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());
+        }
+        let number = session.push(call);
+        if let Some(caller) = caller {
+            self.agenda.set(caller.deadline, Timer::Deadline(shard, number));
+        }
+        self.enlist(shard, if can_linger { Haste::By(now + LINGER) } else { Haste::Now });
+        self.seek_if_idle(now, shard);
+    }
+
+    /// Stops awaiting a call, which may make room for later ones.
+    pub(super) fn withdraw(&mut self, shard: ShardId, number: CallNumber) -> Option<Box<Call>> {
+        let session = self.session(shard);
+        let call = session.remove(number)?;
+        if session.take_blocked() {
+            self.enlist(shard, Haste::Now);
+        }
+        if let Some(caller) = call.caller {
+            self.agenda.cancel(caller.deadline, Timer::Deadline(shard, number));
+        }
+        Some(call)
+    }
+
+    pub(super) fn handle_answer(&mut self, now: Instant, answer: wire::Answer) {
+        let (shard, number) = (ShardId(answer.shard), CallNumber(answer.number));
+        let Some(call) = self.withdraw(shard, number) else {
+            if let Some(attach) = self.session(shard).abandoned.remove(&number)
+                && let Some(answer::Kind::Held(held)) = answer.kind
+            {
+                let kind = Some(Kind::Detach(wire::Empty {}));
+                let detach = wire::Call { token: held.token, kind, ..attach.wire };
+                self.enqueue(now, shard, Call::new(detach, None));
+            }
+            return;
+        };
+        match (&call.wire.kind, answer.kind) {
+            (Some(Kind::Attach(wire::Attach { loan: Some(loan), .. })), answer) => {
+                self.handle_borrowed(now, MemberId(loan.member), &call, answer)
+            }
+            (Some(Kind::Join(join)), answer) => self.handle_joined(now, MemberId(join.member), shard, answer),
+            (Some(Kind::Attach(_)), Some(answer::Kind::Held(held))) => self.handle_attached(now, &call, held),
+            (Some(Kind::Attach(_)), other) => {
+                self.fail(&call, Reply::from_wire(other).err().unwrap_or_else(Failure::unfitting_answer));
+            }
+            (Some(Kind::Reattach(_)), answer) => self.handle_reattached(now, &call, answer),
+            (Some(Kind::Detach(_)), Some(answer::Kind::Refused(error)))
+                if error.code() == Code::Overloaded && call.is_detach() =>
+            {
+                self.fail(&call, Failure::Unknown(error));
+                self.postpone_detach(now, call.wire);
+            }
+            (_, answer) if call.is_pipelined => self.handle_send_answer(now, call, answer),
+            (_, answer) => {
+                let outcome = Reply::from_wire(answer);
+                self.note_renewal(now, &call);
+                match &outcome {
+                    Ok(Reply::Cluster(cluster)) => self.learn_cluster(now, cluster.clone()),
+                    _ if call.wire.token != 0 && !call.is_leased => {
+                        self.handle_hold_outcome(now, &call, &outcome)
+                    }
+                    _ => {}
+                }
+                self.end(&call, Ending::Done(outcome));
+            }
+        }
+        if self.session(shard).take_release() {
+            let release = wire::Call { kind: Some(Kind::Release(wire::Empty {})), ..wire::Call::default() };
+            self.enqueue(now, shard, Call::new(release, None));
+        }
+    }
+
+    /// A call's deadline has passed.
+    pub(super) fn expire(&mut self, now: Instant, shard: ShardId, number: CallNumber) {
+        if let Some(detach) = self.session(shard).get_mut(number).filter(|call| call.is_detach()) {
+            // The shard keeps the token until it is detached, so the machine goes on trying by itself.
+            let for_caller = Call::new(detach.wire.clone(), detach.caller.take());
+            return self.fail(&for_caller, Failure::Unknown(Code::Deadline.into()));
+        }
+        let Some(call) = self.withdraw(shard, number) else { return };
+        self.note_renewal(now, &call);
+        let cause = if call.may_have_taken_effect() { Code::Deadline.into() } else { self.unavailable() };
+        self.give_up(&call, cause);
+        self.release_sends(now, shard);
+        let session = self.session(shard);
+        if call.is_attach() && call.is_sent && matches!(session.state(), State::Open(_)) {
+            session.abandoned.insert(number, call);
+        }
+    }
+
+    pub(super) fn expire_unrouted(&mut self, id: CallId) {
+        if let Some(call) = self.unrouted.remove(&id) {
+            self.give_up(&call, self.unavailable());
+        }
+    }
+
+    /// Ends the calls that wait for the cluster's description, and the sends that wait out an overload.
+    pub(super) fn give_up_unnumbered(&mut self, cause: &Error) {
+        while let Some((_, call)) = self.unrouted.pop_first() {
+            self.give_up(&call, cause.clone());
+        }
+        for shard in self.shards_where(|session| session.throttle.is_active()) {
+            while let Some(id) = self.session(shard).throttle.oldest() {
+                let call = self.take_throttled(shard, id);
+                self.give_up(&call, cause.clone());
+            }
+        }
+    }
+
+    pub(super) fn give_up_where(
+        &mut self,
+        shard: ShardId,
+        cause: impl Into<Error>,
+        wanted: impl Fn(&Call) -> bool,
+    ) {
+        let cause = cause.into();
+        for number in self.session(shard).numbers_where(wanted) {
+            if let Some(call) = self.withdraw(shard, number) {
+                self.give_up(&call, cause.clone());
+            }
+        }
+    }
+
+    pub(super) fn give_up(&mut self, call: &Call, cause: Error) {
+        self.fail(call, call.given_up(cause));
+    }
+
+    /// Ends a call. If it is a send that was refused, the later sends to its channel end with it.
+    pub(super) fn end(&mut self, call: &Call, ending: Ending) {
+        if call.is_pipelined { self.end_send(call, ending) } else { self.tell_caller(call, ending) }
+    }
+
+    /// Tells the caller, if there is one, and frees what the call counted for.
+    pub(super) fn tell_caller(&mut self, call: &Call, ending: Ending) {
+        if let Some(caller) = call.caller {
+            *self.queued.count_of(call) -= 1;
+            self.queued.bytes -= call.bytes();
+            self.agenda.emit(Output::Ended(caller.id, ending));
+        }
+    }
+
+    fn fail(&mut self, call: &Call, failure: Failure) {
+        self.end(call, call::failed(call.is_attach(), failure));
+    }
+
+    fn route(&mut self, now: Instant, call: Box<Call>) {
+        let Some(cluster) = &self.cluster else {
+            let caller = call.caller.expect("the machine's own calls are for holds, which have a shard");
+            self.agenda.set(caller.deadline, Timer::Unrouted(caller.id));
+            self.unrouted.insert(caller.id, call);
+            return;
+        };
+        let shard = match call.wire.kind {
+            None => return self.end(&call, Ending::Done(Ok(Reply::Cluster(cluster.clone())))),
+            Some(Kind::List(_) | Kind::Admin(_) | Kind::Describe(_)) => {
+                cluster.shard(ShardId(call.wire.shard)).map(|shard| ShardId(shard.id))
+            }
+            Some(_) => cluster.shard_of(&call.wire.topic, &call.wire.channel),
+        };
+        match shard {
+            Some(shard) if call.is_pipelined => self.enqueue_send(now, shard, call),
+            Some(shard) => self.enqueue(now, shard, call),
+            None => self.give_up(&call, Error::new(Code::WrongShard, "the cluster has no such shard")),
+        }
+    }
+
+    fn unavailable(&self) -> Error {
+        match (&self.cluster, &self.trouble) {
+            (_, None) => Code::Unavailable.into(),
+            (None, Some(trouble)) => Error::new(Code::Unavailable, format!("no node was reached; {trouble}")),
+            (Some(_), Some(trouble)) => {
+                Error::new(Code::Unavailable, format!("no leader answered by the deadline; {trouble}"))
+            }
+        }
+    }
+}

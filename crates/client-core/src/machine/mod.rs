@@ -1,0 +1,306 @@
+//! The state machine itself: its state, its timers, and how it closes.
+//!
+//! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
+//! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
+//! one ending, `sends` keeps each channel's sends in order, `holds` looks after deliveries,
+//! `pools` after members and their loans, and `bearer`
+//! after the access token.
+
+mod bearer;
+mod calls;
+mod holds;
+mod pools;
+mod routing;
+mod sends;
+mod transport;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use runnel_proto::wire::Cluster;
+use runnel_proto::{Code, Error, NodeId, ShardId};
+use slab::Slab;
+
+use self::bearer::Bearer;
+use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
+use super::call::Call;
+use super::config::Config;
+use super::connection::{Haste, SWEEP, Sweeps};
+use super::connections::Connections;
+use super::hold::Hold;
+use super::member::{Member, Quarantine, Terms};
+use super::pipelines::Pipelines;
+use super::salt::Salt;
+use super::session::{Session, State};
+use crate::time::Instant;
+
+/// The client's present view of where a channel lives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// The shard that owns the channel.
+    pub shard: ShardId,
+    /// The newest leader that the client has heard of.
+    pub leader: Option<NodeId>,
+    /// The nodes that hold the shard's replicas.
+    pub nodes: Vec<NodeId>,
+}
+
+/// Counters that tell a delay in the client from one in the broker. Follows are neither queued nor in flight,
+/// because they wait on purpose.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// How often a node that the client had been connected to has been connected to again.
+    pub reconnects: u64,
+    /// How often a call has had to be sent again, after a failover, a reconnect or an overload.
+    pub retries: u64,
+    /// The calls that wait in the client now: for a leader, for an overload to pass, or to be written.
+    pub queued_calls: usize,
+    /// The calls that have been written to a leader, and now wait for its answer.
+    pub calls_in_flight: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Leader {
+    term: u64,
+    node: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Running,
+    /// Refuses new calls, and waits for the answers to the old.
+    Closing,
+    Closed,
+}
+
+/// The application's unanswered calls.
+#[derive(Debug, Default)]
+struct Queued {
+    calls: usize,
+    /// These wait on purpose, so they have a bound of their own and leave room for the rest.
+    follows: usize,
+    bytes: usize,
+}
+
+impl Queued {
+    fn count_of(&mut self, call: &Call) -> &mut usize {
+        if call.is_follow() { &mut self.follows } else { &mut self.calls }
+    }
+}
+
+/// One client, as a state machine. See [the module](super).
+#[derive(Debug)]
+pub struct Machine {
+    config: Config,
+    client: [u8; 16],
+    salt: Salt,
+    /// Why calls are refused once the machine is no longer running.
+    closed_by: Error,
+    bearer: Bearer,
+    phase: Phase,
+    agenda: Agenda,
+    connections: Connections,
+    /// Why the latest connection ended, to explain calls that find no node.
+    trouble: Option<String>,
+    /// How often nodes of another cluster have refused the client. That counts only until it has been welcomed.
+    wrong_cluster_refusals: usize,
+    /// How many sweeps in a row have found a shard that is needed and not open.
+    stuck_sweeps: u32,
+    sweeps: Sweeps,
+    cluster: Option<Arc<Cluster>>,
+    /// A node has been asked for a newer one since the last sweep.
+    has_asked: bool,
+    leaders: BTreeMap<ShardId, Leader>,
+    sessions: BTreeMap<ShardId, Session>,
+    /// Calls that wait for the cluster's description.
+    unrouted: BTreeMap<CallId, Box<Call>>,
+    pipelines: Pipelines,
+    last_call: u64,
+    queued: Queued,
+    /// The sessions' count of retries, which is kept when closing drops them.
+    retries_before_closing: u64,
+    holds: Slab<Hold>,
+    members: BTreeMap<MemberId, Member>,
+    last_member: u64,
+    /// The holds that are loans.
+    loans: BTreeMap<HoldId, Terms>,
+    quarantine: Quarantine,
+}
+
+impl Machine {
+    /// A client that starts connecting at once.
+    ///
+    /// `client` must be random, and never used by another: shards recognise retries by it. It also seeds
+    /// the jitter of back-offs, and is the machine's only source of randomness. If a shard finds that another
+    /// client has the same id, the machine derives a new one by itself.
+    pub fn new(config: Config, client: [u8; 16], now: Instant) -> Result<Machine, Error> {
+        config.check()?;
+        let seed = u128::from_le_bytes(client);
+        let mut machine = Machine {
+            connections: Connections::new(config.servers.clone(), (seed ^ (seed >> 64)) as u64),
+            bearer: Bearer::new(&config.access, now),
+            config,
+            client,
+            salt: Salt::new(now),
+            closed_by: Code::Closed.into(),
+            phase: Phase::Running,
+            agenda: Agenda::default(),
+            trouble: None,
+            wrong_cluster_refusals: 0,
+            stuck_sweeps: 0,
+            sweeps: Sweeps::new(now, Duration::ZERO),
+            cluster: None,
+            has_asked: false,
+            leaders: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+            unrouted: BTreeMap::new(),
+            pipelines: Pipelines::default(),
+            last_call: 0,
+            queued: Queued::default(),
+            retries_before_closing: 0,
+            holds: Slab::new(),
+            members: BTreeMap::new(),
+            quarantine: Quarantine::default(),
+            last_member: 0,
+            loans: BTreeMap::new(),
+        };
+        machine.ask_for_token(now);
+        machine.connections.explore(None, &mut machine.agenda);
+        machine.agenda.set(now + SWEEP, Timer::Sweep);
+        Ok(machine)
+    }
+
+    /// Says how long after the Unix epoch `now` is. The client then pings at the same times of day as all others,
+    /// so that an idle node wakes once for many. Nothing else depends on it.
+    pub fn set_time_of_day(&mut self, now: Instant, since_epoch: Duration) {
+        self.sweeps = Sweeps::new(now, since_epoch);
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.agenda.next_output().or_else(|| {
+            if self.phase == Phase::Closing && self.is_settled() {
+                self.abort();
+            }
+            self.agenda.next_output()
+        })
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is next due. Any input may change it, and it is
+    /// `None` only once the machine has closed.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.agenda.earliest()
+    }
+
+    /// Does whatever has fallen due. Calling it early is harmless.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(timer) = self.agenda.next_due(now) {
+            match timer {
+                Timer::Deadline(shard, number) => self.expire(now, shard, number),
+                Timer::Unrouted(id) => self.expire_unrouted(id),
+                Timer::Throttled(shard, id) => self.expire_throttled(shard, id),
+                Timer::Unpause(shard) => self.unpause(now, shard),
+                Timer::Linger(id) => {
+                    if let Some(connection) = self.connections.get_mut(id) {
+                        connection.hasten(Haste::Now, &mut self.agenda);
+                    }
+                }
+                Timer::Reconnect(node) => self.connect_now(node),
+                Timer::Seek(shard) => self.seek_again(now, shard),
+                Timer::Restart(shard, token) => {
+                    if let Some(hold) = self.hold_by_token(shard, token) {
+                        self.restart(now, hold);
+                    }
+                }
+                Timer::Detach(shard) => self.repeat_detaches(now, shard),
+                Timer::Sweep => self.sweep(now),
+                Timer::Abort => self.abort(),
+            }
+        }
+    }
+
+    /// Refuses new calls, ends the follows that wait, leaves every pool and detaches every hold. [`Output::Closed`] follows once the
+    /// calls made so far have ended, or at `deadline`.
+    pub fn close(&mut self, now: Instant, deadline: Instant) {
+        if self.phase == Phase::Running {
+            self.phase = Phase::Closing;
+            self.agenda.set(deadline, Timer::Abort);
+            for member in self.live_members() {
+                self.dismiss(now, member, Code::Closed.into());
+            }
+            for hold in self.live_holds() {
+                self.give_up_hold(now, hold, Code::Closed.into());
+            }
+            for shard in self.shards_where(Session::has_calls) {
+                self.give_up_where(shard, Code::Closed, Call::is_waiting);
+            }
+        }
+    }
+
+    /// Closes at once, as a crash would: nothing more is sent.
+    pub fn abort(&mut self) {
+        if self.phase == Phase::Closed {
+            return;
+        }
+        self.phase = Phase::Closed;
+        self.pipelines.log_unseen(u64::MAX);
+        self.connections.disconnect_all(&mut self.agenda);
+        self.abort_members();
+        for hold in self.live_holds() {
+            self.lose(hold, self.closed_by.clone());
+        }
+        self.give_up_unnumbered(&self.closed_by.clone());
+        for shard in self.shards_where(Session::has_calls) {
+            self.give_up_where(shard, self.closed_by.clone(), |_| true);
+        }
+        self.retries_before_closing = self.stats().retries;
+        self.sessions.clear();
+        self.agenda.cancel_all();
+        self.agenda.emit(Output::Closed);
+    }
+
+    /// Closes the copy of the machine that a child process has inherited, whose sockets belong to the parent.
+    /// Its holds, its calls and all later calls end with `CLIENT_COPIED`.
+    pub fn abort_after_fork(&mut self) {
+        self.closed_by = Code::ClientCopied.into();
+        self.abort();
+    }
+
+    /// Takes a new id, because a copy of this client is using the present one.
+    ///
+    /// The holds stay with the other copy. Calls that may have taken effect end as unknown, and the rest go on in
+    /// new sessions.
+    fn start_afresh(&mut self, now: Instant) {
+        tracing::warn!("a copy of this client is using its sessions, so it starts new ones under a new id");
+        self.client = (u128::from_le_bytes(self.client) ^ u128::from(self.salt.stir(now))).to_le_bytes();
+        for id in self.connections.established() {
+            self.handle_disconnected(now, id, "the client has taken a new id");
+        }
+        for shard in self.shards_where(Session::has_calls) {
+            self.give_up_where(shard, Code::ClientCopied, Call::may_have_taken_effect);
+            self.release_sends(now, shard);
+        }
+        for hold in self.live_holds() {
+            self.lose(hold, Code::ClientCopied.into());
+        }
+    }
+
+    /// Detaches for a shard that can't be reached are not waited for: it will forget the session.
+    fn is_settled(&self) -> bool {
+        let is_busy = |session: &Session| matches!(session.state(), State::Open(_)) && session.has_calls();
+        self.queued.calls + self.queued.follows == 0 && !self.sessions.values().any(is_busy)
+    }
+
+    fn live_holds(&self) -> Vec<HoldId> {
+        self.sessions.values().flat_map(|session| session.holds.all()).collect()
+    }
+
+    fn shards_where(&self, wanted: impl Fn(&Session) -> bool) -> Vec<ShardId> {
+        self.sessions.iter().filter(|(_, session)| wanted(session)).map(|(&shard, _)| shard).collect()
+    }
+
+    fn session(&mut self, shard: ShardId) -> &mut Session {
+        self.sessions.get_mut(&shard).expect("a session lasts until the machine closes")
+    }
+}

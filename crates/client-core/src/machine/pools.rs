@@ -1,0 +1,360 @@
+//! Members of pools: keeping each in every shard, answering its offers, and handing its loans over.
+//!
+//! Every offer is answered at once. A shard that was told that the member is full is told again when it
+//! has room, in its turn, so no shard is left out for good. The application hears only of loans that it got.
+
+use std::time::Duration;
+
+use runnel_proto::wire::{self, answer, request};
+use runnel_proto::{Code, Error, ShardId};
+
+use super::{Machine, Phase};
+use crate::agenda::{CallNumber, HoldId, MemberId, Output};
+use crate::call::Call;
+use crate::member::{HeadStart, Isolation, Member, Terms};
+use crate::message::Held;
+use crate::outcome::{Failure, Reply};
+use crate::pool::{Lent, Pool};
+use crate::session::{Session, State};
+use crate::time::Instant;
+
+/// A last attempt begins no sooner than this after the client's latest other borrow.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// These methods panic if given a member that has left.
+impl Machine {
+    /// Makes a member of a pool. It stays one through failovers, and waits for a cluster that is away.
+    pub fn join(&mut self, now: Instant, pool: Pool) -> Result<MemberId, Error> {
+        pool.check()?;
+        if self.phase != Phase::Running {
+            return Err(self.closed_by.clone());
+        }
+        self.last_member += 1;
+        let id = MemberId(self.last_member);
+        self.members.insert(id, Member::new(pool));
+        self.spread_members(now);
+        Ok(id)
+    }
+
+    /// Takes a member's next loan, or says why there will be no more. The loan is a hold, and takes up
+    /// room until it is detached or released, even once it has ended.
+    pub fn take_loan(&mut self, now: Instant, id: MemberId) -> Result<Option<(HoldId, Lent)>, Error> {
+        self.member(id).announced = false;
+        while let Some((hold, lent)) = self.member(id).waiting.pop_front() {
+            if self.lost(hold).is_some() {
+                self.release(now, hold);
+                continue;
+            }
+            if !self.member(id).waiting.is_empty() {
+                self.announce_member(id);
+            }
+            return Ok(Some((hold, lent)));
+        }
+        self.member(id).ended.clone().map_or(Ok(None), Err)
+    }
+
+    /// Takes a member out of its pool. The loans that have been taken go on, and the rest are given back.
+    pub fn leave(&mut self, now: Instant, id: MemberId) {
+        self.dismiss(now, id, Code::Closed.into());
+        self.members.remove(&id);
+    }
+
+    pub(super) fn live_members(&self) -> Vec<MemberId> {
+        self.members.iter().filter(|(_, member)| member.ended.is_none()).map(|(&id, _)| id).collect()
+    }
+
+    /// Has the members join in the shards that they have not known of.
+    pub(super) fn spread_members(&mut self, now: Instant) {
+        let members = self.live_members();
+        let Some(cluster) = self.cluster.clone().filter(|_| !members.is_empty()) else { return };
+        for shard in cluster.shards.iter().map(|shard| ShardId(shard.id)) {
+            if shard != ShardId::CONTROL
+                && !std::mem::replace(&mut self.sessions.entry(shard).or_default().has_members, true)
+            {
+                members.iter().for_each(|&id| self.ask_to_join(now, id, shard));
+            }
+        }
+        for id in members {
+            if self.member(id).head_start == HeadStart::Undrawn
+                && let Some(&shard) = self.shuffled_shards().first()
+            {
+                self.member(id).head_start = HeadStart::give(now, shard);
+                self.ask_to_join(now, id, shard);
+            }
+        }
+    }
+
+    fn shuffled_shards(&mut self) -> Vec<ShardId> {
+        let mut shards = self.shards_where(|session| session.has_members);
+        self.connections.shuffle(&mut shards);
+        shards
+    }
+
+    /// Has a live member join the other shards, if `is_over` says so of its first shard and the end of its patience.
+    fn end_head_start(&mut self, now: Instant, id: MemberId, is_over: impl Fn(ShardId, Instant) -> bool) {
+        if let HeadStart::Given { shard: first, until } = self.member(id).head_start
+            && is_over(first, until)
+        {
+            self.member(id).head_start = HeadStart::Over;
+            for shard in self.shuffled_shards().into_iter().filter(|&shard| shard != first) {
+                self.ask_to_join(now, id, shard);
+            }
+        }
+    }
+
+    /// A shard has been opened, which ends every membership there.
+    pub(super) fn rejoin_all(&mut self, now: Instant, shard: ShardId) {
+        for id in self.live_members() {
+            self.handle_rejoin(now, id, shard);
+        }
+    }
+
+    pub(super) fn handle_rejoin(&mut self, now: Instant, id: MemberId, shard: ShardId) {
+        let has_members = self.session(shard).has_members;
+        if let Some(member) = self.live_member(id).filter(|_| has_members) {
+            member.passed.retain(|&other| other != shard);
+            self.ask_to_join(now, id, shard);
+        }
+    }
+
+    pub(super) fn handle_offer(&mut self, now: Instant, offer: wire::Offer) {
+        let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
+        let number = self.session(shard).next_number();
+        let isolation = Isolation::new(offer.isolated, offer.last_attempt);
+        let has_isolated = self.must_keep_apart(isolation, offer.overdue);
+        let is_unsettled = self.quarantine.settles_at.is_some_and(|at| now < at);
+        let leave = match self.live_member(id) {
+            Some(_) if has_isolated => false,
+            Some(member) if member.free() > 0 && offer.last_attempt && is_unsettled => {
+                self.quarantine.is_broken = false;
+                return self.quarantine.waiting = Some(offer);
+            }
+            Some(member) if member.free() > 0 => {
+                member.borrowing(now, (shard, number), isolation);
+                let borrow = member.pool.borrow(&offer, window);
+                self.quarantine.is_broken = !offer.last_attempt;
+                // A last attempt that is waiting already must not be put off for ever.
+                if !offer.last_attempt && self.quarantine.waiting.is_none() {
+                    self.quarantine.settles_at = Some(now + SETTLING);
+                }
+                return self.enqueue(now, shard, Call::new(borrow, None));
+            }
+            Some(member) => {
+                if !member.passed.contains(&shard) {
+                    member.passed.push_back(shard);
+                }
+                false
+            }
+            None => true,
+        };
+        let wire::Offer { shard, member, channel, offer, .. } = offer;
+        self.pass(wire::Pass { shard, member, channel, offer, leave, has_isolated });
+    }
+
+    /// Whether an offer has to be declined for the sake of an isolated loan that the client has or expects.
+    /// The rules are the client's and not a member's, because all of a client's members die together.
+    fn must_keep_apart(&self, offered: Isolation, is_overdue: bool) -> bool {
+        if offered == Isolation::Ordinary && (is_overdue || self.quarantine.is_broken) {
+            return false;
+        }
+        let expected = self.members.values().filter_map(Member::expected_isolation);
+        let waiting = self.quarantine.waiting.iter().map(|_| Isolation::LastAttempt);
+        match self.loans.values().map(|terms| terms.isolation).chain(expected).chain(waiting).max() {
+            Some(Isolation::LastAttempt) => true,
+            Some(Isolation::Isolated) => offered != Isolation::Ordinary && !is_overdue,
+            Some(Isolation::Ordinary) | None => false,
+        }
+    }
+
+    /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
+    pub(super) fn handle_joined(
+        &mut self,
+        now: Instant,
+        id: MemberId,
+        shard: ShardId,
+        answer: Option<answer::Kind>,
+    ) {
+        let cluster = self.cluster.clone().expect("a shard is open");
+        let Some(member) = self.live_member(id) else { return };
+        member.joins.remove(&shard);
+        let may_pass = |code| match code {
+            // One node that has yet to hear of the group must not end a member that all the others serve.
+            Code::UnknownTopic | Code::UnknownGroup => member.pool.is_in(&cluster),
+            other => other == Code::Overloaded,
+        };
+        match Reply::from_wire(answer) {
+            Ok(_) => {}
+            Err(Failure::Refused(error)) if may_pass(error.code()) => member.postponed.push(shard),
+            Err(failure) => return self.dismiss(now, id, failure.error().clone()),
+        }
+        // Offers come ahead of the answer, so the borrows for them have been made by now.
+        if !member.is_borrowing() {
+            self.end_head_start(now, id, |first, _| first == shard);
+        }
+        self.tell_of_room(now, id);
+    }
+
+    pub(super) fn handle_borrowed(
+        &mut self,
+        now: Instant,
+        id: MemberId,
+        borrow: &Call,
+        answer: Option<answer::Kind>,
+    ) {
+        let call = (ShardId(borrow.wire.shard), CallNumber(borrow.wire.number));
+        if self.live_member(id).is_some() {
+            self.end_head_start(now, id, |first, _| first == call.0);
+        }
+        let asked = self.live_member(id).and_then(|member| member.borrowed(call));
+        if let Some(answer::Kind::Held(held)) = answer {
+            // The answer may be late, or the channel may have become isolated since the offer.
+            let isolation = Isolation::new(held.isolated, held.last_attempt);
+            let is_last_attempt = |terms: &Terms| terms.isolation == Isolation::LastAttempt;
+            let asked = asked.filter(|_| !(held.isolated && self.loans.values().any(is_last_attempt)));
+            let held = Held::from_wire(call.0, held);
+            let hold = self.add_hold(&borrow.wire, &held);
+            let Some(asked) = asked else {
+                self.release_untaken(now, hold);
+                return self.tell_of_room(now, id);
+            };
+            let member = self.member(id);
+            let (channel, terms) = (
+                member.pool.channel(borrow.wire.channel.clone()),
+                Terms::new(now, id, &member.pool, isolation),
+            );
+            member.loans += 1;
+            member.waiting.push_back((hold, Lent { channel, held, asked }));
+            self.loans.insert(hold, terms);
+            self.announce_member(id);
+        }
+        self.tell_of_room(now, id);
+    }
+
+    /// A call has ended, which may have started a loan's deadline afresh.
+    pub(super) fn note_renewal(&mut self, now: Instant, call: &Call) {
+        if call.is_renewal()
+            && !self.loans.is_empty()
+            && let Some(hold) = self.hold_by_token(ShardId(call.wire.shard), call.token())
+            && let Some(terms) = self.loans.get_mut(&hold)
+        {
+            terms.end_renewal(now);
+        }
+    }
+
+    /// Call before a hold ends or its shard is opened. If the client has been frozen, no `Open` may take that death back.
+    pub(super) fn note_neglect(&mut self, now: Instant, id: HoldId) {
+        if self.loans.get(&id).is_some_and(|terms| terms.is_neglected(now)) && self.lost(id).is_none() {
+            let hold = &self.holds[id.0 as usize];
+            let (shard, token) = (hold.shard, hold.token);
+            let session = self.session(shard);
+            session.neglected = session.neglected.max(token.0);
+        }
+    }
+
+    /// A hold has been let go of, which makes room if it was a loan.
+    pub(super) fn free_room(&mut self, now: Instant, hold: HoldId) {
+        if let Some(Terms { member: id, .. }) = self.loans.remove(&hold)
+            && let Some(member) = self.live_member(id)
+        {
+            member.loans -= 1;
+            self.tell_of_room(now, id);
+        }
+    }
+
+    /// Whether a hold is the loan of a member that can take no other until one has ended.
+    pub(super) fn is_awaited_back(&self, hold: HoldId) -> bool {
+        let member = self.loans.get(&hold).and_then(|terms| self.members.get(&terms.member));
+        member.is_some_and(|member| member.free() == 0)
+    }
+
+    pub(super) fn sweep_members(&mut self, now: Instant) {
+        if self.quarantine.settles_at.is_some_and(|at| at <= now)
+            && let Some(offer) = self.quarantine.waiting.take()
+            && self.session(ShardId(offer.shard)).is_open()
+        {
+            self.handle_offer(now, offer);
+        }
+        for id in self.live_members() {
+            let member = self.members.get_mut(&id).expect("it is live");
+            member.lose_patience(now, |shard, number| self.sessions[&shard].awaits(number));
+            for shard in std::mem::take(&mut member.postponed) {
+                self.ask_to_join(now, id, shard);
+            }
+            self.end_head_start(now, id, |_, until| until <= now);
+            self.tell_of_room(now, id);
+        }
+    }
+
+    /// Ends a membership, unless it has ended.
+    pub(super) fn dismiss(&mut self, now: Instant, id: MemberId, reason: Error) {
+        let Some(member) = self.live_member(id) else { return };
+        member.ended = Some(reason);
+        let (joins, waiting) = (std::mem::take(&mut member.joins), std::mem::take(&mut member.waiting));
+        for (shard, (number, _)) in joins {
+            self.withdraw(shard, number);
+        }
+        let are_others_left = !self.live_members().is_empty();
+        for shard in self.shards_where(|session| session.has_members) {
+            self.session(shard).has_members = are_others_left;
+            self.pass(wire::Pass { shard: shard.0, member: id.0, leave: true, ..wire::Pass::default() });
+        }
+        waiting.into_iter().for_each(|(hold, _)| self.release_untaken(now, hold));
+        self.announce_member(id);
+    }
+
+    /// Ends every membership of a machine that sends nothing more.
+    pub(super) fn abort_members(&mut self) {
+        for id in self.live_members() {
+            self.member(id).ended = Some(self.closed_by.clone());
+            self.announce_member(id);
+        }
+    }
+
+    fn tell_of_room(&mut self, now: Instant, id: MemberId) {
+        loop {
+            let is_open = |shard| self.sessions.get(&shard).is_some_and(Session::is_open);
+            let member = self.members.get_mut(&id).filter(|member| member.ended.is_none());
+            let Some(shard) = member.and_then(|member| member.next_to_tell(now, is_open)) else { return };
+            self.ask_to_join(now, id, shard);
+        }
+    }
+
+    /// An earlier join may have reached the shard ahead of a `Pass`, so it does not stand in for this one.
+    fn ask_to_join(&mut self, now: Instant, id: MemberId, shard: ShardId) {
+        match self.member(id).head_start {
+            HeadStart::Undrawn => return,
+            HeadStart::Given { shard: first, .. } if first != shard => return,
+            HeadStart::Given { .. } | HeadStart::Over => {}
+        }
+        if let Some((earlier, _)) = self.member(id).joins.remove(&shard) {
+            self.withdraw(shard, earlier);
+        }
+        let number = self.session(shard).next_number();
+        let member = self.member(id);
+        member.joining(now, shard, number);
+        let join = member.pool.join(id.0, member.free());
+        self.enqueue(now, shard, Call::new(join, None));
+    }
+
+    fn pass(&mut self, pass: wire::Pass) {
+        if let State::Open(id) = self.session(ShardId(pass.shard)).state()
+            && let Some(connection) = self.connections.get_mut(id)
+        {
+            connection.send(request::Kind::Pass(pass), &mut self.agenda);
+        }
+    }
+
+    fn announce_member(&mut self, id: MemberId) {
+        if !std::mem::replace(&mut self.member(id).announced, true) {
+            self.agenda.emit(Output::Lent(id));
+        }
+    }
+
+    fn live_member(&mut self, id: MemberId) -> Option<&mut Member> {
+        self.members.get_mut(&id).filter(|member| member.ended.is_none())
+    }
+
+    fn member(&mut self, id: MemberId) -> &mut Member {
+        self.members.get_mut(&id).expect("the member has not left")
+    }
+}

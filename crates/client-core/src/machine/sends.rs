@@ -1,0 +1,180 @@
+//! Keeps each channel's sends in order and without holes, through refusals and overloads.
+//!
+//! A send that an overloaded shard refused has had no effect, and neither have the sends behind it. They all give
+//! up their numbers, wait in the session's throttle, and are made again as new calls. Any other refusal ends them.
+
+use runnel_proto::wire::{answer, call::Kind};
+use runnel_proto::{Code, Error, ShardId};
+
+use super::{Machine, Phase};
+use crate::agenda::{CallId, Ending, Timer};
+use crate::call::Call;
+use crate::outcome::{Failure, Reply};
+use crate::pipelines::{ChannelKey, Place, Slot};
+use crate::time::Instant;
+
+impl Machine {
+    /// The application has been given a call's ending. After a send is refused, the machine refuses all new
+    /// sends to that channel until it hears this of the send, or of one that was refused because of it.
+    pub fn handle_reported(&mut self, call: CallId) {
+        self.pipelines.forget_refusal(call, true);
+    }
+
+    /// The application does not want a call's ending, so no channel waits for that to be reported.
+    pub fn handle_discarded(&mut self, call: CallId) {
+        self.pipelines.forget_refusal(call, false);
+        if self.phase == Phase::Closed {
+            self.pipelines.log_unseen(u64::MAX);
+        }
+    }
+
+    /// Gives a new send its number, unless earlier sends to its shard are waiting out an overload.
+    pub(super) fn enqueue_send(&mut self, now: Instant, shard: ShardId, call: Box<Call>) {
+        if self.sessions.get(&shard).is_some_and(|session| session.throttle.is_active()) {
+            self.throttle(shard, call);
+        } else {
+            self.enqueue(now, shard, call);
+        }
+    }
+
+    pub(super) fn handle_send_answer(&mut self, now: Instant, call: Box<Call>, answer: Option<answer::Kind>) {
+        let shard = ShardId(call.wire.shard);
+        match Reply::from_wire(answer) {
+            // `EARLIER_SEND_REFUSED` can overtake the earlier send's own answer, which decides what becomes of both.
+            Err(Failure::Refused(error))
+                if matches!(error.code(), Code::Overloaded | Code::EarlierSendRefused) =>
+            {
+                self.repeat_later(now, shard, call, error)
+            }
+            outcome => {
+                if outcome.is_ok() {
+                    self.session(shard).throttle.widen();
+                }
+                self.end_send(&call, Ending::Done(outcome));
+            }
+        }
+        self.release_sends(now, shard);
+    }
+
+    /// Ends a send that the machine no longer keeps, and draws the consequences for the sends behind it.
+    pub(super) fn end_send(&mut self, call: &Call, ending: Ending) {
+        let has_messages =
+            matches!(&call.wire.kind, Some(Kind::Append(append)) if !append.messages.is_empty());
+        let refusal = match &ending {
+            Ending::Done(Err(Failure::Refused(error))) => Some(error.clone()),
+            Ending::Done(Ok(Reply::Appended(appended))) => {
+                appended.verdict().refusal(has_messages).map(Error::from)
+            }
+            _ => None,
+        };
+        let has_succeeded = matches!(ending, Ending::Done(Ok(_)));
+        if let (Ending::Done(Err(Failure::Unknown(error))), Some(caller)) = (&ending, call.caller) {
+            self.pipelines.watch(ChannelKey::of(call), caller.id, error);
+        }
+        self.tell_caller(call, ending);
+        if let Some(cause) = refusal {
+            let (behind, error) = self.pipelines.remove_refused(call, &cause);
+            for slot in behind {
+                let later = self.take_send(slot);
+                self.tell_caller(&later, Ending::Done(Err(Failure::Refused(error.clone()))));
+            }
+            return;
+        }
+        let Some((next, is_first)) = self.pipelines.remove(call, has_succeeded) else { return };
+        match next.place {
+            // The shard may have dropped this send's outcome by the time that the next is retried.
+            Place::Numbered(shard, number) if is_first && !next.is_behind_unknown => {
+                self.session(shard)
+                    .get_mut(number)
+                    .expect("a numbered send is in its session")
+                    .wire
+                    .previous = 0;
+            }
+            Place::Throttled(shard) if !has_succeeded => {
+                let later = self.take_throttled(shard, next.id);
+                self.give_up(&later, Code::EarlierSendRefused.into());
+            }
+            _ => {}
+        }
+    }
+
+    /// Sees to it that no send which was made before a deletion is stored after it.
+    pub(super) fn keep_sends_ahead_of(&mut self, delete: &Call) {
+        if let Some((shard, id)) = self.pipelines.forbid_repeats(&ChannelKey::of(delete)) {
+            self.expire_throttled(shard, id);
+        }
+    }
+
+    /// Refuses a send that can wait no longer for an overload to pass.
+    pub(super) fn expire_throttled(&mut self, shard: ShardId, id: CallId) {
+        let call = self.take_throttled(shard, id);
+        let cause = self.session(shard).throttle.cause();
+        self.give_up(&call, cause);
+    }
+
+    pub(super) fn unpause(&mut self, now: Instant, shard: ShardId) {
+        self.session(shard).throttle.unpause();
+        self.release_sends(now, shard);
+    }
+
+    /// Numbers as many of a shard's waiting sends as its window has room for.
+    pub(super) fn release_sends(&mut self, now: Instant, shard: ShardId) {
+        loop {
+            let session = self.session(shard);
+            let Some(id) = session.throttle.next_to_release(session.sends_in_flight()) else { return };
+            let call = self.take_throttled(shard, id);
+            self.enqueue(now, shard, call);
+        }
+    }
+
+    pub(super) fn take_throttled(&mut self, shard: ShardId, id: CallId) -> Box<Call> {
+        let call = self.session(shard).throttle.remove(id).expect("the send is throttled");
+        let deadline = call.caller.expect("only the application makes sends").deadline;
+        self.agenda.cancel(deadline, Timer::Throttled(shard, id));
+        call
+    }
+
+    /// Moves a send that the shard has refused, and those behind it, to the throttle. The first of them that may
+    /// not be repeated is refused instead, and so are the rest.
+    fn repeat_later(&mut self, now: Instant, shard: ShardId, call: Box<Call>, error: Error) {
+        let (slots, mut refused) = (self.pipelines.numbered_from(&call), Some(call));
+        let is_repeated = slots[0].may_repeat;
+        for slot in slots {
+            let call = refused.take().unwrap_or_else(|| self.take_send(slot));
+            if !slot.may_repeat {
+                self.end_send(&call, Ending::Done(Err(Failure::Refused(error.clone()))));
+                break;
+            }
+            self.throttle(shard, call);
+        }
+        let session = self.session(shard);
+        if is_repeated && let Some(pause) = session.throttle.back_off(error, session.sends_in_flight()) {
+            self.agenda.set(now + pause, Timer::Unpause(shard));
+        }
+    }
+
+    fn throttle(&mut self, shard: ShardId, mut call: Box<Call>) {
+        let caller = call.caller.expect("only the application makes sends");
+        self.session(shard).retries += u64::from(call.is_sent);
+        call.is_sent = false;
+        self.pipelines.mark_throttled(&call, shard);
+        self.agenda.set(caller.deadline, Timer::Throttled(shard, caller.id));
+        self.session(shard).throttle.insert(caller.id, call);
+    }
+
+    /// Takes a send from wherever it is kept.
+    fn take_send(&mut self, slot: Slot) -> Box<Call> {
+        match slot.place {
+            Place::Numbered(shard, number) => {
+                self.withdraw(shard, number).expect("a numbered send is in its session")
+            }
+            Place::Throttled(shard) => self.take_throttled(shard, slot.id),
+            Place::Unrouted => {
+                let call = self.unrouted.remove(&slot.id).expect("the send is unrouted");
+                let deadline = call.caller.expect("only the application makes sends").deadline;
+                self.agenda.cancel(deadline, Timer::Unrouted(slot.id));
+                call
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! One member of a pool: how its room is taken up, and which shards wait to hear that it has some.
+//!
+//! It never has more loans than its room. An answer that is late stops counting against the room, so that
+//! one shard which can't answer does not keep the member from all the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use runnel_proto::{Error, ShardId, wire};
+
+use super::agenda::{CallNumber, HoldId, MemberId};
+use crate::pool::{Lent, Pool};
+use crate::time::Instant;
+
+/// How long room is kept for an answer.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// When each of some calls was made.
+type Asked = BTreeMap<(ShardId, CallNumber), Instant>;
+
+#[derive(Debug)]
+pub(crate) struct Member {
+    pub pool: Pool,
+    /// The loans that have not been let go of, whether or not the application has taken them.
+    pub loans: u32,
+    /// Those that it has not.
+    pub waiting: VecDeque<(HoldId, Lent)>,
+    /// Whether the driver has been told that there is something to take.
+    pub announced: bool,
+    /// Why it is no longer in its pool.
+    pub ended: Option<Error>,
+    /// The unanswered joins. Each keeps room for one offer until then.
+    pub joins: BTreeMap<ShardId, (CallNumber, Instant)>,
+    /// The shards that were told that it is full, in the order in which they will hear otherwise.
+    pub passed: VecDeque<ShardId>,
+    pub head_start: HeadStart,
+    /// The shards that could not take a join for now.
+    pub postponed: Vec<ShardId>,
+    borrows: Asked,
+    late_borrows: Asked,
+    /// The latest borrow of an isolated channel.
+    isolated_borrow: Option<((ShardId, CallNumber), Isolation)>,
+}
+
+/// A new member asks one random shard for its first loan before it joins the others. Otherwise the nearest
+/// shards would always answer first, and workers that live for a few loans would serve no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HeadStart {
+    /// The shards are not known yet.
+    Undrawn,
+    /// No other shard is joined until this one has answered a borrow, has nothing to offer, or is late.
+    Given {
+        shard: ShardId,
+        until: Instant,
+    },
+    Over,
+}
+
+impl HeadStart {
+    pub fn give(now: Instant, shard: ShardId) -> HeadStart {
+        HeadStart::Given { shard, until: now + PATIENCE }
+    }
+}
+
+/// How far a loan is kept apart from its client's others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Isolation {
+    Ordinary,
+    Isolated,
+    /// The client's death would park the channel.
+    LastAttempt,
+}
+
+impl Isolation {
+    pub fn new(is_isolated: bool, is_last_attempt: bool) -> Isolation {
+        match (is_isolated, is_last_attempt) {
+            (_, true) => Isolation::LastAttempt,
+            (true, false) => Isolation::Isolated,
+            (false, false) => Isolation::Ordinary,
+        }
+    }
+}
+
+/// What keeps other messages from killing a client that has a last attempt. All of its members share it.
+#[derive(Debug, Default)]
+pub(crate) struct Quarantine {
+    /// By then a message that kills at once has had time to, if it came with the latest borrow.
+    pub settles_at: Option<Instant>,
+    /// The offer of a last attempt, which is answered at `settles_at`.
+    pub waiting: Option<wire::Offer>,
+    /// Another channel has been taken since the latest last attempt, so there is no use in putting off more.
+    pub is_broken: bool,
+}
+
+/// What a hold has if it is a loan.
+#[derive(Debug)]
+pub(crate) struct Terms {
+    pub member: MemberId,
+    /// In milliseconds, as last asked for.
+    pub deadline: u32,
+    pub isolation: Isolation,
+    /// When it was granted, or its last commit or extend ended, in whatever way.
+    renewed: Instant,
+    /// The commits and extends that are awaited.
+    renewals: u32,
+    /// If its member keeps loans alive: when it was granted, or its last commit or extend was made.
+    tended: Option<Instant>,
+}
+
+impl Terms {
+    pub fn new(now: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
+        let (deadline, tended) = (pool.deadline, pool.keeps_alive.then_some(now));
+        Terms { member, deadline, isolation, renewed: now, renewals: 0, tended }
+    }
+
+    pub fn begin_renewal(&mut self, now: Instant) {
+        self.renewals += 1;
+        self.tended = self.tended.and(Some(now));
+    }
+
+    /// Whether its member has promised to keep it alive, and has made no call to do so for a whole deadline.
+    pub fn is_neglected(&self, now: Instant) -> bool {
+        self.tended.is_some_and(|at| at + Duration::from_millis(self.deadline.into()) <= now)
+    }
+
+    pub fn end_renewal(&mut self, now: Instant) {
+        (self.renewed, self.renewals) = (now, self.renewals - 1);
+    }
+
+    /// The milliseconds of the deadline that have certainly passed.
+    pub fn elapsed(&self, now: Instant) -> u32 {
+        let since = now.saturating_duration_since(self.renewed).as_millis();
+        if self.renewals > 0 { 0 } else { since.try_into().unwrap_or(u32::MAX) }
+    }
+}
+
+impl Member {
+    pub fn new(pool: Pool) -> Member {
+        let (waiting, joins, passed, postponed, borrows, late_borrows) = Default::default();
+        let (loans, announced, ended, isolated_borrow) = (0, false, None, None);
+        Member {
+            pool,
+            loans,
+            waiting,
+            announced,
+            ended,
+            joins,
+            passed,
+            head_start: HeadStart::Undrawn,
+            postponed,
+            borrows,
+            late_borrows,
+            isolated_borrow,
+        }
+    }
+
+    /// How many more offers it can take.
+    pub fn free(&self) -> u32 {
+        self.pool.room.saturating_sub(self.loans + self.borrows.len() as u32)
+    }
+
+    pub fn is_borrowing(&self) -> bool {
+        !self.borrows.is_empty()
+    }
+
+    pub fn joining(&mut self, now: Instant, shard: ShardId, number: CallNumber) {
+        self.joins.insert(shard, (number, now + PATIENCE));
+    }
+
+    pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber), isolation: Isolation) {
+        self.borrows.insert(call, now);
+        if isolation != Isolation::Ordinary {
+            self.isolated_borrow = Some((call, isolation));
+        }
+    }
+
+    /// The kind of isolated loan that it has asked for, if the answer is not late yet.
+    pub fn expected_isolation(&self) -> Option<Isolation> {
+        self.isolated_borrow
+            .filter(|(call, _)| self.borrows.contains_key(call))
+            .map(|(_, isolation)| isolation)
+    }
+
+    /// A borrow has been answered. Gives when it was made, if there is still room for the loan.
+    pub fn borrowed(&mut self, call: (ShardId, CallNumber)) -> Option<Instant> {
+        self.borrows.remove(&call).or_else(|| self.late_borrows.remove(&call)).filter(|_| self.free() > 0)
+    }
+
+    /// Frees the room of borrows that are late, and forgets those that are no longer awaited.
+    pub fn lose_patience(&mut self, now: Instant, is_awaited: impl Fn(ShardId, CallNumber) -> bool) {
+        self.late_borrows.extend(self.borrows.extract_if(.., |_, asked| now >= *asked + PATIENCE));
+        self.late_borrows.retain(|&(shard, number), _| is_awaited(shard, number));
+    }
+
+    /// The shard that is to hear next that there is room, unless what there is has been spoken for.
+    pub fn next_to_tell(&mut self, now: Instant, is_open: impl Fn(ShardId) -> bool) -> Option<ShardId> {
+        let free = Some(self.free() as usize).filter(|&free| free > 0 && !self.passed.is_empty())?;
+        let expected = self.joins.iter().filter(|&(&shard, &(_, until))| now < until && is_open(shard));
+        if expected.take(free).count() == free {
+            return None;
+        }
+        self.passed.remove(self.passed.iter().position(|&shard| is_open(shard))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_hear_of_room_in_the_order_in_which_they_were_passed() {
+        let mut member = Member::new(Pool::new().room(1));
+        member.passed.extend([2, 3, 1].map(ShardId));
+        let told: Vec<_> = std::iter::from_fn(|| member.next_to_tell(Instant::now(), |_| true)).collect();
+        assert_eq!(told, [2, 3, 1].map(ShardId));
+    }
+}

@@ -1,0 +1,267 @@
+//! The unanswered sends of each channel, in the order in which the application made them.
+//!
+//! A send names the one before it in `Call.previous`, and the shard stores it only if that one was stored. So
+//! when a send is refused, the client knows without asking that the sends behind it have had no effect and never
+//! will. The channel then stays blocked until the application has been told, because a send that it makes in
+//! ignorance of the refusal would leave a hole. Appends count as sends throughout.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use runnel_proto::{Code, Error, ShardId, name};
+
+use super::agenda::{CallId, CallNumber};
+use super::call::Call;
+
+/// 1 s: a failed send that the application has not looked at for this long is logged.
+const UNSEEN_SWEEPS: u64 = 4;
+
+/// A topic and a channel's name. The default topic has only its empty spelling here.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ChannelKey(Bytes, Bytes);
+
+impl ChannelKey {
+    pub fn new(topic: &Bytes, channel: &Bytes) -> ChannelKey {
+        let topic = if topic == name::DEFAULT { Bytes::new() } else { topic.clone() };
+        ChannelKey(topic, channel.clone())
+    }
+
+    pub fn of(call: &Call) -> ChannelKey {
+        ChannelKey::new(&call.wire.topic, &call.wire.channel)
+    }
+}
+
+/// Where the machine keeps a send. In a pipeline, the sends that have numbers come before those that have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    Unrouted,
+    Throttled(ShardId),
+    Numbered(ShardId, CallNumber),
+}
+
+/// One unanswered send.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Slot {
+    pub id: CallId,
+    pub place: Place,
+    /// Whether the send may be made again under a new number. It may not if the send before it ended as unknown,
+    /// since it could then leave a hole, nor if the channel's deletion is behind it, since it would pass that.
+    pub may_repeat: bool,
+    /// Whether the send before it ended as unknown, so that only the shard can tell if this one may be stored.
+    pub is_behind_unknown: bool,
+}
+
+#[derive(Debug, Default)]
+struct Pipeline {
+    /// Sorted by id.
+    sends: VecDeque<Slot>,
+    /// Sorted by id.
+    blockers: Vec<Blocker>,
+}
+
+/// A refused send that the application has not been told of.
+#[derive(Debug)]
+struct Blocker {
+    id: CallId,
+    /// The error for the sends behind it.
+    error: Error,
+    /// How many refusals the application can still see: this one, and those that it caused.
+    visible: usize,
+}
+
+/// A failed send that is logged unless the application looks at it soon.
+#[derive(Debug)]
+struct Unseen {
+    key: ChannelKey,
+    error: Error,
+    /// The sweep at which it is logged.
+    due: u64,
+}
+
+impl Pipeline {
+    fn index_of(&self, call: &Call) -> usize {
+        let id = call.caller.expect("only the application makes sends").id;
+        self.sends.binary_search_by_key(&id, |slot| slot.id).expect("a send is in its pipeline until it ends")
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pipelines {
+    /// Only the channels that have an unanswered send or are blocked. Nothing iterates over it.
+    by_channel: HashMap<ChannelKey, Pipeline>,
+    /// For each refused send that has not been reported: its channel, and the send whose refusal caused its own.
+    unreported: BTreeMap<CallId, (ChannelKey, CallId)>,
+    /// Without the sends that were refused only because of an earlier one.
+    unseen: BTreeMap<CallId, Unseen>,
+    sweeps: u64,
+}
+
+impl Pipelines {
+    /// Adds a new send at the end of its channel's pipeline.
+    pub fn push(&mut self, key: ChannelKey, id: CallId) {
+        let slot = Slot { id, place: Place::Unrouted, may_repeat: true, is_behind_unknown: false };
+        self.by_channel.entry(key).or_default().sends.push_back(slot);
+    }
+
+    /// Records a send's number, and returns the number of the send before it, or 0 if there is none.
+    pub fn assign_number(&mut self, call: &Call, shard: ShardId, number: CallNumber) -> u64 {
+        let (sends, index) = self.find(call);
+        sends[index].place = Place::Numbered(shard, number);
+        match index.checked_sub(1).map(|before| sends[before].place) {
+            None => 0,
+            Some(Place::Numbered(_, previous)) => previous.0,
+            Some(_) => unreachable!("a channel's sends are numbered in order"),
+        }
+    }
+
+    /// Records that a send waits in its shard's throttle.
+    pub fn mark_throttled(&mut self, call: &Call, shard: ShardId) {
+        let (sends, index) = self.find(call);
+        sends[index].place = Place::Throttled(shard);
+    }
+
+    /// A send's slot, followed by the slots behind it that have numbers.
+    pub fn numbered_from(&mut self, call: &Call) -> Vec<Slot> {
+        let (sends, index) = self.find(call);
+        sends.range(index..).take_while(|slot| matches!(slot.place, Place::Numbered(..))).copied().collect()
+    }
+
+    /// Forbids making any of a channel's present sends again. Returns the first of them that is throttled.
+    pub fn forbid_repeats(&mut self, key: &ChannelKey) -> Option<(ShardId, CallId)> {
+        for slot in &mut self.by_channel.get_mut(key)?.sends {
+            slot.may_repeat = false;
+            if let Place::Throttled(shard) = slot.place {
+                return Some((shard, slot.id));
+            }
+        }
+        None
+    }
+
+    /// Removes a send that succeeded or ended as unknown, and returns the send behind it, with whether that
+    /// is now the first.
+    pub fn remove(&mut self, call: &Call, has_succeeded: bool) -> Option<(Slot, bool)> {
+        let key = ChannelKey::of(call);
+        let pipeline = self.by_channel.get_mut(&key).expect("a send is in its pipeline until it ends");
+        let index = pipeline.index_of(call);
+        pipeline.sends.remove(index);
+        if let Some(next) = pipeline.sends.get_mut(index) {
+            next.may_repeat &= has_succeeded;
+            next.is_behind_unknown |= !has_succeeded;
+            return Some((*next, index == 0));
+        }
+        self.remove_if_idle(&key);
+        None
+    }
+
+    /// Removes a refused send and all behind it, and blocks the channel. Returns the sends behind it, and the
+    /// error to refuse them with.
+    pub fn remove_refused(&mut self, call: &Call, cause: &Error) -> (VecDeque<Slot>, Error) {
+        let (key, (sends, index)) = (ChannelKey::of(call), self.find(call));
+        let mut behind = sends.split_off(index);
+        let refused = behind.pop_front().expect("the send itself is first").id;
+        self.unreported.extend(behind.iter().map(|slot| (slot.id, (key.clone(), refused))));
+        self.add_blocker(&key, refused, cause, 1 + behind.len());
+        (behind, error_behind(cause))
+    }
+
+    /// Refuses a channel's new sends until the refusal of this one has been reported.
+    pub fn block(&mut self, key: &ChannelKey, refused: CallId, cause: &Error) {
+        self.add_blocker(key, refused, cause, 1);
+    }
+
+    fn add_blocker(&mut self, key: &ChannelKey, refused: CallId, cause: &Error, visible: usize) {
+        let blocker = Blocker { id: refused, error: error_behind(cause), visible };
+        let blockers = &mut self.by_channel.entry(key.clone()).or_default().blockers;
+        blockers.insert(blockers.partition_point(|other| other.id < refused), blocker);
+        self.unreported.insert(refused, (key.clone(), refused));
+        self.watch(key.clone(), refused, cause);
+    }
+
+    /// Logs a send's failure later, unless the application has looked at it by then.
+    pub fn watch(&mut self, key: ChannelKey, failed: CallId, error: &Error) {
+        self.unseen.insert(failed, Unseen { key, error: error.clone(), due: self.sweeps + UNSEEN_SWEEPS });
+    }
+
+    pub fn sweep(&mut self) {
+        self.sweeps += 1;
+        self.log_unseen(self.sweeps);
+    }
+
+    /// Writes one line for all the failures that are due by a sweep, so that an outage does not flood the log.
+    pub fn log_unseen(&mut self, due_by: u64) {
+        let mut due = self.unseen.extract_if(.., |_, unseen| unseen.due <= due_by);
+        if let Some((_, Unseen { key: ChannelKey(_, channel), error, .. })) = due.next() {
+            let (channel, others) = (String::from_utf8_lossy(&channel), due.count());
+            tracing::warn!(
+                "a send to {channel:?} failed: {error}. Nobody has looked at this failure (or at {others} others). \
+                 After a refusal, the channel's later sends are refused until one of their futures is awaited or \
+                 all are dropped"
+            );
+        }
+    }
+
+    /// The error that a new send must be refused with, if its channel is blocked.
+    pub fn refuse_if_blocked(&mut self, key: &ChannelKey, id: CallId) -> Option<Error> {
+        if self.unreported.is_empty() {
+            return None;
+        }
+        let blocker = self.by_channel.get_mut(key)?.blockers.first_mut()?;
+        blocker.visible += 1;
+        self.unreported.insert(id, (key.clone(), blocker.id));
+        Some(blocker.error.clone())
+    }
+
+    /// Forgets a call's refusal, if it had one. That unblocks its channel if the application saw it, since every
+    /// refusal tells of the one that caused it, or if no refusal with that cause can be seen any more.
+    pub fn forget_refusal(&mut self, id: CallId, was_seen: bool) {
+        if was_seen {
+            self.unseen.remove(&id);
+        }
+        if let Some((key, cause)) = self.unreported.remove(&id)
+            && let Some(Pipeline { blockers, .. }) = self.by_channel.get_mut(&key)
+            && let Some(index) = blockers.iter().position(|blocker| blocker.id == cause)
+        {
+            blockers[index].visible -= 1;
+            if was_seen {
+                // The application now knows that its later sends were refused too, whatever their own errors.
+                for blocker in blockers.drain(index..) {
+                    self.unseen.remove(&blocker.id);
+                }
+            } else if blockers[index].visible == 0 {
+                blockers.remove(index);
+            }
+            self.remove_if_idle(&key);
+        }
+    }
+
+    fn find(&mut self, call: &Call) -> (&mut VecDeque<Slot>, usize) {
+        let pipeline =
+            self.by_channel.get_mut(&ChannelKey::of(call)).expect("a send is in its pipeline until it ends");
+        let index = pipeline.index_of(call);
+        (&mut pipeline.sends, index)
+    }
+
+    fn remove_if_idle(&mut self, key: &ChannelKey) {
+        if self.by_channel.get(key).is_some_and(|it| it.sends.is_empty() && it.blockers.is_empty()) {
+            self.by_channel.remove(key);
+        }
+    }
+}
+
+/// The error for the sends behind one that was refused with `cause`.
+fn error_behind(cause: &Error) -> Error {
+    match cause.code() {
+        // These end all of the client's calls, so they are as true of the later sends.
+        Code::Closed
+        | Code::ClientCopied
+        | Code::WrongCluster
+        | Code::Unauthenticated
+        | Code::TokenExpired
+        | Code::EarlierSendRefused => cause.clone(),
+        _ => Error::new(
+            Code::EarlierSendRefused,
+            format!("an earlier send to the channel was refused: {cause}"),
+        ),
+    }
+}
