@@ -17,7 +17,7 @@ different stories leave the same bytes. The nodes lacked a fact, and only the op
 
 ## The design, and what changed on the way
 
-[`identity.rs`](../crates/core/src/identity.rs) has the rules. These points were not in the first plan.
+[`identity.rs`](../crates/cluster/src/identity.rs) has the rules. These points were not in the first plan.
 
 - **A restore replaces ids, and not pairs of an id and an epoch.** A salvage may have followed the backup, and the restore cannot know its epoch.
 - **The description names the disks that survived a salvage.** A survivor that the command has not reached finds its own epoch listed as replaced, just as a lost machine does. The first must wait and the second stop. A node's id does not

@@ -24,7 +24,7 @@ message, no field of a beat and nothing to the description, and works without th
 
 ## How it works
 
-The [excuse](../crates/core/src/excuse.rs) changes one rule: the excused half alone no longer counts as a record. It follows that the
+The [excuse](../crates/cluster/src/excuse.rs) changes one rule: the excused half alone no longer counts as a record. It follows that the
 other half alone meets every record, and is enough to start. Of four witnesses, any other pair still counts, so the node stops only if both of
 the remaining two fail. An odd number of witnesses needs no excuse, because the majority that can record is also enough to start.
 

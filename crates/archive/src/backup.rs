@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use runnel_core::channel::Key;
-use runnel_core::message::Stored;
+use runnel_model::channel::Key;
+use runnel_model::message::Stored;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Position, ShardId};
 

@@ -15,7 +15,7 @@
 //! The manifest has the hash of each block, and a block that of each of its extents. So no byte is used before it is checked.
 
 use prost::Message;
-use runnel_core::summary::Summary;
+use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::wire::Cluster;
 

@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-use runnel_core::offline;
-use runnel_core::storage::Mark;
-use runnel_core::summary::Summary;
+use runnel_engine::offline;
+use runnel_model::storage::Mark;
+use runnel_model::summary::Summary;
 use runnel_proto::wire::{Cluster, Member};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};

@@ -3,12 +3,12 @@
 use std::mem::take;
 
 use prost::Message;
-use runnel_core::channel::Key;
-use runnel_core::codec::{Malformed, Put, Reader};
-use runnel_core::ids::{LogTime, TopicId};
-use runnel_core::message::Stored;
-use runnel_core::offline::highest_number;
-use runnel_core::summary::Summary;
+use runnel_engine::offline::highest_number;
+use runnel_model::channel::Key;
+use runnel_model::codec::{Malformed, Put, Reader};
+use runnel_model::ids::{LogTime, TopicId};
+use runnel_model::message::Stored;
+use runnel_model::summary::Summary;
 use runnel_proto::ShardId;
 
 use crate::format::{Block, Channel, Extent, ShardManifest};

@@ -1,17 +1,16 @@
-//! Brings stopped folders to the newest state that they have together, as [`runnel_core::offline`] describes.
+//! Brings stopped folders to the newest state that they have together, as [`runnel_engine::offline`] describes.
 //!
 //! Each folder is opened twice: once to compare the logs, and once to apply them. Only one folder's log is in memory at a time.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use runnel_core::StartError;
-use runnel_core::notes::LogEnd;
-use runnel_core::offline::{LogOutline, StoppedNode};
-use runnel_core::storage::{Checkpoint, Done, Job, Mark};
-use runnel_core::summary::Summary;
+use runnel_engine::offline::{LogOutline, StoppedNode};
+use runnel_model::storage::{Checkpoint, Done, Job, Mark};
+use runnel_model::summary::{LogEnd, Summary};
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
+use runnel_shard::StartError;
 use runnel_store::{Identity, Opened, Options, SpaceReader, StoppedFolder};
 use tempfile::TempDir;
 

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use runnel_auth::Verifier;
-use runnel_core::config::PerConnection;
-use runnel_core::control::{self, MAX_MEMBERS, MAX_SHARDS};
+use runnel_cluster::control::{self, MAX_MEMBERS, MAX_SHARDS};
+use runnel_model::config::PerConnection;
 use runnel_proto::wire::Member;
 use runnel_tls::Credentials;
 

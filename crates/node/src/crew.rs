@@ -7,7 +7,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use runnel_core::Chore;
+use runnel_shard::Chore;
 
 const THREADS: usize = 3;
 /// A thread is woken for each so many bytes of entries. With the smallest messages they are about half a millisecond's work.

@@ -13,10 +13,15 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Events, Poll, Token, Waker};
-use runnel_core::read_queue::Ticket;
-use runnel_core::storage::{Done, Job, Mark};
-use runnel_core::{Chore, Distrusted, Driver, Node, Start, StartError};
+use runnel_engine::Distrusted;
+use runnel_engine::Driver;
+use runnel_engine::Node;
+use runnel_engine::Start;
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, Job, Mark};
 use runnel_proto::wire::Cluster;
+use runnel_shard::Chore;
+use runnel_shard::StartError;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::crew::Crew;
@@ -124,7 +129,7 @@ pub fn run(
     let node = membership.node;
     let options = Options { clock: process_age, ..Options::default() };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
-    let mut limits = runnel_core::config::Config::default();
+    let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
     limits.recent_bytes = (limits.cache_bytes / 8) as usize;
     limits.session_bytes = config.session_bytes.unwrap_or(limits.session_bytes);

@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use runnel_core::control;
-use runnel_core::identity::ClusterIdentity;
+use runnel_cluster::control;
+use runnel_cluster::identity::ClusterIdentity;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
 

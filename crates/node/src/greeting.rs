@@ -6,8 +6,8 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use runnel_core::identity::ClusterIdentity;
-use runnel_core::storage::Mark;
+use runnel_cluster::identity::ClusterIdentity;
+use runnel_model::storage::Mark;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::versions::{NODE_PROTOCOL, Versions};
 use runnel_proto::wire::{Cluster, Event, event};
@@ -81,7 +81,7 @@ pub struct Greeting {
     /// From a member: how far it has heard the receiver's disk get.
     #[prost(message, optional, tag = "832")]
     pub heard: Option<Mark>,
-    /// From a member that dials: the connection is the [clock's lane](runnel_core::peer::Lane::Clock).
+    /// From a member that dials: the connection is the [clock's lane](runnel_cluster::peer::Lane::Clock).
     #[prost(bool, tag = "990")]
     pub is_for_clock: bool,
 }

@@ -11,7 +11,7 @@
 //!
 //! A node that has had `--join` is never again started without it, since others may have been admitted on its word.
 
-use runnel_core::control::REPLICAS;
+use runnel_cluster::control::REPLICAS;
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member};
 

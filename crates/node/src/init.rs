@@ -12,7 +12,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
-use runnel_core::control::{self, MAX_MEMBERS};
+use runnel_cluster::control::{self, MAX_MEMBERS};
 use runnel_proto::wire::{Cluster, Member};
 use runnel_tls::Credentials;
 

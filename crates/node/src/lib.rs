@@ -37,8 +37,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use runnel_core::Proof;
-use runnel_core::identity::{ClusterIdentity, Superseded};
+use runnel_cluster::identity::{ClusterIdentity, Superseded};
+use runnel_cluster::witness::Proof;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
@@ -49,8 +49,8 @@ pub use init::{InitError, init};
 pub use limits::{Limits, Sockets};
 pub use lobby::{Lobby, Ticket};
 use membership::Membership;
-pub use runnel_core::ids::SubjectId;
-pub use runnel_core::shares::{self, Shares};
+pub use runnel_model::ids::SubjectId;
+pub use runnel_model::shares::{self, Shares};
 pub use vitals::{Phase, Vitals};
 
 /// Why a node has stopped.

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use runnel_core::ids::SubjectId;
-use runnel_core::shares::Shares;
+use runnel_model::ids::SubjectId;
+use runnel_model::shares::Shares;
 use runnel_proto::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 use rustix::process::{Resource, getrlimit};
 

@@ -5,7 +5,7 @@
 //! shares the next one (group commit). Only one batch is ever being written, which recovery relies on.
 
 use parking_lot::{Condvar, Mutex};
-use runnel_core::storage::Mark;
+use runnel_model::storage::Mark;
 use runnel_store::{Batch, LogBuffer};
 
 pub struct LogQueue {

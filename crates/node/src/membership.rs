@@ -7,11 +7,11 @@ use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use runnel_core::Node;
-use runnel_core::Proof;
-use runnel_core::control::REPLICAS;
-use runnel_core::identity::{Relation, Superseded};
-use runnel_core::peer::{Item, Kind};
+use runnel_cluster::control::REPLICAS;
+use runnel_cluster::identity::{Relation, Superseded};
+use runnel_cluster::peer::{Item, Kind};
+use runnel_cluster::witness::Proof;
+use runnel_engine::Node;
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Shard};
 

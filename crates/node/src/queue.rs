@@ -7,7 +7,7 @@
 //! [`FairQueue`] decides their order.
 
 use parking_lot::{Condvar, Mutex};
-use runnel_core::read_queue::{FairQueue, Place};
+use runnel_model::read_queue::{FairQueue, Place};
 
 /// A thread is woken for each so many new jobs.
 const SHARE: usize = 8;

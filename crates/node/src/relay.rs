@@ -24,11 +24,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use runnel_core::Relay;
-use runnel_core::config::{CLIENT_SILENCE, PROBE_TIMEOUT};
+use runnel_model::config::{CLIENT_SILENCE, PROBE_TIMEOUT};
 use runnel_proto::frame::{self, Boundaries, Caller};
 use runnel_proto::wire::{Empty, Event, Hello, Request, event, request};
 use runnel_proto::{Code, Error, NodeId};
+use runnel_shard::Relay;
 use runnel_tls::Credentials;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use crossbeam_channel::{Sender, bounded, select, tick};
 use runnel_auth::{Verifier, session_name, subject_hash};
-use runnel_core::ids::{ConnectionId, SubjectId};
-use runnel_core::{Credential, Node, Verified};
+use runnel_engine::Credential;
+use runnel_engine::Node;
+use runnel_engine::Verified;
+use runnel_model::ids::{ConnectionId, SubjectId};
 use runnel_proto::{Code, Error};
 
 /// In each queue. That is well under a second's work.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use runnel_core::storage::{Done, Job, Read};
+use runnel_model::storage::{Done, Job, Read};
 use runnel_proto::limits::message_bytes;
 use runnel_proto::wire::{Header, Message};
 
@@ -55,7 +55,7 @@ impl Drop for Counted {
 mod tests {
     use std::time::Duration;
 
-    use runnel_core::storage::JobId;
+    use runnel_model::storage::JobId;
 
     use super::*;
 

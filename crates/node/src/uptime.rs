@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use runnel_core::config::Boot;
+use runnel_model::config::Boot;
 
 /// Measures the time since the engine started, including any for which the machine was asleep.
 #[derive(Clone, Copy)]

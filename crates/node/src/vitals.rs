@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use runnel_core::Node;
+use runnel_engine::Node;
 use runnel_proto::wire::{Cluster, NodeStatus};
 
 use crate::Sockets;

@@ -21,14 +21,14 @@ fn crates() -> &'static Path {
 /// The formats that a file may define a part of. What is replicated is both stored and sent.
 fn formats_of(file: &str) -> &'static [&'static str] {
     let is_in = |prefixes: &[&str]| prefixes.iter().any(|prefix| file.starts_with(prefix));
-    if file.ends_with("tests.rs") || file.contains("/tests/") || is_in(&["core/src/node/witness_model/"]) {
+    if file.ends_with("tests.rs") || file.contains("/tests/") || is_in(&["engine/src/node/witness_model/"]) {
         &[]
     } else if is_in(&["proto/"]) {
         // The description, topics and calls are made of the client protocol's messages.
         &["client", "node", "disk"]
-    } else if is_in(&["node/src/", "core/src/peer", "store/src/transfer/"]) {
+    } else if is_in(&["node/src/", "cluster/src/peer", "store/src/transfer/"]) {
         &["node"]
-    } else if is_in(&["archive/src/", "store/src/", "core/src/notes"]) {
+    } else if is_in(&["archive/src/", "store/src/", "model/src/notes"]) {
         &["disk"]
     } else {
         &["node", "disk"]
@@ -81,7 +81,17 @@ fn format_items(source: &str, is_proto: bool) -> Vec<(String, String)> {
 /// For each format, a line for each name: its file, the name, and a checksum of its items.
 fn fingerprints() -> BTreeMap<&'static str, BTreeSet<String>> {
     let mut formats = BTreeMap::<_, BTreeSet<_>>::new();
-    let folders = ["proto/proto", "proto/src", "core/src", "store/src", "node/src", "archive/src"];
+    let folders = [
+        "proto/proto",
+        "proto/src",
+        "model/src",
+        "cluster/src",
+        "shard/src",
+        "engine/src",
+        "store/src",
+        "node/src",
+        "archive/src",
+    ];
     for path in folders.into_iter().flat_map(|folder| files(crates().join(folder))) {
         let file = path.strip_prefix(crates()).unwrap().to_str().unwrap();
         if !file.ends_with(".rs") && !file.ends_with(".proto") {

@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn the_usual_budgets_fit_in_a_smaller_limit_once_they_are_scaled() {
-        let (core, node) = (runnel_core::config::Config::default(), runnel_node::Limits::default());
+        let (core, node) = (runnel_model::config::Config::default(), runnel_node::Limits::default());
         let readers = u64::from(crate::serve::DEFAULT_HTTP_CONNECTIONS) * (51 << 10);
         let usual = core.cache_bytes
             + core.session_bytes

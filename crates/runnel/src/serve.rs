@@ -15,7 +15,7 @@ use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use runnel_auth::{Realm, Verifier};
 use runnel_client::{Client, Tls};
-use runnel_core::config::PerConnection;
+use runnel_model::config::PerConnection;
 use runnel_node::Limits;
 use runnel_tls::{Credentials, Files, NODE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -429,7 +429,7 @@ fn give_memory_back_soon() {
 fn configure(settings: Settings) -> Result<runnel_node::Config> {
     // Templates leave a variable empty where they have nothing to say.
     let is_given = |address: &String| !address.is_empty();
-    let usual = runnel_core::config::Config::default();
+    let usual = runnel_model::config::Config::default();
     Ok(runnel_node::Config {
         tls: settings.credentials()?,
         insecure: settings.insecure,

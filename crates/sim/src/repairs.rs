@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{NodeId, NodeState, ShardId};
-use runnel_core::config::BEAT;
+use runnel_model::config::BEAT;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ReplicaStatus;
 use runnel_proto::wire::replica_status::Repair;

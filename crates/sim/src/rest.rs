@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_core::control::REPLICAS;
+use runnel_cluster::control::REPLICAS;
 use runnel_proto::wire::{Member, Shard};
 use runnel_proto::{NodeId, ShardId};
 

@@ -5,11 +5,11 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use runnel_core::channel::{Eras, Key, Record};
-use runnel_core::ids::{SpaceId, TopicId};
-use runnel_core::message::Location;
-use runnel_core::storage::{Changes, Checkpoint, Job, Records};
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Eras, Key, Record};
+use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::message::Location;
+use runnel_model::storage::{Changes, Checkpoint, Job, Records};
+use runnel_model::summary::Summary;
 use runnel_proto::{NEVER, wire};
 use runnel_store::{Error, Folder, Options, Store};
 use xxhash_rust::xxh3::xxh3_64;

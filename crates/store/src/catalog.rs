@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_core::channel::decode_run;
-use runnel_core::codec::{Put, Reader};
-use runnel_core::ids::{LogTime, SessionId, SpaceId};
-use runnel_core::message::Address;
-use runnel_core::storage::Saved;
-use runnel_core::summary::{Fate, Summary};
+use runnel_model::channel::decode_run;
+use runnel_model::codec::{Put, Reader};
+use runnel_model::ids::{LogTime, SessionId, SpaceId};
+use runnel_model::message::Address;
+use runnel_model::storage::Saved;
+use runnel_model::summary::{Fate, Summary};
 use runnel_proto::Position;
 
 use crate::contents::Label;

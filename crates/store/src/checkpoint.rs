@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use prost::Message;
-use runnel_core::channel::{Record, encode_run};
-use runnel_core::ids::{GroupId, SpaceId};
-use runnel_core::storage::{Changes, Checkpoint, Placed, Unread};
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Record, encode_run};
+use runnel_model::ids::{GroupId, SpaceId};
+use runnel_model::storage::{Changes, Checkpoint, Placed, Unread};
+use runnel_model::summary::Summary;
 
 use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};

@@ -10,11 +10,11 @@
 
 use std::collections::BTreeMap;
 
-use runnel_core::channel::Record;
-use runnel_core::codec::{Malformed, Put, Reader};
-use runnel_core::ids::{LogTime, SpaceId, TopicId};
-use runnel_core::message::{Address, Location};
-use runnel_core::summary::Summary;
+use runnel_model::channel::Record;
+use runnel_model::codec::{Malformed, Put, Reader};
+use runnel_model::ids::{LogTime, SpaceId, TopicId};
+use runnel_model::message::{Address, Location};
+use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
 use crate::error::Error;

@@ -3,8 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
-use runnel_core::ids::SpaceId;
-use runnel_core::storage::Done;
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::Done;
 use runnel_proto::versions::DISK_FORMAT;
 use rustix::io::Errno;
 

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use runnel_core::channel::encode_run;
-use runnel_core::message::Location;
+use runnel_model::channel::encode_run;
+use runnel_model::message::Location;
 use runnel_proto::Position;
 
 use crate::catalog::Catalog;

@@ -19,10 +19,10 @@
 
 use std::ops::Range;
 
-use runnel_core::channel::Key;
-use runnel_core::codec::{Malformed, Reader};
-use runnel_core::ids::{GroupId, SessionId, SpaceId, TopicId};
-use runnel_core::message::Address;
+use runnel_model::channel::Key;
+use runnel_model::codec::{Malformed, Reader};
+use runnel_model::ids::{GroupId, SessionId, SpaceId, TopicId};
+use runnel_model::message::Address;
 use runnel_proto::Position;
 
 use crate::index::Write;

@@ -1,4 +1,4 @@
-//! Runnel's segment log and index: what [`runnel_core::storage`] asks of a disk.
+//! Runnel's segment log and index: what [`runnel_model::storage`] asks of a disk.
 //!
 //! Nothing here starts a thread, reads a clock or draws a random number. A node's threads call in,
 //! or a simulator does, and only the [`Disk`] and the [`Index`] differ between the two.

@@ -8,10 +8,10 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_core::channel::{Extent, Key, RUN_LENGTH, Record, Run, decode_run};
-use runnel_core::ids::{LogTime, SpaceId};
-use runnel_core::message::{Location, Stored};
-use runnel_core::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Records};
+use runnel_model::channel::{Extent, Key, RUN_LENGTH, Record, Run, decode_run};
+use runnel_model::ids::{LogTime, SpaceId};
+use runnel_model::message::{Location, Stored};
+use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Records};
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 
@@ -23,7 +23,7 @@ use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
 use crate::repair;
 
-/// A read or a listing pauses after this long. See [`runnel_core::storage::Done::Unfinished`].
+/// A read or a listing pauses after this long. See [`runnel_model::storage::Done::Unfinished`].
 const SLICE: Duration = Duration::from_millis(20);
 /// Entries and sizes end early after this long. The rest of those costs a round trip or a log entry.
 const LONG_SLICE: Duration = Duration::from_millis(100);
@@ -54,7 +54,7 @@ impl Slice {
     }
 }
 
-/// See [`runnel_core::storage::Job::Load`].
+/// See [`runnel_model::storage::Job::Load`].
 pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, Error> {
     let index = parts.ledger.view().index;
     let (mut records, mut bytes) = (Records::default(), Vec::new());
@@ -97,7 +97,7 @@ pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
     Ok(Some(records))
 }
 
-/// See [`runnel_core::storage::Job::Entries`].
+/// See [`runnel_model::storage::Job::Entries`].
 pub fn entries(
     parts: &Parts,
     wanted: &[(EntryHeader, Location)],
@@ -189,7 +189,7 @@ pub fn messages(
     Ok(Some(Ok(messages)))
 }
 
-/// See [`runnel_core::storage::Job::Measure`].
+/// See [`runnel_model::storage::Job::Measure`].
 pub fn measure(parts: &Parts, read: &Read) -> Result<Extent, Error> {
     let index = parts.ledger.view().index;
     let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);

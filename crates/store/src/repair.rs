@@ -12,10 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use runnel_core::channel::{Key, Record};
-use runnel_core::ids::{LogTime, SpaceId, TopicId};
-use runnel_core::message::Stored;
-use runnel_core::storage::{Copies, Done, FindCopies, Positioned, REPAIR_BATCH, Remainder, Repair, Repaired};
+use runnel_model::channel::{Key, Record};
+use runnel_model::ids::{LogTime, SpaceId, TopicId};
+use runnel_model::message::Stored;
+use runnel_model::storage::{
+    Copies, Done, FindCopies, Positioned, REPAIR_BATCH, Remainder, Repair, Repaired,
+};
 use runnel_proto::Position;
 use runnel_proto::limits::MAX_NAME_BYTES;
 

@@ -3,9 +3,9 @@
 //! It makes three rounds side by side: the messages that may be held, the index's files, and the
 //! index's entries. The last is for garbage, which stays wherever no new keys bring a compaction.
 
-use runnel_core::message::Address;
-use runnel_core::storage::Done;
-use runnel_core::summary::Fate;
+use runnel_model::message::Address;
+use runnel_model::storage::Done;
+use runnel_model::summary::Fate;
 
 use crate::contents::{self, Piece};
 use crate::error::Error;

@@ -10,7 +10,7 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use runnel_core::message::{Address, Location};
+use runnel_model::message::{Address, Location};
 use runnel_proto::id;
 
 use crate::disk::{Disk, File, files_to_keep_open};

@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::file::TABLES_FOLDER;
-use runnel_core::channel::{Key, Record};
-use runnel_core::ids::{SpaceId, TopicId};
-use runnel_core::message::Location;
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Key, Record};
+use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::message::Location;
+use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
 use crate::disk::{Directory, Disk, File};

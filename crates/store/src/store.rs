@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Copies, Done, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted};
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::{Copies, Done, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted};
 
 use crate::catalog::{self, Catalog};
 use crate::counters::Counters;

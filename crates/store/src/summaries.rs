@@ -6,11 +6,11 @@
 //! All parts are written in one ingestion, so the newest value of each belongs to the same checkpoint.
 
 use prost::Message;
-use runnel_core::census::Census;
-use runnel_core::channel::Eras;
-use runnel_core::codec::Malformed;
-use runnel_core::ids::{SpaceId, TopicId};
-use runnel_core::summary::Summary;
+use runnel_model::census::Census;
+use runnel_model::channel::Eras;
+use runnel_model::codec::Malformed;
+use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::summary::Summary;
 
 use crate::error::Error;
 use crate::index::Snapshot;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use runnel_core::storage::Done;
+use runnel_model::storage::Done;
 use runnel_store::{Error, LogBuffer, LogWriter};
 
 use super::maintenance::Bells;

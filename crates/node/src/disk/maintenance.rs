@@ -5,7 +5,7 @@ use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use runnel_core::storage::{Done, Job};
+use runnel_model::storage::{Done, Job};
 use runnel_store::{Error, Store};
 
 use super::{Worker, spawn};

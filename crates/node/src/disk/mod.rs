@@ -16,8 +16,8 @@ use std::sync::Arc;
 use std::thread::{Builder, Scope};
 use std::time::Duration;
 
-use runnel_core::read_queue::Ticket;
-use runnel_core::storage::{Done, Job};
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, Job};
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
 use self::log::LogThread;

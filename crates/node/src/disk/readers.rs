@@ -6,8 +6,8 @@ use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use runnel_core::read_queue::Ticket;
-use runnel_core::storage::{Done, Job};
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, Job};
 use runnel_store::Error;
 
 use super::{Worker, spawn};
@@ -116,9 +116,9 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
 #[cfg(test)]
 mod tests {
     use crossbeam_channel::unbounded;
-    use runnel_core::ids::{SpaceId, TopicId};
-    use runnel_core::read_queue::Place;
-    use runnel_core::storage::{JobId, List};
+    use runnel_model::ids::{SpaceId, TopicId};
+    use runnel_model::read_queue::Place;
+    use runnel_model::storage::{JobId, List};
     use runnel_store::memory::Drive;
     use runnel_store::{Opened, Options};
 

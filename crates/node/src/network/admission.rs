@@ -7,9 +7,10 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use mio::net::TcpStream;
-use runnel_core::ids::{ConnectionId, SubjectId};
-use runnel_core::shares::is_short;
-use runnel_core::{Node, Verified};
+use runnel_engine::Node;
+use runnel_engine::Verified;
+use runnel_model::ids::{ConnectionId, SubjectId};
+use runnel_model::shares::is_short;
 use runnel_proto::{Code, Error, frame};
 
 use super::{Network, Party};

@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use runnel_core::Node;
-use runnel_core::ids::SubjectId;
+use runnel_engine::Node;
+use runnel_model::ids::SubjectId;
 
 use super::{Network, Party};
 

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
-use runnel_core::Node;
-use runnel_core::ids::ConnectionId;
+use runnel_engine::Node;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::frame::{self, Items};
 use runnel_proto::limits::{MAX_APPENDED, MAX_HEADERS};
 use runnel_proto::wire::Request;

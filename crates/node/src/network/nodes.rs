@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::net::TcpStream;
-use runnel_core::Node;
-use runnel_core::identity::Relation;
-use runnel_core::peer::Lane;
+use runnel_cluster::identity::Relation;
+use runnel_cluster::peer::Lane;
+use runnel_engine::Node;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::{Error, NodeId};
 

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
 use mio::unix::SourceFd;
-use runnel_core::peer::Lane;
-use runnel_core::{Node, Relay};
+use runnel_cluster::peer::Lane;
+use runnel_engine::Node;
 use runnel_proto::NodeId;
+use runnel_shard::Relay;
 
 use super::Network;
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use runnel_client::{Cluster, Code, Error, Failure, Member, NodeId, NodeState, NodeStatus, ReplicaRole};
-use runnel_core::control::salvage::{self, FORGOTTEN, Losses};
+use runnel_cluster::control::salvage::{self, FORGOTTEN, Losses};
 use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
 

@@ -306,7 +306,7 @@ async fn interrupt_a_salvage() -> (Cluster, Client, Ledger) {
         for node in [A, B, C] {
             survivors.push(cluster.status(node).await);
         }
-        let losses = runnel_core::control::salvage::Losses::find(&before, &survivors).shards;
+        let losses = runnel_cluster::control::salvage::Losses::find(&before, &survivors).shards;
         let channels = losses.into_iter().filter(|(shard, _)| *shard != 0).filter_map(|(_, source)| source);
         let order = Salvage {
             cluster_id: before.id,

@@ -11,9 +11,9 @@ use std::thread;
 
 use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::{Code, NodeId};
-use runnel_core::channel::Key;
-use runnel_core::ids::{SpaceId, TopicId};
-use runnel_core::storage::{Changes, Checkpoint, Job, Saved};
+use runnel_model::channel::Key;
+use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::storage::{Changes, Checkpoint, Job, Saved};
 
 use crate::harness::program::{run, runnel};
 use crate::harness::wire::Socket;

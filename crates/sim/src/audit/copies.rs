@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use runnel_check::history::Body;
-use runnel_core::append::Append;
-use runnel_core::command::{self, Action, Change, Command};
-use runnel_core::ids::SessionId;
-use runnel_core::message::{Address, Stored};
-use runnel_core::storage::{EntryHeader, Log, Logged};
+use runnel_model::append::Append;
+use runnel_model::command::{self, Action, Change, Command};
+use runnel_model::ids::SessionId;
+use runnel_model::message::{Address, Stored};
+use runnel_model::storage::{EntryHeader, Log, Logged};
 use runnel_proto::{NodeId, Position, ShardId, wire};
 
 use super::Groups;

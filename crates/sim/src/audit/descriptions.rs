@@ -1,8 +1,8 @@
 //! What each description of the cluster must be, given the one before it.
 
 use foldhash::HashMap;
-use runnel_core::control::REPLICAS;
-use runnel_core::storage::Logged;
+use runnel_cluster::control::REPLICAS;
+use runnel_model::storage::Logged;
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member};
 

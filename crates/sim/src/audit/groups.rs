@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use raft::eraftpb::MessageType;
-use runnel_core::command::Membership;
-use runnel_core::ids::{ReplicaId, SpaceId};
-use runnel_core::peer::RaftMessage;
-use runnel_core::storage::Logged;
+use runnel_cluster::peer::RaftMessage;
+use runnel_model::command::Membership;
+use runnel_model::ids::{ReplicaId, SpaceId};
+use runnel_model::storage::Logged;
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
 

@@ -26,8 +26,8 @@ mod windows;
 mod witnesses;
 
 use foldhash::HashMap;
-use runnel_core::ids::{ConnectionId, SessionId};
-use runnel_core::storage::{Logged, Mark};
+use runnel_model::ids::{ConnectionId, SessionId};
+use runnel_model::storage::{Logged, Mark};
 use runnel_proto::wire::{Answer, Call, Cluster, Request, answer, call, event, request};
 use runnel_proto::{NodeId, ShardId, Token};
 

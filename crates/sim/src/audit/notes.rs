@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use prost::Message as _;
-use runnel_core::ids::ReplicaId;
-use runnel_core::notes::{Identity, Note, Witnessed};
-use runnel_core::peer::RaftMessage;
-use runnel_core::storage::{Logged, Mark};
+use runnel_cluster::peer::RaftMessage;
+use runnel_model::ids::ReplicaId;
+use runnel_model::notes::{Identity, Note, Witnessed};
+use runnel_model::storage::{Logged, Mark};
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use runnel_core::ids::{ReplicaId, SpaceId};
-use runnel_core::storage::{EntryHeader, Logged, Saved};
+use runnel_model::ids::{ReplicaId, SpaceId};
+use runnel_model::storage::{EntryHeader, Logged, Saved};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::Store;
 

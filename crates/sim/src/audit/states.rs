@@ -4,12 +4,12 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use runnel_core::channel::{Cursor, Record};
-use runnel_core::codec::{Malformed, Reader};
-use runnel_core::command::ClientId;
-use runnel_core::ids::{GroupId, SessionId, SpaceId, TopicId};
-use runnel_core::storage::{Done, Job, JobId, List, Records, Saved};
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Cursor, Record};
+use runnel_model::codec::{Malformed, Reader};
+use runnel_model::command::ClientId;
+use runnel_model::ids::{GroupId, SessionId, SpaceId, TopicId};
+use runnel_model::storage::{Done, Job, JobId, List, Records, Saved};
+use runnel_model::summary::Summary;
 use runnel_proto::wire::TopicCensus;
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::{Error, Store};

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use runnel_core::command::Membership;
-use runnel_core::ids::ReplicaId;
+use runnel_model::command::Membership;
+use runnel_model::ids::ReplicaId;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use runnel_core::ids::ConnectionId;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::limits::window_cost;
 use runnel_proto::wire::{Attach, Call, Credit, Delivery, Held, Reattach, call};
 use runnel_proto::{ShardId, Token};

@@ -2,7 +2,7 @@
 //! knew of the change. Then an older disk is found out by the old ones, and a newer one asks the new.
 
 use foldhash::HashMap;
-use runnel_core::storage::{Logged, Mark};
+use runnel_model::storage::{Logged, Mark};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member};
 

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashMap;
-use runnel_core::ids::ConnectionId;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::{self, Call, ChannelInfo, Finished, Held, answer, call};
 use runnel_proto::{Code, Position, name};
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use runnel_core::channel::Terms;
-use runnel_core::ids::GroupId;
+use runnel_model::channel::Terms;
+use runnel_model::ids::GroupId;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::form::Expiry;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use runnel_core::ids::{ReplicaId, SpaceId};
-use runnel_core::storage::Logged;
+use runnel_model::ids::{ReplicaId, SpaceId};
+use runnel_model::storage::Logged;
 use runnel_proto::ShardId;
 
 use crate::agenda::Moment;

@@ -16,7 +16,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use foldhash::HashMap;
 use runnel_check::history::Body;
-use runnel_core::ids::{ConnectionId, SessionId};
+use runnel_model::ids::{ConnectionId, SessionId};
 use runnel_proto::wire::{Call, Delivery, Finished, answer, call};
 use runnel_proto::{Position, ShardId};
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use runnel_check::history::{self, HoldEndReason, Name};
 use runnel_client::protocol::{self, CallId, Config, Ending, Machine, Output};
 use runnel_client::{Code, Failure, Held, HoldEvent, Outcome, Position, Reply};
-use runnel_core::ids::ConnectionId;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::id;
 
 use super::connections::{Direction, Piece};

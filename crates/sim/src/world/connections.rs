@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use runnel_client::protocol;
-use runnel_core::Relay;
-use runnel_core::config::PROBE_TIMEOUT;
-use runnel_core::ids::ConnectionId;
+use runnel_model::config::PROBE_TIMEOUT;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::frame::Caller;
 use runnel_proto::{NodeId, wire};
+use runnel_shard::Relay;
 
 use super::ClientId;
 use super::nodes::{Input, ProcessId, items};

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use runnel_core::read_queue::Ticket;
-use runnel_core::storage::{Done, Job};
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
 use runnel_store::{Error, Store};
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use runnel_core::peer::{Item, Kind, Lane};
+use runnel_cluster::peer::{Item, Kind, Lane};
 use runnel_proto::NodeId;
 
 use super::nodes::{Input, items};
@@ -102,7 +102,7 @@ impl World {
     pub(super) fn packet_arrives(&mut self, from: NodeId, to: NodeId, items: Vec<Item>) {
         let Some(process) = self.process_mut(to) else { return };
         for item in &items {
-            if let Some(Kind::Mark(mark) | Kind::Beat(runnel_core::peer::Beat { mark, .. })) = item.kind {
+            if let Some(Kind::Mark(mark) | Kind::Beat(runnel_cluster::peer::Beat { mark, .. })) = item.kind {
                 let heard = process.heard.entry(from).or_default();
                 *heard = mark.max(*heard);
             }

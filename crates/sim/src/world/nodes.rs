@@ -5,11 +5,11 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use runnel_core::Start;
-use runnel_core::config::Boot;
-use runnel_core::ids::ConnectionId;
-use runnel_core::peer::Item;
-use runnel_core::storage::{Done, Mark};
+use runnel_cluster::peer::Item;
+use runnel_engine::Start;
+use runnel_model::config::Boot;
+use runnel_model::ids::ConnectionId;
+use runnel_model::storage::{Done, Mark};
 use runnel_proto::wire::replica_status::Role;
 use runnel_proto::wire::{Cluster, NodeStatus, Request};
 use runnel_proto::{NodeId, ShardId, frame, id};
@@ -107,7 +107,7 @@ pub struct Node {
 
 pub struct Process {
     pub id: ProcessId,
-    pub broker: runnel_core::Node,
+    pub broker: runnel_engine::Node,
     pub storage: Storage,
     pub is_paused: bool,
     /// The highest mark that has reached it from each node.
@@ -199,7 +199,7 @@ impl Node {
 }
 
 /// Changes at the moments at which a fault is likeliest to find something half done.
-fn milestones(broker: &runnel_core::Node) -> (u64, bool) {
+fn milestones(broker: &runnel_engine::Node) -> (u64, bool) {
     let counted = broker.counters();
     let roles = counted.elections + counted.handovers + counted.member_changes;
     let replicas = counted.transfers + counted.damaged_replicas + counted.replicas_deleted;
@@ -270,10 +270,10 @@ impl World {
         let boot = Some(Boot { id: u64::from(id.0) << 32 | self.node(id).reboots, uptime_at_zero: started });
         let start =
             Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO, boot };
-        let broker = match runnel_core::Node::start(start, recovered) {
+        let broker = match runnel_engine::Node::start(start, recovered) {
             Ok(broker) => broker,
-            Err(runnel_core::StartError::Unreadable(what)) => panic!("node {id} can't read {what}"),
-            Err(runnel_core::StartError::Distrusted(why)) => {
+            Err(runnel_shard::StartError::Unreadable(what)) => panic!("node {id} can't read {what}"),
+            Err(runnel_shard::StartError::Distrusted(why)) => {
                 self.coverage.reach("distrusted_at_recovery");
                 return self.set_aside(id, &why);
             }

@@ -1,11 +1,13 @@
 //! The simulator's side of [`Node::step`]. No simulated time passes within a step, so it only gathers what the
 //! broker gives, and the world sets that on its way afterwards.
 
-use runnel_core::ids::ConnectionId;
-use runnel_core::peer::Lane;
-use runnel_core::read_queue::Ticket;
-use runnel_core::storage::{Job, Mark};
-use runnel_core::{Distrusted, Driver, Node};
+use runnel_cluster::peer::Lane;
+use runnel_engine::Distrusted;
+use runnel_engine::Driver;
+use runnel_engine::Node;
+use runnel_model::ids::ConnectionId;
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Job, Mark};
 use runnel_proto::NodeId;
 use runnel_store::LogBuffer;
 

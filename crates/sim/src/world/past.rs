@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use runnel_core::storage::Mark;
+use runnel_model::storage::Mark;
 use runnel_proto::ShardId;
 
 use crate::agenda::Moment;

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use runnel_core::read_queue::{FairQueue, Ticket};
-use runnel_core::storage::{Done, Job, Logged};
+use runnel_model::read_queue::{FairQueue, Ticket};
+use runnel_model::storage::{Done, Job, Logged};
 use runnel_store::{Batch, LogBuffer, LogWriter, Store};
 
 use crate::audit::Spaces;

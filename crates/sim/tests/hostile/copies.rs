@@ -1,6 +1,6 @@
 //! Two copies of one client share a session and its call numbers. Turn by turn, neither gets the other's answer.
 
-use runnel_core::ids::ConnectionId;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::{Attach, Call, Delete, Empty, Open, Send, Suspend, call, event, request, suspend};
 use runnel_proto::{Code, Position};
 

@@ -1,7 +1,7 @@
 //! Follows and leases, turn by turn: what they cost a leader, and what may come between a read and its answer.
 
-use runnel_core::config::Config;
-use runnel_core::ids::ConnectionId;
+use runnel_model::config::Config;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::follow::Start;
 use runnel_proto::wire::form::Expiry;

@@ -4,7 +4,7 @@ use bytes::BytesMut;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use runnel_core::peer::Item;
+use runnel_cluster::peer::Item;
 use runnel_proto::frame;
 use runnel_proto::limits::MAX_FRAME_BYTES;
 use runnel_proto::wire::{Call, Event, Header, Request, Send, call, request};

@@ -3,8 +3,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
-use runnel_core::control::{MAX_MEMBERS, check_applicant};
-use runnel_core::peer::{Applicant, Beat, Item, Kind, Moved, Report};
+use runnel_cluster::control::{MAX_MEMBERS, check_applicant};
+use runnel_cluster::peer::{Applicant, Beat, Item, Kind, Moved, Report};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Admin, Call, call, request};
 

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use runnel_core::config::Config;
-use runnel_core::ids::ConnectionId;
-use runnel_core::read_queue::Ticket;
-use runnel_core::storage::{Done, Job, Mark, RoomWanted};
-use runnel_core::{Distrusted, Driver, Start, control};
+use runnel_cluster::control;
+use runnel_engine::Distrusted;
+use runnel_engine::Driver;
+use runnel_engine::Start;
+use runnel_model::config::Config;
+use runnel_model::ids::ConnectionId;
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, Job, Mark, RoomWanted};
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
 use runnel_proto::{NodeId, frame};
 use runnel_store::memory::Drive;
@@ -22,7 +25,7 @@ const ANSWER_TURNS: u32 = 10;
 const START_TURNS: u32 = 100;
 
 pub struct Node {
-    pub broker: runnel_core::Node,
+    pub broker: runnel_engine::Node,
     /// The last that an answer has named.
     pub newest_token: u64,
     /// While this is set, listings of the index that have been read wait in it.
@@ -56,14 +59,14 @@ impl Driver for Output<'_> {
         append(self.log).map(drop)
     }
 
-    fn write_to_nodes(&mut self, broker: &mut runnel_core::Node) {
+    fn write_to_nodes(&mut self, broker: &mut runnel_engine::Node) {
         while let Some((_, _, bytes)) = broker.poll_peer() {
             let mut bytes = BytesMut::from(&bytes[..]);
             while frame::split(&mut bytes).expect("what it tells other nodes is in legal frames").is_some() {}
         }
     }
 
-    fn write_to_clients(&mut self, broker: &mut runnel_core::Node) {
+    fn write_to_clients(&mut self, broker: &mut runnel_engine::Node) {
         while let Some((connection, bytes, is_last)) = broker.poll_client() {
             self.written.extend(bytes);
             if is_last {
@@ -128,7 +131,7 @@ impl Node {
             now,
             boot: None,
         };
-        let broker = runnel_core::Node::start(start, std::mem::take(&mut disk.recovered)).unwrap();
+        let broker = runnel_engine::Node::start(start, std::mem::take(&mut disk.recovered)).unwrap();
         let mut node = Node {
             broker,
             newest_token: 0,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use runnel_core::ids::ConnectionId;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Answer, Call, Open, answer, event, request};
 use runnel_proto::{Code, Position};

@@ -2,8 +2,8 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use runnel_core::ids::ConnectionId;
-use runnel_core::storage::Done;
+use runnel_model::ids::ConnectionId;
+use runnel_model::storage::Done;
 use runnel_proto::Code;
 use runnel_proto::limits::MAX_FRAME_BYTES;
 use runnel_proto::wire::{self, Call, Empty, TopicChange, admin, answer, call, event, request};
@@ -164,7 +164,7 @@ fn a_sweep_s_page_that_a_checkpoint_has_overtaken_hides_no_channel() {
 
 /// Gives a listing's page from the disk, which is so late that the listing must begin again.
 fn overtaken_listing() -> (Node, Done) {
-    let mut node = Node::with(runnel_core::config::Config { retained_eras: 1, ..Default::default() });
+    let mut node = Node::with(runnel_model::config::Config { retained_eras: 1, ..Default::default() });
     node.connect(BYSTANDER, 1);
     let lengthen_idle = |node: &mut Node, days: u64| {
         let longer =

@@ -1,9 +1,9 @@
 //! What a node has only so much of, for all of its connections together.
 
-use runnel_core::Verified;
-use runnel_core::config::{Config, PerConnection};
-use runnel_core::ids::{ConnectionId, SubjectId};
-use runnel_core::storage::{Done, Room, RoomWanted};
+use runnel_engine::Verified;
+use runnel_model::config::{Config, PerConnection};
+use runnel_model::ids::{ConnectionId, SubjectId};
+use runnel_model::storage::{Done, Room, RoomWanted};
 use runnel_proto::grants::{Action, Grant, Grants, Names};
 use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Answer, Call, Follow, answer, event, follow, request};

@@ -1,6 +1,6 @@
 //! What the `Open`s of a worker that was taken for dead can take back, and what they can cost.
 
-use runnel_core::ids::ConnectionId;
+use runnel_model::ids::ConnectionId;
 use runnel_proto::wire::{Attach, Empty, Hello, Loan, Open, Send, answer, call, request};
 
 use crate::node::{Node, SHARD};

@@ -151,7 +151,7 @@ impl Script for World {
         let status = self.status(node).unwrap();
         // An empty disk that waits for its witnesses is shown as catching up, lest an operator vouch for it.
         status.state() == NodeState::Waiting
-            || status.detail.starts_with(runnel_core::control::salvage::EMPTY_AND_UNANSWERED)
+            || status.detail.starts_with(runnel_cluster::control::salvage::EMPTY_AND_UNANSWERED)
     }
 
     fn ask(&mut self, client: ClientId, operation: Operation) -> Result<(), Code> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
 use runnel_client::{NodeId, ReplicaRole};
-use runnel_core::config::{SHORTEST_LEASE, SHORTEST_SILENCE};
+use runnel_model::config::{SHORTEST_LEASE, SHORTEST_SILENCE};
 use runnel_sim::{ClientId, Setup, World};
 
 use crate::cast::*;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
 use runnel_client::{Code, NodeId, Reply, ShardId};
-use runnel_core::config::Config;
+use runnel_model::config::Config;
 use runnel_sim::{ClientId, HoldId, Setup, Subject, Terms, World};
 
 use crate::cast::*;

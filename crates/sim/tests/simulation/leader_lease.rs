@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, Reply};
-use runnel_core::config::SHORTEST_LEASE;
+use runnel_model::config::SHORTEST_LEASE;
 use runnel_sim::{ClientId, HoldId, Setup, World};
 
 use crate::cast::*;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_client::ShardId;
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_core::config::{BEAT, SILENCE};
+use runnel_model::config::{BEAT, SILENCE};
 use runnel_sim::{Setup, World};
 
 use crate::cast::*;

@@ -2,7 +2,7 @@
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Reply, Start};
-use runnel_core::config::Config;
+use runnel_model::config::Config;
 use runnel_sim::{ClientId, Setup, World};
 
 use crate::cast::*;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_core::config::Config;
+use runnel_model::config::Config;
 use runnel_sim::{HoldId, Setup, Subject, World};
 
 use crate::cast::*;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
-use runnel_core::config::UNWITNESSED;
+use runnel_model::config::UNWITNESSED;
 use runnel_sim::Setup;
 
 use crate::cast::*;

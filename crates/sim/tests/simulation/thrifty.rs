@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
-use runnel_core::config::BEAT;
+use runnel_model::config::BEAT;
 use runnel_sim::{ClientId, Setup, World};
 
 use crate::cast::*;

@@ -147,7 +147,7 @@ fn status_offers_no_vouch_for_an_empty_disk_whose_witness_is_down() {
     let [intact, empty] = &statuses;
     assert_eq!((intact.state(), empty.state()), (NodeState::Waiting, NodeState::CatchingUp));
     assert!(empty.detail.contains("folder is empty") && !empty.detail.contains("vouch"), "{}", empty.detail);
-    assert_eq!(runnel_core::control::salvage::seat(&statuses).unwrap().node, A.0);
+    assert_eq!(runnel_cluster::control::salvage::seat(&statuses).unwrap().node, A.0);
 }
 
 #[test]

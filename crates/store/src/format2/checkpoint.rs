@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use prost::Message;
 use prost::encoding::{DecodeContext, decode_key, skip_field};
-use runnel_core::channel::{Eras, Key, RUN_LENGTH, Run, decode_run};
-use runnel_core::codec::{Malformed, Reader};
-use runnel_core::ids::SpaceId;
-use runnel_core::message::{Address, Location, Stored};
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Eras, Key, RUN_LENGTH, Run, decode_run};
+use runnel_model::codec::{Malformed, Reader};
+use runnel_model::ids::SpaceId;
+use runnel_model::message::{Address, Location, Stored};
+use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
 use super::record::OldRecord;

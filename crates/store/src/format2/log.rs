@@ -11,11 +11,11 @@ use std::path::Path;
 
 use bytes::{Buf, Bytes};
 use prost::Message;
-use runnel_core::command::decode_entry;
-use runnel_core::ids::SpaceId;
-use runnel_core::message::Address;
-use runnel_core::notes::{self, Note};
-use runnel_core::storage::{EntryHeader, Logged, Mark};
+use runnel_model::command::decode_entry;
+use runnel_model::ids::SpaceId;
+use runnel_model::message::Address;
+use runnel_model::notes::{self, Note};
+use runnel_model::storage::{EntryHeader, Logged, Mark};
 
 use crate::disk::SECTOR_BYTES;
 use crate::error::Error;

@@ -17,9 +17,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
-use runnel_core::ids::SpaceId;
-use runnel_core::notes::Note;
-use runnel_core::storage::Log;
+use runnel_model::ids::SpaceId;
+use runnel_model::notes::Note;
+use runnel_model::storage::Log;
 use runnel_proto::wire::Cluster;
 
 use crate::disk::sync_directory;

@@ -1,12 +1,12 @@
-//! Encodes a record of format 2 anew. `runnel_core::channel` has the present grammar, from which format 2 differs so:
+//! Encodes a record of format 2 anew. `runnel_model::channel` has the present grammar, from which format 2 differs so:
 //!
 //! - A stamp has no size, and the stamp `aged` has no time until a message has outlived `history`.
 //! - A producer's numbers have variable lengths, and its time is relative to `active_at`.
 //! - Extras have no count of what borrowers have added.
 
-use runnel_core::channel::{Run, decode_run};
-use runnel_core::codec::{Malformed, Put, Reader};
-use runnel_core::ids::LogTime;
+use runnel_model::channel::{Run, decode_run};
+use runnel_model::codec::{Malformed, Put, Reader};
+use runnel_model::ids::LogTime;
 
 const HAS_EXTRAS: u8 = 128;
 const HAS_EXPIRY: u8 = 6;

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use lsm_tree::{Table, TableId};
-use runnel_core::codec::Reader;
+use runnel_model::codec::Reader;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::disk::sync_directory;

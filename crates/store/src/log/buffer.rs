@@ -1,7 +1,7 @@
 //! Gathers appends in memory, and gives each the address that it will have on disk.
 
-use runnel_core::message::Address;
-use runnel_core::storage::{EntryHeader, Log, MAX_ENTRY_BYTES, Mark};
+use runnel_model::message::Address;
+use runnel_model::storage::{EntryHeader, Log, MAX_ENTRY_BYTES, Mark};
 
 use super::frame::{self, HEADER_BYTES};
 use crate::segments::{SegmentId, offset_of};

@@ -12,10 +12,10 @@
 //! Its tag and the filler are hashed with the disk's [`Secret`], so no message's body can pass for either.
 
 use bytes::{BufMut, Bytes};
-use runnel_core::codec::{Malformed, Put, Reader};
-use runnel_core::ids::SpaceId;
-use runnel_core::message::Address;
-use runnel_core::storage::{EntryHeader, Logged, Mark};
+use runnel_model::codec::{Malformed, Put, Reader};
+use runnel_model::ids::SpaceId;
+use runnel_model::message::Address;
+use runnel_model::storage::{EntryHeader, Logged, Mark};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::disk::SECTOR_BYTES;

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use runnel_core::message::Address;
-use runnel_core::notes;
-use runnel_core::storage::{Logged, Mark};
+use runnel_model::message::Address;
+use runnel_model::notes;
+use runnel_model::storage::{Logged, Mark};
 
 use super::EMPTY_LOG;
 use super::frame::{self, Header, Secret};

@@ -17,8 +17,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use runnel_core::message::Address;
-use runnel_core::storage::Done;
+use runnel_model::message::Address;
+use runnel_model::storage::Done;
 
 use super::EMPTY_LOG;
 use super::buffer::Batch;

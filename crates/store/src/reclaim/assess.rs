@@ -3,8 +3,8 @@
 //! These are only guesses about cost. What is dropped is decided by [`is_survivor`], by [`Fate::Gone`] and, for
 //! damaged bytes, by [`crate::repair::suspect_those_held`].
 
-use runnel_core::ids::LogTime;
-use runnel_core::summary::Fate;
+use runnel_model::ids::LogTime;
+use runnel_model::summary::Fate;
 
 use crate::contents::{self, Item, Label, Piece};
 use crate::error::Fault;

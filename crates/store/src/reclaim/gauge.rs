@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Done, Room};
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::{Done, Room};
 
 use super::measure_room;
 use crate::error::Error;

@@ -11,9 +11,9 @@ mod sizes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use runnel_core::ids::{LogTime, SpaceId};
-use runnel_core::storage::{Done, Room, RoomWanted};
-use runnel_core::summary::Fate;
+use runnel_model::ids::{LogTime, SpaceId};
+use runnel_model::storage::{Done, Room, RoomWanted};
+use runnel_model::summary::Fate;
 
 use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess, is_survivor};
 pub use self::gauge::Gauge;

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use runnel_core::ids::SpaceId;
-use runnel_core::summary::Fate;
+use runnel_model::ids::SpaceId;
+use runnel_model::summary::Fate;
 
 use super::assess::cost;
 use crate::contents::{self, Piece};

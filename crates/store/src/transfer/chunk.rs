@@ -11,9 +11,9 @@
 //! ```
 
 use bytes::Bytes;
-use runnel_core::channel::Key;
-use runnel_core::codec::{Malformed, Put, Reader};
-use runnel_core::ids::{SessionId, TopicId};
+use runnel_model::channel::Key;
+use runnel_model::codec::{Malformed, Put, Reader};
+use runnel_model::ids::{SessionId, TopicId};
 
 /// See the module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,11 +14,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
-use runnel_core::channel::{Key, Record};
-use runnel_core::ids::{LogTime, SpaceId, TopicId};
-use runnel_core::message::{Address, Location};
-use runnel_core::storage::Export;
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Key, Record};
+use runnel_model::ids::{LogTime, SpaceId, TopicId};
+use runnel_model::message::{Address, Location};
+use runnel_model::storage::Export;
+use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
 use super::chunk::{ChunkWriter, Item};
@@ -113,7 +113,7 @@ impl Exports {
         open.iter().filter(|open| is_followed(&open.id.0)).map(|open| open.replay_from).min()
     }
 
-    /// See [`runnel_core::storage::Checkpoint::unfollowed`].
+    /// See [`runnel_model::storage::Checkpoint::unfollowed`].
     pub fn set_unfollowed(&self, spaces: Vec<SpaceId>) {
         self.0.lock().unfollowed = spaces;
     }

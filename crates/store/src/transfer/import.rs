@@ -11,12 +11,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prost::Message;
-use runnel_core::channel::{Key, Record};
-use runnel_core::codec::Malformed;
-use runnel_core::ids::{SpaceId, TopicId};
-use runnel_core::message::Stored;
-use runnel_core::storage::{self, Remainder, Saved};
-use runnel_core::summary::Summary;
+use runnel_model::channel::{Key, Record};
+use runnel_model::codec::Malformed;
+use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::message::Stored;
+use runnel_model::storage::{self, Remainder, Saved};
+use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::MAX_NAME_BYTES;
 
@@ -59,7 +59,7 @@ struct Tombstone {
 }
 
 impl Imports {
-    /// See [`runnel_core::storage::Import`]. A chunk that fails its checksum or comes out of
+    /// See [`runnel_model::storage::Import`]. A chunk that fails its checksum or comes out of
     /// turn changes nothing. After any other refusal the space can only be given up.
     pub fn store(
         &self,

@@ -3,10 +3,10 @@
 use std::io;
 
 use prost::Message;
-use runnel_core::channel::Key;
-use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Done, Import, Job, JobId};
-use runnel_core::summary::Summary;
+use runnel_model::channel::Key;
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::{Done, Import, Job, JobId};
+use runnel_model::summary::Summary;
 
 use super::chunk::{ChunkWriter, Item};
 use crate::error::Error;

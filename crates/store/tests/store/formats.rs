@@ -2,14 +2,14 @@
 
 use std::fs;
 
-use runnel_core::append::Append;
-use runnel_core::census::Full;
-use runnel_core::channel::{Eras, Extent, Key, Record};
-use runnel_core::command::{Action, Change, Command, Membership, Origin};
-use runnel_core::fingerprint::Fingerprint;
-use runnel_core::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
-use runnel_core::message::{Address, Location, Stored};
-use runnel_core::storage::{EntryHeader, Log, Mark};
+use runnel_model::append::Append;
+use runnel_model::census::Full;
+use runnel_model::channel::{Eras, Extent, Key, Record};
+use runnel_model::command::{Action, Change, Command, Membership, Origin};
+use runnel_model::fingerprint::Fingerprint;
+use runnel_model::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
+use runnel_model::message::{Address, Location, Stored};
+use runnel_model::storage::{EntryHeader, Log, Mark};
 use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Position, Token, wire};
 use runnel_store::{Folder, Identity};
@@ -118,7 +118,7 @@ fn the_commands_of_an_entry() {
         Command::Full(TopicId(1), Full { of_channels: 5, of_bytes: 0, of_loan_headroom: 0 }),
         change(Change::Fail { reason: "r", round: None }),
         change(Change::Skip(Position::new(5, 6))),
-        Command::Abandon(key, GroupId(2), Token(4), runnel_core::channel::Evidence::Certain),
+        Command::Abandon(key, GroupId(2), Token(4), runnel_model::channel::Evidence::Certain),
         Command::Acquit(key, GroupId(2), Position::new(3, 4), Token(5)),
         Command::Doubt(5),
     ];
@@ -167,9 +167,9 @@ fn the_commands_of_an_entry() {
 
 #[test]
 fn a_record_whose_writer_may_be_silent_only_for_a_while() {
-    let terms = runnel_core::channel::Terms {
+    let terms = runnel_model::channel::Terms {
         form: wire::Form { abandon_after: 300, ..Default::default() },
-        ..runnel_core::channel::Terms::default()
+        ..runnel_model::channel::Terms::default()
     };
     let (mut record, mut bytes) = (Record::default(), Vec::new());
     record.accept(&terms, &wire::Topic::default(), (1_000, 1_000), &mut 3).unwrap();

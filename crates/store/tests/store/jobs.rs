@@ -1,7 +1,7 @@
 //! What the reading jobs answer, on a sound disk and on a damaged one.
 
-use runnel_core::message::Location;
-use runnel_core::storage::{Done, Job, JobId, List, Missing, Read};
+use runnel_model::message::Location;
+use runnel_model::storage::{Done, Job, JobId, List, Missing, Read};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options};
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use runnel_core::message::Address;
-use runnel_core::storage::{Checkpoint, Done, EntryHeader, Job, Log, Logged, Mark};
+use runnel_model::message::Address;
+use runnel_model::storage::{Checkpoint, Done, EntryHeader, Job, Log, Logged, Mark};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Opened, Options};
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use runnel_core::storage::{Done, Job, JobId, List};
+use runnel_model::storage::{Done, Job, JobId, List};
 use runnel_proto::NEVER;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options};

@@ -1,8 +1,8 @@
 //! A damaged message gets a tombstone, and any intact copy takes its place.
 
-use runnel_core::ids::SpaceId;
-use runnel_core::message::{Location, Stored};
-use runnel_core::storage::{
+use runnel_model::ids::SpaceId;
+use runnel_model::message::{Location, Stored};
+use runnel_model::storage::{
     Copies, Done, FindCopies, Job, JobId, Missing, Positioned, REPAIR_BATCH, Remainder, Repair, Repaired,
 };
 use runnel_proto::Position;

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use runnel_core::message::Location;
-use runnel_core::storage::{Done, Job, JobId, Logged, Recovered};
+use runnel_model::message::Location;
+use runnel_model::storage::{Done, Job, JobId, Logged, Recovered};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Folder, Identity};
 

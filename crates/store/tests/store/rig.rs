@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_core::channel::{Eras, Key, Record};
-use runnel_core::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
-use runnel_core::message::{Address, Location, Stored};
-use runnel_core::notes::Note;
-use runnel_core::storage::{
+use runnel_model::channel::{Eras, Key, Record};
+use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
+use runnel_model::message::{Address, Location, Stored};
+use runnel_model::notes::Note;
+use runnel_model::storage::{
     Changes, Checkpoint, Done, EntryHeader, Job, JobId, Log, Mark, Missing, Placed, Read, Records,
 };
-use runnel_core::summary::Summary;
+use runnel_model::summary::Summary;
 use runnel_proto::{Position, wire};
 use runnel_store::memory::Drive;
 use runnel_store::{Error, LogBuffer, LogWriter, Opened, Options, Store};

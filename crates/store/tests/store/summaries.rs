@@ -1,9 +1,9 @@
 //! A checkpoint writes only those parts of a summary that have changed, and a start puts it together again.
 
 use prost::Message;
-use runnel_core::channel::Eras;
-use runnel_core::ids::SessionId;
-use runnel_core::summary::Verdict;
+use runnel_model::channel::Eras;
+use runnel_model::ids::SessionId;
+use runnel_model::summary::Verdict;
 use runnel_proto::wire::{Cluster, Group, Topic};
 use runnel_store::memory::Drive;
 

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use prost::Message;
-use runnel_core::codec::Malformed;
-use runnel_core::ids::SpaceId;
-use runnel_core::storage::{Done, Export, Import, Job, JobId, Missing, Read, Saved};
-use runnel_core::summary::Summary;
+use runnel_model::codec::Malformed;
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::{Done, Export, Import, Job, JobId, Missing, Read, Saved};
+use runnel_model::summary::Summary;
 use runnel_proto::wire::Group;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};

@@ -1,0 +1,649 @@
+//! A node's knowledge of the time of day, kept as two bounds: an earliest and a latest.
+//!
+//! Things expire by the earliest bound, and suspensions are counted from the latest, so doubt about the time makes a
+//! suspension longer and never shorter. The bounds advance with the monotonic clock, and move apart as fast as that
+//! clock can err. A vote among the wall clocks of the node and its peers brings them together again.
+//!
+//! One node's clocks may be wrong in any way, and a clock that drifts cannot notice that by itself. So a node that hears
+//! no peer never narrows its bounds, one clock decides only against another that is shown to be the wrong one, and
+//! the log gets only a [confirmed](Clock::confirmed) time.
+//!
+//! A wall clock outside its own node's bounds has *leapt*: the monotonic clock contradicts it. Log time never goes
+//! back, so following a false leap does lasting harm. A clock that has leapt is therefore *quarantined*, and has no
+//! vote until it is back within the bounds or has kept its new time for [`QUARANTINE`]. Meanwhile its node votes with a
+//! *reckoning*: what the clock would show without its jumps. So a leap takes no vote away, and a clock that drifts is
+//! outvoted during a leap as at any other time. If nobody has a precise reckoning either, as after a restart, the bounds
+//! *coast*: they advance at the rate of the wall clock, and ignore what it shows.
+
+mod pace;
+mod reading;
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use pace::Pace;
+pub use reading::Reading;
+use runnel_model::config::{Boot, Instant};
+use runnel_model::ids::LogTime;
+use runnel_model::notes::Reckoning;
+use runnel_model::notes::SavedClock;
+
+use reading::{Interval, Micros, micros, offset, time};
+
+use crate::peer::Trust;
+
+/// Two clocks that differ by no more than this agree.
+const NEAR: Micros = 250_000;
+/// A step of this size is a leap, unless the monotonic clock can have drifted as far.
+const SMALLEST_LEAP: Micros = 2 * NEAR;
+/// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
+const JUMP: Micros = 100_000;
+/// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept,
+/// so this is well under [`NEAR`]. Otherwise it could carry the bounds so far that a right clock no longer fits them.
+const BLUR: Micros = 100_000;
+/// In a longer gap between readings, drift could hide a jump or carry the bounds too far apart.
+const UNWATCHED: Micros = 1_000_000;
+/// After a longer gap between readings, the log's time waits for a vote, because both of this node's clocks may have jumped.
+const STALL: Micros = 450_000;
+/// How long a peer's reading keeps its vote. This node's monotonic clock carries it forward, and that drifts.
+const READING_LIFETIME: Micros = 350_000;
+/// How long calls wait when two clocks are suddenly more than twice [`NEAR`] apart. It covers a handover.
+const SUDDEN_DISPUTE: Micros = 2_000_000;
+/// How long a starting node waits for a third clock, if the two that it has disagree.
+const DISPUTE_AT_START: Micros = 4_000_000;
+/// It then serves if they differ by no more than this. Things end late by the difference, and expiry may be 10 s late.
+const WIDEST_AT_START: Micros = 9_000_000;
+/// A reckoning that is wider than this has no vote, since it would only blur the median.
+const WIDEST_RECKONING: Micros = NEAR + JUMP;
+/// For how long after a jump peers can show that it was the monotonic clock that stood still, however small the jump.
+const RECENT: Micros = 500_000;
+/// How long a wall clock that has leapt must keep its new time before it may vote again.
+const QUARANTINE: Duration = Duration::from_secs(10 * 60);
+
+/// The most that a monotonic clock gains or loses in `span`: a tenth, and some slack.
+pub fn drift(span: Duration) -> Duration {
+    span / 8
+}
+
+/// [`drift`], for a span in microseconds.
+fn drift_micros(span: Micros) -> Micros {
+    micros(drift(Duration::from_micros(span.max(0) as u64)))
+}
+
+/// How far outside `bounds` a wall clock may be without having leapt, while no sound clock has a vote.
+fn leap_margin(bounds: Interval) -> Micros {
+    (SMALLEST_LEAP - bounds.width() / 2).clamp(0, NEAR)
+}
+
+/// A disagreement between a node's wall clock and its bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leap {
+    /// What the wall clock showed when the disagreement began, or just after its last jump since.
+    began: LogTime,
+    /// Whether the leap is still younger than [`QUARANTINE`], so that the clock has no vote.
+    pub is_quarantined: bool,
+}
+
+/// The bounds on the time of day, as they were when they were last updated.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    interval: Interval,
+    updated_at: Micros,
+    /// The offset of this node's wall clock at that moment. Coasting measures the time that has passed from it.
+    wall_offset: Micros,
+    /// Whether a wall clock that is not known to be wrong had a part in the update.
+    is_backed: bool,
+}
+
+impl Bounds {
+    /// The bounds at a later moment, going by the monotonic clock alone.
+    #[inline]
+    fn at(&self, now: Micros) -> Interval {
+        self.interval.widened(drift_micros(now - self.updated_at))
+    }
+
+    /// The bounds going by a wall clock that now has this offset, if it has kept pace with the monotonic clock.
+    fn coasted(&self, wall_offset: Micros) -> Option<Interval> {
+        let step = wall_offset - self.wall_offset;
+        (step.abs() <= JUMP).then(|| self.interval.shifted(step))
+    }
+}
+
+/// The last vote was between two clocks that disagree, with nothing to say which is right.
+#[derive(Clone, Copy, Debug)]
+struct Dispute {
+    /// Until then a third clock is expected to settle it, or a node that hears one to take the shards over.
+    awaits_third_until: Micros,
+}
+
+/// One node's bounds on the time of day, and its judgment of its own wall clock.
+#[derive(Debug, Default)]
+pub struct Clock {
+    /// The last reading of this node's wall clock.
+    own: Reading,
+    leap: Option<Leap>,
+    bounds: Option<Bounds>,
+    /// False while the bounds are missing or provisional. Provisional bounds can expose a leap, but may be very wide.
+    is_set: bool,
+    dispute: Option<Dispute>,
+    /// Whether the last vote had only one peer to set against this node's drifting clock.
+    relies_on_one_peer: bool,
+    /// What the wall clock would show without the jumps of its present leap. It follows the bounds while it has no vote.
+    reckoning: Interval,
+    /// Whether the wall clock has left the others without a jump, and not agreed with them since. Its rate is then
+    /// wrong, and so is a reckoning by it.
+    has_drifted: bool,
+    /// The size of the wall clock's last jump, and when it came.
+    last_jump: (Micros, Micros),
+    pace: Pace,
+    /// Whether there has been a [`STALL`] since the last vote.
+    has_stalled: bool,
+    /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
+    settled_latest: LogTime,
+}
+
+impl Clock {
+    /// Continues from what an earlier process saved, as if after a long pause. The result is provisional.
+    ///
+    /// After a reboot nothing is restored, because no monotonic clock has measured the time in between.
+    pub fn restore(saved: Option<SavedClock>, boot: Option<Boot>, now: Instant) -> Clock {
+        let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
+        let at = saved.uptime_micros as Micros - micros(boot.uptime_at_zero);
+        if saved.boot != boot.id || at > micros(now) {
+            return Clock::default();
+        }
+        let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
+        let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
+        let own =
+            Reading { interval: Interval::point(offset(saved.wall, at)), at, trust, ..Reading::default() };
+        let interval = Interval { least: offset(saved.earliest, at), most: offset(saved.latest, at) };
+        let bounds = Bounds { interval, updated_at: at, wall_offset: own.interval.least, is_backed: false };
+        let reckoning = saved
+            .reckoning
+            .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
+        let pace = Pace::restore(saved.wall_rate, own.interval.least, at);
+        Clock { own, leap, bounds: Some(bounds), reckoning, pace, ..Clock::default() }
+    }
+
+    /// What [`Clock::restore`] needs, if there are bounds to save.
+    pub fn save(&self, boot: Boot) -> Option<SavedClock> {
+        let Bounds { interval, updated_at, wall_offset, .. } = self.bounds?;
+        Some(SavedClock {
+            boot: boot.id,
+            uptime_micros: (micros(boot.uptime_at_zero) + updated_at) as u64,
+            earliest: time(interval.least, updated_at),
+            latest: time(interval.most, updated_at) + 1,
+            wall: time(wall_offset, updated_at),
+            leap_began: self.leap.map(|leap| leap.began),
+            reckoning: self.reckoning_at(updated_at, wall_offset),
+            wall_rate: self.pace.rate(),
+        })
+    }
+
+    /// Whether the node knows the time well enough to serve.
+    pub fn is_set(&self) -> bool {
+        self.is_set
+    }
+
+    /// Whether there are any bounds, even provisional ones, by which a leap would be noticed.
+    pub fn has_bounds(&self) -> bool {
+        self.bounds.is_some()
+    }
+
+    /// Whether a vote has updated the bounds within the last second, so that drift has not carried them far apart.
+    #[inline]
+    pub fn is_checked(&self, now: Instant) -> bool {
+        self.is_set && self.bounds.is_some_and(|bounds| micros(now) <= bounds.updated_at + UNWATCHED)
+    }
+
+    /// Whether the bounds are as narrow as they are soon going to be, so that spans may be counted from them.
+    #[inline]
+    pub fn is_settled(&self, now: Instant) -> bool {
+        self.is_confirmed(now) && !self.awaits_third(now)
+    }
+
+    /// Whether the bounds are checked, and the node has not stalled since.
+    #[inline]
+    pub fn is_confirmed(&self, now: Instant) -> bool {
+        self.is_checked(now) && !self.has_stalled
+    }
+
+    #[inline]
+    fn awaits_third(&self, now: Instant) -> bool {
+        self.dispute.is_some_and(|it| micros(now) < it.awaits_third_until)
+    }
+
+    /// A time of day that has certainly been reached, or 0 if there are no bounds.
+    #[inline]
+    pub fn earliest(&self, now: Instant) -> LogTime {
+        self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).least, micros(now)))
+    }
+
+    /// The earliest bound while that [is confirmed](Clock::is_confirmed), and otherwise what it was at the last vote. Nothing has compared the
+    /// monotonic clock with another since then, and a time that is in the log can never be taken back.
+    #[inline]
+    pub fn confirmed(&self, now: Instant) -> LogTime {
+        match self.bounds {
+            Some(bounds) if !self.is_confirmed(now) => time(bounds.interval.least, bounds.updated_at),
+            _ => self.earliest(now),
+        }
+    }
+
+    /// By how many milliseconds the true time may be after a [confirmed](Clock::confirmed) `time`. It is 0 if that is
+    /// no more than right clocks may differ by.
+    #[inline]
+    pub fn doubt(&self, time: LogTime, now: Instant) -> u64 {
+        // Calls wait while the bounds are not settled, so those in an entry were taken before.
+        let latest = if self.is_settled(now) { self.latest(now) } else { self.settled_latest };
+        let doubt = latest.saturating_sub(time);
+        if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
+    }
+
+    /// Whether this node cannot tell the time, or cannot tell which of two clocks has it. A node that hears more clocks may.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        self.dispute.is_some() || self.relies_on_one_peer || !self.is_checked(now)
+    }
+
+    /// The time by which access tokens expire. That is this node's wall clock, unless sound clocks have outvoted it.
+    ///
+    /// The bounds alone would not do. They may be missing, or days ahead, just when an operator needs to get in.
+    pub fn time_for_tokens(&self, now: Instant) -> LogTime {
+        let is_outvoted = self.leap.is_some() && self.bounds.is_some_and(|bounds| bounds.is_backed);
+        if is_outvoted { self.latest(now) } else { self.wall() }
+    }
+
+    /// A time of day that has certainly not been passed, or 0 if there are no bounds.
+    pub fn latest(&self, now: Instant) -> LogTime {
+        self.bounds.map_or(0, |bounds| time(bounds.at(micros(now)).most, micros(now)))
+    }
+
+    /// What this node's wall clock last showed, right or wrong.
+    pub fn wall(&self) -> LogTime {
+        time(self.wall_offset(), self.own.at)
+    }
+
+    fn wall_offset(&self) -> Micros {
+        self.own.interval.least
+    }
+
+    /// How far this node's wall clock can be believed.
+    pub fn trust(&self) -> Trust {
+        match self.leap {
+            Some(leap) if leap.is_quarantined => Trust::Quarantined,
+            Some(_) => Trust::Wrong,
+            None => self.own.trust,
+        }
+    }
+
+    /// What this node votes with while its wall clock is in quarantine.
+    pub fn reckoning(&self) -> Option<Reckoning> {
+        self.reckoning_at(self.own.at, self.wall_offset())
+    }
+
+    /// The reckoning as it was at a moment at which the wall clock had the given offset, unless that has jumped since.
+    fn reckoning_at(&self, at: Micros, wall_offset: Micros) -> Option<Reckoning> {
+        let Interval { least, most } = self.reckoning.shifted(wall_offset - self.wall_offset());
+        (self.reckons() && self.last_jump.1 <= at)
+            .then(|| Reckoning { earliest: time(least, at), latest: time(most, at) + 1 })
+    }
+
+    /// Whether this node votes with its reckoning.
+    fn reckons(&self) -> bool {
+        self.trust() == Trust::Quarantined && self.can_reckon()
+    }
+
+    fn can_reckon(&self) -> bool {
+        self.reckoning.width() <= WIDEST_RECKONING && !self.has_drifted
+    }
+
+    /// The present disagreement between this node's wall clock and its bounds, if there is one.
+    pub fn leap(&self) -> Option<Leap> {
+        self.leap
+    }
+
+    /// How many milliseconds the wall clock is ahead of the bounds during a leap. It is negative if the clock is behind.
+    pub fn leap_millis(&self) -> i64 {
+        let Some(bounds) = self.leap.and(self.bounds) else { return 0 };
+        let (wall, Interval { least, most }) = (self.wall_offset(), bounds.at(self.own.at));
+        (wall - wall.clamp(least, most)) / 1_000
+    }
+
+    /// Records this node's wall clock, and notices if it has jumped or could have done so unseen.
+    pub fn read_wall(&mut self, wall: LogTime, now: Instant) {
+        let now = micros(now);
+        let (offset, gap) = (offset(wall, now), now - self.own.at);
+        let (mut trust, step) = (self.own.trust, offset - self.wall_offset());
+        self.reckoning = if step.abs() <= JUMP {
+            self.reckoning.shifted(step)
+        } else {
+            self.reckoning.widened(drift_micros(gap))
+        };
+        if self.has_bounds() && step.abs() > JUMP + drift_micros(gap) {
+            // If the clock is still outside the bounds, the next check begins its quarantine afresh.
+            (trust, self.leap, self.last_jump) = (Trust::Wrong, None, (step, now));
+            self.pace.jump_to(offset, now);
+        } else if trust == Trust::Right && gap > UNWATCHED {
+            trust = Trust::Unknown;
+        }
+        self.has_stalled |= gap > STALL;
+        if self.own.at == 0 && !self.has_bounds() {
+            self.pace = Pace::new(offset, now);
+        }
+        self.pace.observe(offset, now);
+        self.own = Reading { interval: Interval::point(offset), at: now, trust, ..Reading::default() };
+    }
+
+    /// Whether this node's bounds contradict those that a peer had at some moment between `since` and now.
+    pub fn rules_out(&self, earliest: LogTime, latest: LogTime, since: Instant) -> bool {
+        let theirs = Interval::between(earliest, latest, micros(since), self.own.at);
+        self.bounds.is_some_and(|bounds| !bounds.at(self.own.at).agrees_with(theirs))
+    }
+
+    /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
+    pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+        if !self.is_set {
+            let own = self.bounds.take().filter(|_| self.can_reckon()).map(|_| self.reckoning);
+            self.start_provisionally_from(earliest, latest, since);
+            // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
+            let theirs = self.reckoning;
+            self.reckoning = own.filter(|it| it.widened(JUMP).agrees_with(theirs)).unwrap_or(theirs);
+            self.is_set = true;
+        }
+    }
+
+    /// Like [`Clock::start_from`], for bounds that may be very wide. They are taken only if there are no others.
+    pub fn start_provisionally_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
+        let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
+        let interval = Interval::between(earliest, latest, micros(since), updated_at);
+        if self.bounds.is_none() {
+            self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
+            self.reckoning = interval;
+        }
+    }
+
+    /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
+    pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
+        self.vote(peers, members);
+        if self.trust() == Trust::Right || self.trust() == Trust::Unknown {
+            self.reckoning = self.own.interval;
+        } else if let Some(bounds) = self.bounds.filter(|_| !self.reckons()) {
+            self.reckoning = bounds.at(self.own.at);
+        }
+        let now = Duration::from_micros(self.own.at.max(0) as u64);
+        if self.is_settled(now) {
+            self.settled_latest = self.latest(now);
+        }
+    }
+
+    fn vote(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
+        let now = self.own.at;
+        // A starting node keeps older readings too, but its monotonic clock has blurred them by as much as it can drift.
+        let aged = |reading: Reading| reading.widened(drift_micros(now - reading.at - READING_LIFETIME));
+        let mut voters: Vec<Reading> =
+            peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).map(aged).collect();
+        let heard = voters.len() + 1;
+        let quarantined: Vec<Reading> = voters.extract_if(.., |it| it.trust == Trust::Quarantined).collect();
+        // Of two nodes, neither could outvote the other.
+        let mut reckonings: Vec<Reading> =
+            quarantined.iter().filter_map(|it| it.to_vote()).filter(|_| members > 2).collect();
+        if self.reckons() {
+            self.notice_standstill(voters.iter().filter(|it| it.trust == Trust::Right).chain(&reckonings));
+        }
+        // The bounds of others can expose a jump that this node has missed, but one that is `Right` has missed none.
+        let exposing = if self.own.trust == Trust::Right { &[][..] } else { &quarantined };
+        let expected = self.bounds.map(|bounds| bounds.at(now).tightened_by(exposing, now));
+        let has_sound_vote = self.own.trust == Trust::Right
+            || self.reckons()
+            || !reckonings.is_empty()
+            || voters
+                .iter()
+                .any(|it| it.trust == Trust::Right || it.trust == Trust::Unknown && it.is_serving);
+        // Without a sound vote, a leap that fits the bounds is followed. So the margin is then not added to the drift of a
+        // pause. But bounds that a dispute has widened end at the two clocks, and either may be right.
+        let margin = match expected {
+            Some(it) if !has_sound_vote && self.dispute.is_none() => leap_margin(it),
+            _ => NEAR,
+        };
+        let fits =
+            |reading: &Reading| expected.is_some_and(|it| it.overlaps(reading.interval.widened(margin)));
+
+        // The bounds of a node that has heard nobody are too wide to expose a small leap, but its reckoning is not.
+        let backs_wall =
+            |it: &Reading| it.trust != Trust::Wrong && it.interval.agrees_with(self.own.interval);
+        let has_left_reckoning = self.can_reckon()
+            && !self.reckoning.agrees_with(self.own.interval)
+            && members > 2
+            && !voters.iter().chain(&reckonings).any(backs_wall);
+        let is_still_out = !has_sound_vote && self.dispute.is_none() && self.is_outside_coasted_bounds();
+        self.track_leap(expected.is_none() || fits(&self.own) && !has_left_reckoning && !is_still_out);
+        // A peer's clock that fits its own bounds casts doubt on this node's, unless this node has seen clocks leap.
+        let is_open_to_doubt = self.own.trust != Trust::Wrong;
+        let is_sound = |it: &Reading| {
+            it.trust == Trust::Right || it.trust == Trust::Unknown && it.is_serving && is_open_to_doubt
+        };
+        // Drift opens a gap gradually. A reckoning far outside the bounds is that of a machine which has been suspended.
+        reckonings.retain(|it| fits(&it.widened(JUMP)));
+        let sound_peers: Vec<Interval> =
+            voters.iter().filter(|it| is_sound(it)).chain(&reckonings).map(|it| it.interval).collect();
+        if self.trust() != Trust::Quarantined {
+            voters.push(Reading { trust: self.trust(), ..self.own });
+        }
+        let unsuspected = voters.iter().filter(|it| it.trust != Trust::Wrong).count();
+        // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
+        // quarantine, or the clock has never jumped, so that this node's monotonic clock may be at fault.
+        let dissenters = voters.iter().filter(|it| it.trust == Trust::Wrong && !fits(it)).count();
+        if self.has_bounds() && 2 * dissenters <= heard {
+            voters.retain(|reading| reading.trust == Trust::Right || is_sound(reading) || fits(reading));
+        }
+
+        if heard == 1 && members > 1 {
+            return;
+        }
+        // This node's own vote stays the last.
+        voters.splice(..0, reckonings);
+        let reckoning = Reading { interval: self.reckoning, trust: Trust::Quarantined, ..self.own };
+        self.has_drifted |= self.reckons() && !fits(&reckoning.widened(JUMP));
+        if self.reckons() && members > 2 {
+            voters.push(reckoning);
+        }
+        self.admit_contradiction(&sound_peers, voters.len());
+
+        let dispute = self.dispute.take();
+        self.relies_on_one_peer = self.has_drifted && heard == 2 && members > 2;
+        match voters[..] {
+            [] if unsuspected == 0 => return self.coast(&quarantined),
+            [] => return,
+            [only] if members > 1 => {
+                let are_others_wrong = unsuspected == usize::from(only.trust != Trust::Wrong);
+                if only.trust != Trust::Right && !are_others_wrong && only.trust != Trust::Quarantined {
+                    return;
+                }
+                self.narrow(only.interval.least, only.interval.most);
+            }
+            [one, other] if !one.interval.agrees_with(other.interval) => {
+                // A clock that has never jumped may have crept, so it is no better than one that nobody has watched.
+                let merit = |reading: &Reading| reading.trust != Trust::Wrong;
+                match merit(&one).cmp(&merit(&other)) {
+                    Ordering::Greater => self.narrow(one.interval.least, one.interval.most),
+                    Ordering::Less => self.narrow(other.interval.least, other.interval.most),
+                    Ordering::Equal if members > 2 && self.has_crept_from(one.interval) => {
+                        (self.own.trust, self.has_drifted) = (Trust::Wrong, true);
+                        self.narrow(one.interval.least, one.interval.most);
+                    }
+                    Ordering::Equal => self.break_tie(one, other, members, dispute),
+                }
+            }
+            // The jump has blurred this node's reckoning, so a wall clock within it is the more precise.
+            [peer, own]
+                if peer.trust == Trust::Right && self.reckons() && peer.interval.overlaps(own.interval) =>
+            {
+                self.narrow(peer.interval.least, peer.interval.most)
+            }
+            _ => self.follow_median(&mut voters),
+        }
+        if let Some(bounds) = &mut self.bounds {
+            bounds.is_backed = voters.iter().any(|it| matches!(it.trust, Trust::Right | Trust::Unknown));
+        }
+    }
+
+    /// Whether a quarantined wall clock is as far outside the bounds as it was. A restart or a pause widens the bounds,
+    /// perhaps until they reach the clock, but that does not show that its leap is over.
+    fn is_outside_coasted_bounds(&self) -> bool {
+        let coasted = self.bounds.and_then(|bounds| bounds.coasted(self.wall_offset()));
+        self.trust() == Trust::Quarantined
+            && coasted.is_some_and(|it| !it.widened(leap_margin(it)).overlaps(self.own.interval))
+    }
+
+    /// This node's vote, unless that is known to be wrong.
+    fn sound_vote(&self) -> Option<Interval> {
+        if self.reckons() {
+            Some(self.reckoning)
+        } else {
+            (self.own.trust != Trust::Wrong).then_some(self.own.interval)
+        }
+    }
+
+    /// Whether this node's vote disagrees with a peer's because its wall clock has a wrong rate. The peer's
+    /// wall clock and this node's monotonic clock then outvote it.
+    fn has_crept_from(&self, peer: Interval) -> bool {
+        let creep = self.pace.creep(self.wall_offset(), self.own.at);
+        let is_explained = |own: Interval| creep.abs() > NEAR - BLUR && own.shifted(-creep).agrees_with(peer);
+        self.sound_vote().is_some_and(|own| is_explained(own) || self.pace.is_impossible())
+    }
+
+    /// Corrects the reckoning and the bounds if a sound peer shows that the wall clock was right to jump. The monotonic
+    /// clock has then stood still, as in a suspended virtual machine.
+    fn notice_standstill<'a>(&mut self, sound_peers: impl Iterator<Item = &'a Reading>) {
+        let Some(bounds) = &mut self.bounds else { return };
+        let ((jump, jumped_at), now) = (self.last_jump, self.own.at);
+        let candidates = [self.reckoning.shifted(jump.max(0)), self.own.interval];
+        for peer in sound_peers.map(|it| it.interval).filter(|it| !it.agrees_with(self.reckoning)) {
+            // A peer that drifts can reach a candidate too, but only gradually.
+            let is_sudden = now < jumped_at + RECENT || !peer.agrees_with(bounds.at(now).widened(NEAR));
+            if let Some(&right) = candidates.iter().find(|it| is_sudden && it.agrees_with(peer)) {
+                (bounds.interval, self.reckoning, self.last_jump.0) = (right.spanning(peer), right, 0);
+                return;
+            }
+        }
+    }
+
+    /// Stretches the bounds to take in the clocks of peers that are not known to have jumped, if at least half of the `votes` are
+    /// such clocks and lie outside. This node's monotonic clock may then be the wrong one, by more than [`drift`].
+    fn admit_contradiction(&mut self, sound_peers: &[Interval], votes: usize) {
+        // A starting node whose two clocks agree keeps its bounds, so that its peers can see that they contradict theirs.
+        let Some(bounds) = self.bounds.as_mut().filter(|_| self.is_set || self.leap.is_some()) else {
+            return;
+        };
+        let expected = bounds.at(self.own.at).widened(JUMP);
+        let outside = || sound_peers.iter().filter(|it| !it.overlaps(expected));
+        if 2 * outside().count() >= votes {
+            bounds.interval = outside().fold(bounds.interval, |interval, it| interval.spanning(*it));
+        }
+    }
+
+    /// Begins, continues or ends a leap, depending on whether this node's wall clock `fits` the bounds.
+    fn track_leap(&mut self, fits: bool) {
+        if fits {
+            self.leap = None;
+            return;
+        }
+        if self.leap.is_none() {
+            self.outvote_wall();
+        }
+        // The wall clock times its own quarantine. Its rate is better than the monotonic clock's, and a jump resets it.
+        let began = self.leap.map_or(self.wall(), |leap| leap.began);
+        let lasted = Duration::from_millis(self.wall().saturating_sub(began));
+        self.leap = Some(Leap { began, is_quarantined: lasted < QUARANTINE });
+    }
+
+    fn outvote_wall(&mut self) {
+        // A clock that is still `Right` has not jumped.
+        self.has_drifted |= self.own.trust == Trust::Right;
+        self.own.trust = Trust::Wrong;
+    }
+
+    /// Advances the bounds without a vote, and checks them against those of peers that are coasting too.
+    fn coast(&mut self, quarantined: &[Reading]) {
+        let Some(bounds) = self.bounds else { return };
+        let now = self.own.at;
+        let interval = bounds.coasted(self.wall_offset()).unwrap_or(bounds.at(now));
+        self.set_bounds(
+            interval.stretched_to_median(quarantined, now).tightened_by_narrower(quarantined, now),
+        );
+    }
+
+    /// Narrows the bounds to the median of the votes, and judges this node's wall clock by it.
+    fn follow_median(&mut self, voters: &mut [Reading]) {
+        let middle = (voters.len() - 1) / 2;
+        let least = voters.select_nth_unstable_by_key(middle, |it| it.interval.least).1.interval.least;
+        let most = voters.select_nth_unstable_by_key(middle, |it| it.interval.most).1.interval.most;
+        // Two votes have no median, and either could be the right one.
+        let latest = if let [_, higher] = voters { higher.interval.most } else { most };
+        if (latest - NEAR..=least + NEAR).contains(&self.wall_offset()) {
+            (self.own.trust, self.has_drifted) = (Trust::Right, false);
+        } else if !(least - NEAR..=most + NEAR).contains(&self.wall_offset()) {
+            self.outvote_wall();
+        }
+        self.has_drifted |= self.reckons() && !self.reckoning.agrees_with(Interval { least, most });
+        // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
+        let fitting = self.sound_vote().map(|own| own.most.max(least) + NEAR);
+        // But this node's clock may have lost as much as a link's delay, unseen. Over even links the time is in the middle.
+        let floor = least.midpoint(latest) - NEAR;
+        self.narrow_with_own(least, most, fitting.map_or(latest, |it| it.min(latest)), floor);
+    }
+
+    /// Handles two votes that disagree when nothing says which is right. The bounds then take in both.
+    fn break_tie(&mut self, one: Reading, other: Reading, members: usize, dispute: Option<Dispute>) {
+        // A node with a reckoning has had bounds, so its peer need not wait for a third clock in order to start.
+        let can_serve = self.is_set || one.trust == Trust::Quarantined || other.trust == Trust::Quarantined;
+        let (one, other) = (one.interval, other.interval);
+        let (least, most) = (one.least.min(other.least), one.most.min(other.most));
+        if members == 2 {
+            // No third clock will ever settle the dispute, so the lower one wins.
+            self.narrow(least, most);
+            return;
+        }
+        let is_gradual = can_serve && one.agrees_with(other.widened(NEAR));
+        let wait = if is_gradual {
+            0
+        } else if can_serve {
+            SUDDEN_DISPUTE
+        } else {
+            DISPUTE_AT_START
+        };
+        let dispute =
+            *self.dispute.insert(dispute.unwrap_or(Dispute { awaits_third_until: self.own.at + wait }));
+        let has_waited = self.own.at >= dispute.awaits_third_until;
+        if can_serve || has_waited && one.agrees_with(other.widened(WIDEST_AT_START)) {
+            self.narrow_with_own(least, most, one.most.max(other.most), least);
+        }
+    }
+
+    /// Narrows the bounds to `least..=latest`. Network delay blurs the winning vote over `least..=most`, so this node's
+    /// own vote, if it is right, picks the point within that range. The latest bound is not put below `floor`.
+    fn narrow_with_own(&mut self, least: Micros, most: Micros, latest: Micros, floor: Micros) {
+        let most = most.min(least + BLUR);
+        let (earliest, latest) = match self.sound_vote().filter(|_| self.own.trust != Trust::Unknown) {
+            Some(own) if latest - own.most <= NEAR => (own.least.clamp(least, most), own.most),
+            Some(own) => (own.least.clamp(least, most), latest),
+            None => (least, latest),
+        };
+        self.narrow(earliest, latest.max(floor));
+    }
+
+    /// Moves the bounds to `least..=most`, except that the earliest bound never goes back.
+    fn narrow(&mut self, least: Micros, most: Micros) {
+        let before = self.bounds.map_or(Interval { least, most }, |bounds| bounds.at(self.own.at));
+        let least = before.least.max(least);
+        self.set_bounds(Interval { least, most: before.most.min(most).max(least) });
+    }
+
+    fn set_bounds(&mut self, interval: Interval) {
+        let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
+        self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
+        (self.is_set, self.has_stalled) = (true, false);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,111 @@
+//! The control group's state machine, which is the cluster's description, and how one is founded.
+//!
+//! A description changes in three ways: by an operator's call, which is applied from the log, by the
+//! leader's `review` of what it hears from the nodes, and by a [`salvage`], which needs no majority. All
+//! of it is a function of its arguments.
+
+mod disks;
+mod members;
+mod review;
+pub mod salvage;
+#[cfg(test)]
+mod tests;
+mod topics;
+mod witnesses;
+
+use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
+use runnel_proto::{Code, Error, NodeId};
+
+pub use disks::Disks;
+pub use members::{MAX_MEMBERS, check_applicant};
+pub use review::{News, Sighting, review};
+pub use topics::limit_reached;
+
+use crate::placement;
+pub use crate::placement::REPLICAS;
+
+/// The most shards that a cluster can have.
+pub const MAX_SHARDS: u32 = 4_096;
+/// Longer than a reboot, since rebuilding a node's replicas elsewhere copies all that it holds.
+const HEAL_AFTER: u64 = 600_000;
+
+/// Enough shards to spread evenly over the founders, and over fifteen nodes. Twice as many would cost three
+/// busy nodes more CPU, and 20 B for each channel.
+pub fn default_shards(nodes: u32) -> u32 {
+    (nodes * 4).max(60).next_multiple_of(nodes).min(MAX_SHARDS)
+}
+
+/// Describes a new cluster. Of each founder it needs the address, the disk and the zone.
+pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
+    let mut cluster = Cluster {
+        id,
+        version: 1,
+        topics_version: 1,
+        last_node: founders.len() as u32,
+        heal_after: HEAL_AFTER,
+        members: (1..).zip(founders).map(|(id, founder)| Member { id, ..founder }).collect(),
+        ..Cluster::default()
+    };
+    let sites = members::sites(&cluster, |_| true);
+    let placed = [placement::found_control(&sites)].into_iter().chain(placement::found(&sites, shards));
+    let shard = |(id, nodes): (u32, Vec<NodeId>)| {
+        let first_hash = ((u64::from(id.saturating_sub(1)) << 32) / u64::from(shards)) as u32;
+        let nodes: Vec<u32> = nodes.into_iter().map(|node| node.0).collect();
+        Shard { id, first_hash, founders: nodes.clone(), nodes, ..Shard::default() }
+    };
+    cluster.shards = (0..).zip(placed).map(shard).collect();
+    let chosen = witnesses::choose(&cluster, |_| true);
+    cluster.members.iter_mut().zip(chosen).for_each(|(member, chosen)| member.witnesses = chosen);
+    topics::found(&mut cluster);
+    cluster
+}
+
+/// What is wrong with a change, in words that a code alone can't give. `cluster` may be a little old.
+pub fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
+    match &admin.kind {
+        Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => {
+            topics::check(change)?;
+            // Only the log can say whether a topic or a group exists, since this description may be behind.
+            match self::change(cluster, admin) {
+                Err(error) if error.code() == Code::BadRequest => Err(error),
+                _ => Ok(()),
+            }
+        }
+        Some(admin::Kind::DeleteTopic(name)) => topics::check_deletion(name),
+        Some(_) => change(cluster, admin).map(drop),
+        None => Err(Error::new(Code::BadRequest, "this node does not know that kind of change")),
+    }
+}
+
+/// Whether a change creates, sets or deletes a topic.
+pub fn concerns_topics(admin: &Admin) -> bool {
+    use admin::Kind::{CreateTopic, DeleteTopic, SetTopic};
+    matches!(admin.kind, Some(CreateTopic(_) | SetTopic(_) | DeleteTopic(_)))
+}
+
+/// Whether a change adds a topic or a group, which every shard must then store.
+pub fn adds_state(admin: &Admin) -> bool {
+    match &admin.kind {
+        Some(admin::Kind::CreateTopic(_)) => true,
+        Some(admin::Kind::SetTopic(change)) => !change.add_groups.is_empty(),
+        _ => false,
+    }
+}
+
+/// The description that follows from a change.
+pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
+    let mut cluster = Cluster { version: before.version + 1, ..before.clone() };
+    match admin.kind.as_ref().ok_or(Code::BadRequest)? {
+        admin::Kind::CreateTopic(change) => topics::create(&mut cluster, change)?,
+        admin::Kind::SetTopic(change) => topics::change(&mut cluster, change)?,
+        admin::Kind::DeleteTopic(name) => topics::delete(&mut cluster, name)?,
+        admin::Kind::DrainNode(node) => members::drain(&mut cluster, NodeId(*node))?,
+        admin::Kind::UndrainNode(node) => members::find(&mut cluster, NodeId(*node))?.draining = false,
+        admin::Kind::RemoveNode(node) => members::remove(&mut cluster, NodeId(*node))?,
+        admin::Kind::HealAfter(millis) => members::set_heal_after(&mut cluster, *millis)?,
+    }
+    if cluster.topics != before.topics {
+        cluster.topics_version = cluster.version;
+    }
+    Ok(cluster)
+}

@@ -1,0 +1,658 @@
+//! What nodes say to each other. A frame between nodes is a list of [`Item`]s.
+//!
+//! Any of them may be lost, repeated or late. Raft's own types never meet outside bytes: they are
+//! rebuilt from these, which `prost` parses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, EntryType, MessageType};
+use runnel_model::notes::{Reckoning, Witnessed};
+use runnel_model::storage::{Mark, Positioned, Remainder};
+use runnel_model::summary::LogEnd;
+use runnel_proto::wire::Cluster;
+
+/// One thing said.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Item {
+    /// Absent if it is of a later version.
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 140, 990")]
+    pub kind: Option<Kind>,
+}
+
+/// The kinds of [`Item`].
+#[derive(Clone, PartialEq, prost::Oneof)]
+#[allow(clippy::large_enum_variant, reason = "a message is encoded as soon as it is made")]
+pub enum Kind {
+    /// For one replica.
+    #[prost(message, tag = "1")]
+    Raft(RaftMessage),
+    /// How far the sender's disk has got. It goes ahead of whatever depends on those writes.
+    #[prost(message, tag = "2")]
+    Mark(Mark),
+    /// The sender is there.
+    #[prost(message, tag = "3")]
+    Beat(Beat),
+    /// A newer description than the receiver has said that it has.
+    #[prost(message, tag = "4")]
+    Cluster(Cluster),
+    /// Asks for a chunk of a shard. Its `data` is empty.
+    #[prost(message, tag = "5")]
+    Pull(Chunk),
+    /// Answers a pull. Empty `data` means that the transfer must start again.
+    #[prost(message, tag = "6")]
+    Chunk(Chunk),
+    /// For the control group's leader.
+    #[prost(message, tag = "7")]
+    Join(Applicant),
+    /// Asks for the messages whose tombstones it has.
+    #[prost(message, tag = "8")]
+    Wanted(MessageCopies),
+    /// Answers that with those which the sender has intact.
+    #[prost(message, tag = "9")]
+    Found(MessageCopies),
+    /// Entries for a candidate, from a log-only replica. It is an append whose term is that of the sender's last entry.
+    #[prost(message, tag = "140")]
+    LogOffer(RaftMessage),
+    /// A copy of a beat's time of day, which travels in [`Lane::Clock`]. The rest of the beat is left empty.
+    #[prost(message, tag = "990")]
+    Time(Beat),
+}
+
+/// Which of two connections to a node a frame must take. No order is kept between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// Everything but [`Kind::Time`].
+    #[default]
+    Main,
+    /// Only [`Kind::Time`], so that a reading of the clock never waits behind entries or chunks. A reading says only
+    /// that the time is no earlier than it shows, so the log's time would fall behind by as long as readings wait.
+    Clock,
+}
+
+/// A node that wants to be a member, or a member that has been given another zone.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Applicant {
+    /// `host:port`.
+    #[prost(string, tag = "1")]
+    pub address: String,
+    /// Empty if it has none.
+    #[prost(string, tag = "2")]
+    pub zone: String,
+    /// The member that asks for a change of its zone, or 0 if a newcomer asks to be admitted.
+    #[prost(uint32, tag = "3")]
+    pub member: u32,
+}
+
+/// One heartbeat for all the shards that two nodes share.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Beat {
+    /// When it was sent.
+    #[prost(message, required, tag = "1")]
+    pub sent: Moment,
+    /// The `sent` of the newest beat from the receiver. All else here was true after that moment.
+    #[prost(message, required, tag = "2")]
+    pub echo: Moment,
+    /// How long the sender had had that beat when it sent this one. The rest of the time was the round trip.
+    #[prost(uint64, tag = "90")]
+    pub echo_age_micros: u64,
+    /// The sender needs a lease, and asks for a beat in return at once.
+    #[prost(bool, tag = "91")]
+    pub is_probe: bool,
+    /// The shortest election timeout that the sender allows since a mistaken election, or 0.
+    #[prost(uint32, tag = "200")]
+    pub timeout_floor_millis: u32,
+    /// How much longer that floor lasts.
+    #[prost(uint32, tag = "201")]
+    pub timeout_floor_remaining_seconds: u32,
+    /// The sender's time of day.
+    #[prost(uint64, tag = "3")]
+    pub wall: u64,
+    /// What the sender knows of that clock.
+    #[prost(enumeration = "Trust", tag = "14")]
+    pub trust: i32,
+    /// The earliest that the true time can be, as far as the sender knows, or 0.
+    #[prost(uint64, tag = "4")]
+    pub earliest: u64,
+    /// The latest.
+    #[prost(uint64, tag = "15")]
+    pub latest: u64,
+    /// False if `earliest` and `latest` are provisional or not checked. They may then be very wide, and only expose a leap.
+    #[prost(bool, tag = "40")]
+    pub is_clock_set: bool,
+    /// What the sender votes with while its wall clock is in quarantine.
+    #[prost(message, optional, tag = "41")]
+    pub reckoning: Option<Reckoning>,
+    /// The sender's disk, once it has begun a run.
+    #[prost(message, required, tag = "5")]
+    pub mark: Mark,
+    /// The highest mark that the sender has heard from the receiver.
+    #[prost(message, required, tag = "6")]
+    pub heard: Mark,
+    /// The highest that it has made durable.
+    #[prost(message, required, tag = "7")]
+    pub recorded: Mark,
+    /// Of the sender's description of the cluster.
+    #[prost(uint64, tag = "8")]
+    pub cluster_version: u64,
+    /// The sender depends on the receiver, and asks for frequent beats.
+    #[prost(bool, tag = "9")]
+    pub close: bool,
+    /// How the sender is.
+    #[prost(message, required, tag = "10")]
+    pub health: Health,
+    /// The sender's replicas of the shards that concern the receiver.
+    #[prost(message, repeated, tag = "11")]
+    pub replicas: Vec<Report>,
+    /// The sender must hear from the receiver, if only now and then.
+    #[prost(bool, tag = "12")]
+    pub needed: bool,
+    /// The latest change of the sender's witnesses that they have recorded it to know of.
+    #[prost(uint64, tag = "13")]
+    pub witnessed_version: u64,
+    /// Of the description on the sender's disk.
+    #[prost(uint64, tag = "22")]
+    pub durable_version: u64,
+    /// For the control group: the moves that are over in the shards which the sender leads.
+    #[prost(message, repeated, tag = "16")]
+    pub moved: Vec<Moved>,
+    /// For the control group: what each of the sender's replicas holds of each topic that has a limit.
+    #[prost(message, repeated, tag = "20")]
+    pub usage: Vec<Usage>,
+    /// From or to a seat of the control group: the sums over all shards.
+    #[prost(message, repeated, tag = "21")]
+    pub sums: Vec<Usage>,
+    /// Where the sender's disk ended when it started. Nobody records this.
+    #[prost(message, required, tag = "24")]
+    pub at_start: Mark,
+    /// The sender runs on an empty folder. Its former disk may yet return, without what it records meanwhile.
+    #[prost(bool, tag = "977")]
+    pub is_provisional: bool,
+    /// For a provisional receiver: the sender's start, or the end of its excuse, waits for a record that will last.
+    #[prost(bool, tag = "1120")]
+    pub awaits_record: bool,
+    /// For a provisional receiver: the sender's replicas of the shards that are placed on the receiver.
+    #[prost(message, repeated, tag = "1121")]
+    pub memberships: Vec<Membership>,
+    /// The nodes for which both are witnesses, and of which the sender has no record.
+    #[prost(uint32, repeated, tag = "25")]
+    pub asks_about: Vec<u32>,
+    /// What the sender has heard from those that the receiver has asked about.
+    #[prost(message, repeated, tag = "26")]
+    pub hearsay: Vec<Witnessed>,
+    /// For the control group: the shards that the sender leads, and those for which it has long had no room.
+    #[prost(message, repeated, tag = "70")]
+    pub shard_rooms: Vec<ShardRoom>,
+    /// For the control group: which topics are in force in the shards that the sender leads.
+    #[prost(message, repeated, tag = "31")]
+    pub topics_in_force: Vec<TopicsInForce>,
+    /// For the control group: the topics that have too many eras in a shard that the sender leads.
+    #[prost(uint32, repeated, tag = "919")]
+    pub topics_with_excess_eras: Vec<u32>,
+}
+
+/// What a replica knows of its shard's voters. It tells a node with an empty disk whether they can do without its former one.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct Membership {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The replica's id.
+    #[prost(uint64, tag = "2")]
+    pub replica: u64,
+    /// The last entry that it has applied.
+    #[prost(uint64, tag = "3")]
+    pub index: u64,
+    /// The voters as of that entry, without those that an exchange is adding.
+    #[prost(uint64, repeated, tag = "4")]
+    pub old_voters: Vec<u64>,
+    /// The voters without those that an exchange is removing.
+    #[prost(uint64, repeated, tag = "5")]
+    pub new_voters: Vec<u64>,
+    /// The replica has a copy of the shard, and has found no damage in it.
+    #[prost(bool, tag = "6")]
+    pub is_intact: bool,
+    /// Where its log ends.
+    #[prost(message, optional, tag = "7")]
+    pub log_end: Option<LogEnd>,
+    /// Where its log ended, if it has discarded that and begun no new one.
+    #[prost(message, optional, tag = "8")]
+    pub discarded: Option<LogEnd>,
+}
+
+/// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.
+/// A shard with `unsplit` topics also reports the newest version for which it has none.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct TopicsInForce {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The `topics_version` of the description that the topics come from.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
+    /// The topics whose stamps have yet to be split for a new `history`.
+    #[prost(uint32, repeated, tag = "3")]
+    pub unsplit: Vec<u32>,
+}
+
+/// What counts against a topic's limits.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Usage {
+    /// The topic.
+    #[prost(uint32, tag = "1")]
+    pub topic: u32,
+    /// Its channels.
+    #[prost(uint64, tag = "2")]
+    pub channels: u64,
+    /// Their unread bytes.
+    #[prost(uint64, tag = "3")]
+    pub unread_bytes: u64,
+    /// The shard, or 0 in a sum.
+    #[prost(uint32, tag = "4")]
+    pub shard: u32,
+    /// The last entry that the replica has applied. In a sum it is 1 if a count may be old, and else 0 from its seat or 2 at second hand.
+    #[prost(uint64, tag = "5")]
+    pub index: u64,
+    /// The part of the unread bytes that borrowers have added.
+    #[prost(uint64, tag = "6")]
+    pub borrowed_bytes: u64,
+    /// The replica hears no leader, so it may be behind.
+    #[prost(bool, tag = "7")]
+    pub is_leaderless: bool,
+}
+
+/// How much room a shard needs.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct ShardRoom {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// About how much a copy of it takes.
+    #[prost(uint64, tag = "2")]
+    pub bytes: u64,
+    /// The sender's replica has long been unable to catch up for lack of room.
+    #[prost(bool, tag = "3")]
+    pub is_stalled: bool,
+    /// That replica is a voter without which the shard can commit nothing.
+    #[prost(bool, tag = "4")]
+    pub is_blocking: bool,
+}
+
+/// A move that is over.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Moved {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The version of the description in which the move began.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
+    /// A node that the shard is leaving may have the last copy of a message, so those must keep their replicas for now.
+    #[prost(bool, tag = "3")]
+    pub keeps_old_copies: bool,
+}
+
+/// What a node knows of its own wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum Trust {
+    /// Nothing: it has just started, or was paused for long enough to miss a jump.
+    Unknown = 0,
+    /// It agreed with others, and has not jumped since.
+    Right = 1,
+    /// It has jumped or been outvoted, and has not agreed with others since.
+    Wrong = 2,
+    /// The node's monotonic clock contradicts its wall clock, and has done so for less than ten minutes.
+    Quarantined = 3,
+}
+
+/// A reading of one process's monotonic clock.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Moment {
+    /// Random for each start.
+    #[prost(fixed64, tag = "1")]
+    pub process: u64,
+    /// Microseconds.
+    #[prost(uint64, tag = "2")]
+    pub micros: u64,
+}
+
+/// How a node is.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Health {
+    /// It trusts its disk, and takes part.
+    #[prost(bool, tag = "1")]
+    pub serving: bool,
+    /// It would rather not lead: its disk is slow, it lacks disk witnesses, it doubts the time, or it is about to stop.
+    #[prost(bool, tag = "2")]
+    pub reluctant: bool,
+    /// Its disk is nearly full.
+    #[prost(bool, tag = "3")]
+    pub nearly_full: bool,
+    /// How many clients it has heard from lately.
+    #[prost(uint32, tag = "4")]
+    pub clients: u32,
+    /// While its disk is nearly full or it has log-only replicas, how many bytes each of its shards may log in one heartbeat.
+    #[prost(uint32, tag = "5")]
+    pub shard_allowance: u32,
+    /// How many more bytes of deletes each of them may log then. New sessions and reads get less.
+    #[prost(uint32, tag = "80")]
+    pub last_allowance: u32,
+    /// Its disk is nearly full or it has log-only replicas, and yet it must write some shard's entries.
+    #[prost(bool, tag = "770")]
+    pub is_full_and_needed: bool,
+    /// How many bytes of other shards may still move to it.
+    #[prost(uint64, tag = "70")]
+    pub room_for_moves: u64,
+    /// While its disk is getting short, how many bytes one token's subject may have stored lately.
+    #[prost(uint64, optional, tag = "600")]
+    pub subject_share: Option<u64>,
+    /// It has just refused a subject for its share, so the nodes whose disks are short should reclaim all that they can.
+    #[prost(bool, tag = "660")]
+    pub refuses_subjects: bool,
+    /// It is still catching up, or still bringing back the holds of a shard that it has begun to lead.
+    /// One more shard to lead would make its users wait.
+    #[prost(bool, tag = "6")]
+    pub is_settling: bool,
+    /// It has been told to stop, so a peer that is stopping too must not count on it.
+    #[prost(bool, tag = "946")]
+    pub is_stopping: bool,
+    /// It is stopping, and still has requests to answer. Peers that are stopping too stay for those.
+    #[prost(bool, tag = "947")]
+    pub has_last_requests: bool,
+    /// While it is reluctant only because its syncs or its witnesses are slow, how long its longest recent sync took.
+    #[prost(uint32, optional, tag = "1101")]
+    pub longest_sync_millis: Option<u32>,
+    /// Its disk was very slow when it last read messages for clients.
+    #[prost(bool, tag = "1350")]
+    pub reads_crawl: bool,
+}
+
+/// One replica, in a beat.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Report {
+    /// Its shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// Its id.
+    #[prost(uint64, tag = "2")]
+    pub replica: u64,
+    /// Its term.
+    #[prost(uint64, tag = "3")]
+    pub term: u64,
+    /// Present if it leads.
+    #[prost(message, optional, tag = "4")]
+    pub lead: Option<Lead>,
+    /// The last change of members that it would know to be committed after a restart.
+    #[prost(uint64, tag = "5")]
+    pub members_known_at: u64,
+    /// The index of the last entry in its log.
+    #[prost(uint64, tag = "70")]
+    pub last_index: u64,
+    /// It ignores entries for now, so the leader should send none.
+    #[prost(bool, tag = "71")]
+    pub takes_no_entries: bool,
+    /// It has no room to catch up, either from the log or by a transfer.
+    #[prost(bool, tag = "72")]
+    pub waits_for_room: bool,
+    /// It has discarded its copy of the shard. If its log does not end at 0, it is log-only.
+    #[prost(bool, tag = "140")]
+    pub has_no_copy: bool,
+    /// The latest [`Lead::lease_until_micros`] that it has granted in this term, or 0.
+    #[prost(uint64, tag = "90")]
+    pub granted_until_micros: u64,
+    /// The shortest time in which it could hear back from a majority of the voters, if it knows.
+    #[prost(uint32, optional, tag = "91")]
+    pub quorum_round_trip_millis: Option<u32>,
+    /// It is within reach of no majority of the voters without the receiver.
+    #[prost(bool, tag = "92")]
+    pub needs_receiver: bool,
+    /// If it is damaged, the last entry that it has applied. A checkpoint that repairs it must be at least as new.
+    #[prost(message, optional, tag = "120")]
+    pub damaged_at: Option<LogEnd>,
+    /// If it has a checkpoint that would repair the receiver's replica, about how large that is.
+    #[prost(uint64, optional, tag = "121")]
+    pub offered_bytes: Option<u64>,
+}
+
+/// What a leader tells the receiver's replica.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Lead {
+    /// The replica that the rest is meant for, or 0 if the receiver has no member.
+    #[prost(uint64, tag = "1")]
+    pub to: u64,
+    /// What it has confirmed in this term.
+    #[prost(uint64, tag = "2")]
+    pub matched: u64,
+    /// How much of that is committed.
+    #[prost(uint64, tag = "3")]
+    pub commit: u64,
+    /// Every member has the entries up to here.
+    #[prost(uint64, tag = "4")]
+    pub everywhere: u64,
+    /// If not 0, the leader's log no longer reaches it, and starts after this index.
+    #[prost(uint64, tag = "5")]
+    pub starts_after: u64,
+    /// The end of the lease that the leader asks for, on the leader's monotonic clock.
+    #[prost(uint64, tag = "90")]
+    pub lease_until_micros: u64,
+    /// How far away that end was when the beat was sent.
+    #[prost(uint64, tag = "91")]
+    pub lease_micros: u64,
+    /// How long ago a majority last confirmed this leader. Only a receiver that does not serve yet is told.
+    #[prost(uint32, optional, tag = "92")]
+    pub majority_age_millis: Option<u32>,
+    /// What it takes to catch up.
+    #[prost(message, required, tag = "70")]
+    pub catch_up: CatchUp,
+}
+
+/// What a follower must know in order to catch up in the room that it has.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct CatchUp {
+    /// The size of the entries that the leader has and the follower lacks, once the follower has said where its log ends.
+    /// The shard's size stands in for entries that the leader no longer has.
+    #[prost(uint64, optional, tag = "1")]
+    pub log_bytes: Option<u64>,
+    /// About how much room a transfer of the shard would take.
+    #[prost(uint64, tag = "2")]
+    pub shard_bytes: u64,
+    /// The shard has no majority with room, so it needs every voter. The leader rations what it logs for a full one.
+    #[prost(bool, tag = "3")]
+    pub is_needed: bool,
+    /// Every other voter has a copy of the shard with this committed entry, so a follower whose log ends before it holds
+    /// nothing that two others lack. Its index is 0 if there is none. It is absent if the leader does not know.
+    #[prost(message, optional, tag = "140")]
+    pub on_all_others: Option<LogEnd>,
+    /// The leader's log begins after this index.
+    #[prost(uint64, tag = "141")]
+    pub log_base: u64,
+    /// The shard accepts sends, and would not if the follower's disk were nearly full.
+    #[prost(bool, tag = "5")]
+    pub is_relied_on: bool,
+    /// The shard can commit nothing, not even a move, until another voter returns or catches up.
+    #[prost(bool, tag = "6")]
+    pub is_stopped: bool,
+}
+
+/// A request for single messages of a shard, or its answer.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct MessageCopies {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// Random, and chosen by the node that asks.
+    #[prost(fixed64, tag = "2")]
+    pub id: u64,
+    /// Of the sender's description of the cluster. A position from before a salvage may mean another message.
+    #[prost(uint64, tag = "3")]
+    pub cluster_version: u64,
+    /// Tombstones in a request, and messages in an answer.
+    #[prost(message, repeated, tag = "4")]
+    pub messages: Vec<Positioned>,
+    /// In a request, the last entry that the sender has applied of each recent term, oldest first.
+    #[prost(message, repeated, tag = "5")]
+    pub term_ends: Vec<LogEnd>,
+    /// In an answer, what is known of the messages that it leaves out.
+    #[prost(enumeration = "Remainder", tag = "6")]
+    pub remainder: i32,
+}
+
+/// A piece of a shard transfer.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Chunk {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// Random, and chosen by the receiver of the shard.
+    #[prost(fixed64, tag = "2")]
+    pub transfer: u64,
+    /// From 0.
+    #[prost(uint64, tag = "3")]
+    pub number: u64,
+    /// In the store's format.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub data: Bytes,
+}
+
+/// The fields of the `raft` crate's message that are used here.
+#[derive(Clone, PartialEq, prost::Message)]
+#[allow(missing_docs)]
+pub struct RaftMessage {
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    #[prost(int32, tag = "2")]
+    pub kind: i32,
+    #[prost(uint64, tag = "3")]
+    pub from: u64,
+    #[prost(uint64, tag = "4")]
+    pub to: u64,
+    #[prost(uint64, tag = "5")]
+    pub term: u64,
+    #[prost(uint64, tag = "6")]
+    pub log_term: u64,
+    #[prost(uint64, tag = "7")]
+    pub index: u64,
+    #[prost(uint64, tag = "8")]
+    pub commit: u64,
+    #[prost(uint64, tag = "9")]
+    pub commit_term: u64,
+    #[prost(bool, tag = "10")]
+    pub reject: bool,
+    #[prost(uint64, tag = "11")]
+    pub reject_hint: u64,
+    /// They follow `index`.
+    #[prost(message, repeated, tag = "12")]
+    pub entries: Vec<Entry>,
+    /// In an append, the length of the lease that the leader asks for. In a vote, what is left of earlier leaders' leases.
+    #[prost(uint64, tag = "90")]
+    pub lease_micros: u64,
+}
+
+/// One entry of a shard's log.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Entry {
+    /// Its term.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// Whether it changes the shard's members.
+    #[prost(bool, tag = "2")]
+    pub membership: bool,
+    /// Its commands.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub data: Bytes,
+}
+
+/// Heartbeats and snapshots are not among them: beats and transfers take their place.
+const SENT_KINDS: [MessageType; 7] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl Entry {
+    pub fn into_raft(self, index: u64) -> eraftpb::Entry {
+        let entry_type = if self.membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        eraftpb::Entry { entry_type, term: self.term, index, data: self.data, ..eraftpb::Entry::default() }
+    }
+}
+
+impl RaftMessage {
+    pub fn from_raft(shard: u32, message: eraftpb::Message, lease: Duration) -> Option<RaftMessage> {
+        let eraftpb::Message {
+            msg_type,
+            from,
+            to,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            entries,
+            ..
+        } = message;
+        let entry = |entry: eraftpb::Entry| Entry {
+            term: entry.term,
+            membership: entry.entry_type != EntryType::EntryNormal,
+            data: entry.data,
+        };
+        let (kind, entries) = (msg_type as i32, entries.into_iter().map(entry).collect());
+        let message = RaftMessage {
+            shard,
+            kind,
+            from,
+            to,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            entries,
+            lease_micros: lease.as_micros() as u64,
+        };
+        SENT_KINDS.contains(&msg_type).then_some(message)
+    }
+
+    pub fn into_raft(self) -> Option<eraftpb::Message> {
+        let RaftMessage {
+            kind,
+            from,
+            to,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            entries,
+            ..
+        } = self;
+        // To the `raft` crate, a message without a term is one of its own.
+        let msg_type = SENT_KINDS.into_iter().find(|sent| *sent as i32 == kind && term != 0)?;
+        index.checked_add(entries.len() as u64 + 1)?;
+        let entries =
+            entries.into_iter().zip(index + 1..).map(|(entry, index)| entry.into_raft(index)).collect();
+        Some(eraftpb::Message {
+            msg_type,
+            from,
+            to,
+            term,
+            log_term,
+            index,
+            commit,
+            commit_term,
+            reject,
+            reject_hint,
+            entries,
+            ..eraftpb::Message::default()
+        })
+    }
+}

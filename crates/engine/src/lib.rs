@@ -1,0 +1,15 @@
+//! A whole [`Node`] as a state machine, with no sockets, files, clocks or randomness.
+//!
+//! The `runnel-node` crate drives it with threads and sockets, and the simulator with a seed.
+//!
+//! - `worker`: some shards, with their connections, disk jobs and output.
+//! - `node`: a worker, with heartbeats, witnesses, the clock and checkpoints.
+//! - [`offline`]: the replicas of a stopped node, for backups and restores.
+
+mod driver;
+mod node;
+pub mod offline;
+mod worker;
+
+pub use driver::{Distrusted, Driver};
+pub use node::{Credential, Leadership, Node, Start, Verified};

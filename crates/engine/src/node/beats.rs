@@ -1,0 +1,397 @@
+//! The node's dealings with other nodes as nodes: beats, witnesses, clocks and the cluster's description.
+//!
+//! A node beats often with the few that it shares shards with or is a witness for, and once a second
+//! with the control group. So what an idle node does depends on neither its channels nor the cluster's size.
+
+use std::mem::take;
+use std::time::Duration;
+
+use runnel_cluster::control::MAX_MEMBERS;
+use runnel_cluster::peer::{Beat, Item, Kind, MessageCopies};
+use runnel_cluster::witness::Answer;
+use runnel_model::config::{BEAT, Instant};
+use runnel_model::notes::{Note, Witnessed};
+use runnel_model::storage::{Log, Mark};
+use runnel_proto::{NodeId, ShardId};
+use runnel_shard::context::Peer;
+use runnel_shard::shard::Shard;
+
+use super::Node;
+
+/// A peer that has been silent this long gets no beats that it asked for.
+const FORGOTTEN: Duration = Duration::from_secs(3);
+
+impl Node {
+    /// Takes one thing that another node has said.
+    pub fn handle_peer(&mut self, from: NodeId, item: Item) {
+        let cluster = &self.view.cluster;
+        if from == self.view.node || from.0 == 0 || self.awaits_epoch {
+            return;
+        }
+        if cluster.has_removed(from) {
+            if matches!(item.kind, Some(Kind::Beat(_))) {
+                self.send(from, Kind::Cluster(cluster.clone()));
+            }
+            return;
+        }
+        if self.has_admitted_nobody() {
+            return self.stranger_spoke(from, item);
+        }
+        // A node that is not known yet may have joined while this one was away, and bring that news. Salvages make ids
+        // leap, so a description, which leaves no state for its sender, is taken from any id.
+        if from.0 > cluster.last_node + MAX_MEMBERS as u32 && !matches!(item.kind, Some(Kind::Cluster(_))) {
+            return;
+        }
+        match item.kind {
+            Some(Kind::Mark(mark)) => self.witnessing.hear(from, mark),
+            Some(Kind::Beat(beat)) => self.beat_arrived(from, beat),
+            Some(Kind::Time(time)) => self.time_arrived(from, &time),
+            Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
+            _ if !self.view.health.serving => {}
+            Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
+            // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
+            Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
+            Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),
+            Some(kind) => {
+                self.worker.handle_peer(from, kind, &self.view, self.now);
+                self.take_events();
+            }
+            None => {}
+        }
+    }
+
+    /// Takes what a node says to a disk that has admitted nobody, and so must be from before that node joined.
+    fn stranger_spoke(&mut self, from: NodeId, item: Item) {
+        match item.kind {
+            // A node without witnesses begins a run at each start, so its mark may have overtaken all that the others
+            // know. That one which it has never admitted knows any mark of it is proof enough.
+            Some(Kind::Beat(beat)) if beat.heard != Mark::default() => {
+                self.contradict(format!("it is from before node {from} joined, when its node was alone"));
+            }
+            // Nobody sends beats to a removed node, so nothing else would stop it.
+            Some(Kind::Cluster(cluster)) if cluster.has_removed(self.view.node) => {
+                self.description_arrived(&cluster);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the sender and this node have both acted on their shard's last salvage. A position from before it may
+    /// mean another message.
+    fn is_after_last_salvage(&self, copies: &MessageCopies) -> bool {
+        let known_to_both = copies.cluster_version.min(self.followed.version);
+        self.view.cluster.shard(ShardId(copies.shard)).is_some_and(|it| it.salvaged_version <= known_to_both)
+    }
+
+    /// A connection to a node has been made, and what was polled for it before may have been lost.
+    pub fn handle_peer_connected(&mut self, node: NodeId) {
+        self.view.peers.beat_soon(node);
+    }
+
+    /// The last connection to a node has broken. This only hastens things.
+    pub fn handle_peer_lost(&mut self, node: NodeId) {
+        if let Some(peer) = self.view.peers.all.get_mut(&node) {
+            (peer.heard_at, peer.fit_since) = (None, None);
+        }
+        if self.view.health.serving {
+            self.with_shards(|replica, cx| replica.node_lost(node, cx));
+        }
+    }
+
+    /// When this process sent what a beat echoes, unless another process did.
+    pub(super) fn echoed_moment(&self, beat: &Beat) -> Option<Instant> {
+        (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(self.now))
+    }
+
+    fn beat_arrived(&mut self, from: NodeId, mut beat: Beat) {
+        let now = self.now;
+        let moment = self.echoed_moment(&beat);
+        // An old description may have named witnesses that knew nothing. No second rebuild need follow from that.
+        if beat.heard > self.witnessing.mark
+            && self.worker.shards.iter().all(Shard::is_empty)
+            && self.witnessing.outrun(beat.heard)
+        {
+            self.must_drop_replicas = true;
+            self.start_afresh();
+        }
+        // One that has a newer description may no longer be a witness.
+        let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
+        let answer = (is_answer && !self.view.health.serving).then(|| self.weigh(from, &beat));
+        // A record that goes if the witness's former disk returns would expose no copy of this disk, so it counts for
+        // nothing. It is enough for a start only if an operator has chosen this disk.
+        let is_chosen = self.witnessing.is_vouched_for() || self.is_salvage_source;
+        let recorded = match beat.is_provisional {
+            true if is_chosen => Mark { writes: 0, ..beat.recorded },
+            true => Mark::default(),
+            false => beat.recorded,
+        };
+        if let Err(why) = self.witnessing.testimony(from, beat.heard, recorded, answer) {
+            return self.contradict(why);
+        }
+        self.must_note_start |= self.witnessing.entrust();
+        if let Some(moment) = moment {
+            self.witnessing.answered(from, moment);
+        }
+        if is_answer {
+            self.hearsay_arrived(from, &beat);
+        }
+        self.witnessing.hear(from, beat.mark);
+        let peer = self.view.peers.all.entry(from).or_default();
+        let is_same_process = beat.sent.process == peer.sent.process;
+        // A node that has not begun a run yet may have any disk, and has nothing to say of replicas.
+        let is_overtaken = beat.health.serving && beat.mark.run < peer.run;
+        if is_overtaken || is_same_process && beat.sent.micros <= peer.sent.micros {
+            return;
+        }
+        let is_back = !is_same_process
+            || !peer.heard_within(now, FORGOTTEN)
+            || beat.health.serving != peer.health.serving;
+        let is_fit = beat.health.serving && !beat.health.reluctant;
+        let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * BEAT));
+        peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
+        let floor = &mut self.view.timeout_floor;
+        if take(&mut peer.is_suspected) && is_same_process {
+            floor.learn_from_mistake(now - peer.heard_at.unwrap_or(now), now);
+        }
+        floor.adopt(
+            Duration::from_millis(beat.timeout_floor_millis.into()),
+            Duration::from_secs(beat.timeout_floor_remaining_seconds.into()),
+            now,
+        );
+        peer.time_beat(&beat, moment, now);
+        (peer.heard_at, peer.sent) = (Some(now), beat.sent);
+        self.witnessing.informed(from, beat.durable_version);
+        (peer.health, peer.cluster_version, peer.wants_beats) =
+            (beat.health, beat.cluster_version, beat.close);
+        (peer.needs_beats, peer.witnessed_version, peer.moved) =
+            (beat.needed, beat.witnessed_version, take(&mut beat.moved));
+        (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
+        let has_newer_topics = peer.topics_in_force != beat.topics_in_force;
+        peer.topics_in_force = take(&mut beat.topics_in_force);
+        peer.topics_with_excess_eras = take(&mut beat.topics_with_excess_eras);
+        peer.is_provisional = beat.is_provisional;
+        peer.shard_rooms.clone_from(&beat.shard_rooms);
+        peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
+        let has_newest_time = !peer.has_told_time_of(beat.sent);
+        self.view.peers.check_topics |= has_newer_topics;
+        if is_back || beat.is_probe {
+            self.view.peers.beat_soon(from);
+        }
+        // Only an echo shows that a reading of the time is not an old one.
+        if let Some(since) = moment.filter(|_| has_newest_time) {
+            self.hear_time(from, &beat, since);
+        }
+        if let Some(since) = moment {
+            self.note_leaders(&beat.replicas, since);
+            self.note_voters(from, &beat);
+        }
+        self.check_time();
+        self.witnesses_changed();
+        self.usage_arrived(&beat.usage);
+
+        if self.view.health.serving {
+            // The sender will give up its replica of a shard when it hears that the shard was salvaged.
+            let mut reports = beat.replicas;
+            reports.retain(|report| {
+                let shard = self.view.cluster.shard(ShardId(report.shard));
+                shard.is_none_or(|shard| shard.salvaged_version <= beat.cluster_version)
+            });
+            // A leader that ignores a follower's confirmations must not stay in office on its heartbeats.
+            let moment = moment.filter(|_| !self.witnessing.has_excused(from));
+            let mut reports = reports.into_iter().peekable();
+            self.with_shards(|replica, cx| {
+                while reports.next_if(|report| report.shard < replica.shard.0).is_some() {}
+                match reports.next_if(|report| report.shard == replica.shard.0) {
+                    Some(report) => replica.reported(from, report, moment, cx),
+                    None => replica.node_lost(from, cx),
+                }
+            });
+        }
+    }
+
+    fn weigh(&self, from: NodeId, beat: &Beat) -> Answer {
+        // An empty disk may wait long for its first run, which would add nothing to what it has learnt of this node.
+        let has_relearnt = beat.at_start == Mark::default() && beat.heard != Mark::default();
+        let unproven = (beat.mark == Mark::default() && !has_relearnt).then_some(beat.at_start);
+        // A node without replicas has nothing to be wrong about.
+        let has_replicas = self.worker.shards.iter().next().is_some();
+        match has_replicas && self.witnessing.has_forgotten(from, beat.heard, unproven) {
+            false => Answer::Sound,
+            true => Answer::Forgetful,
+        }
+    }
+
+    /// Takes the next step towards serving, if the witnesses now allow it.
+    pub(super) fn witnesses_changed(&mut self) {
+        if !self.view.health.serving {
+            if !self.awaits_proof() && !self.is_removed() {
+                match self.witnessing.has_unrecorded_run() {
+                    // The next tick tells them of it.
+                    true => self.view.peers.mark = self.witnessing.mark,
+                    false => self.trust_disk(),
+                }
+            }
+            let is_ready =
+                self.witnessing.is_established() && self.followed.version == self.view.cluster.version;
+            if is_ready && self.view.clock.is_set() && self.distrust.is_none() {
+                self.begin_serving();
+            }
+        }
+        self.release_synced();
+    }
+
+    /// Whether the disk may not begin a run yet, unless an operator vouches for it.
+    pub(super) fn awaits_proof(&self) -> bool {
+        !self.witnessing.awaited().is_empty() || !self.unled_shards().is_empty() || self.awaits_vouch()
+    }
+
+    pub(super) fn trust_disk(&mut self) {
+        self.must_note_start |= self.witnessing.begin(self.view.cluster.version);
+    }
+
+    /// A disk that holds nothing has begun another run. It waits as after a start.
+    pub(super) fn start_afresh(&mut self) {
+        (self.view.health.serving, self.must_note_start) = (false, true);
+    }
+
+    /// Replicas must not leap with the mark, or a copy from after the leap would pass for their latest.
+    pub(super) fn drop_outrun_replicas(&mut self, log: &mut impl Log) {
+        if take(&mut self.must_drop_replicas) {
+            self.delete_all_replicas(log);
+        }
+    }
+
+    fn begin_serving(&mut self) {
+        tracing::info!(node = self.view.node.0, run = self.witnessing.mark.run, "serving");
+        self.view.health.serving = true;
+        self.make_replicas();
+        self.with_shards(|replica, cx| replica.begin(cx));
+        self.spread_cluster();
+    }
+
+    /// Records the start of this run, which witnesses know of it, and what has been heard of other nodes' disks.
+    pub(super) fn write_notes(&mut self, log: &mut impl Log) {
+        self.must_note_start |= self.witnessing.mark_change();
+        let unnoted =
+            self.witnessing.others.iter_mut().filter(|(_, testimony)| testimony.heard > testimony.noted);
+        // Under load every packet brings a new mark, and a note for each would double the syncs.
+        let due = unnoted.filter(|(_, testimony)| {
+            self.now >= testimony.noted_at + BEAT || testimony.heard.run != testimony.noted.run
+        });
+        let witnessed = due.map(|(node, testimony)| {
+            (testimony.noted, testimony.noted_at) = (testimony.heard, self.now);
+            Witnessed { node: node.0, mark: testimony.heard }
+        });
+        let witnessed: Vec<Witnessed> = witnessed.collect();
+        let excuse = take(&mut self.witnessing.must_note_excuse).then(|| self.witnessing.excuse().to_note());
+        if take(&mut self.must_note_start) || !witnessed.is_empty() || excuse.is_some() {
+            self.checkpoints.has_garbage = true;
+            let note =
+                Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), excuse, ..Note::default() };
+            let address = note.append(self.worker.quotas.next_space(), log);
+            self.recording
+                .extend(witnessed.into_iter().map(|Witnessed { node, mark }| (address, NodeId(node), mark)));
+        }
+    }
+
+    pub(super) fn entrusted(&self) -> Vec<Witnessed> {
+        self.witnessing.entrusted.iter().map(|(node, &mark)| Witnessed { node: node.0, mark }).collect()
+    }
+
+    pub(super) fn tick_peers(&mut self) {
+        self.witnessing.review_excuse(self.now, self.view.config.excuse_after);
+        self.witnesses_changed();
+        for node in self.witnessing.witnesses() {
+            self.worker.out.tell_mark(node, self.view.peers.mark);
+        }
+        self.view.peers.check_beats = true;
+    }
+
+    pub(super) fn send_beats(&mut self) {
+        if !take(&mut self.view.peers.check_beats) {
+            return;
+        }
+        let now = self.now;
+        let is_listening =
+            |peer: &Peer| peer.is_needed(now) || peer.needs_beats && peer.heard_within(now, FORGOTTEN);
+        let due = self.view.peers.all.iter().filter(|(_, peer)| peer.beat_due <= now && is_listening(peer));
+        for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
+            let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
+            self.usages.told(node, &beat.usage);
+            let peer = self.view.peers.all.get_mut(&node).expect("it was due");
+            peer.must_probe = false;
+            let is_there = peer.heard_within(now, FORGOTTEN);
+            let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
+            peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
+            let time_echo = (is_there && peer.are_beats_late(now)).then(|| peer.newest_moment());
+            let is_behind = is_there && peer.cluster_version < self.view.cluster.version;
+            if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
+                peer.cluster_sent_at = Some(now);
+                self.send(node, Kind::Cluster(self.view.cluster.clone()));
+            }
+            self.send(node, Kind::Beat(beat));
+            if let Some(echo) = time_echo {
+                let time = self.time_of_day(echo);
+                self.worker.out.send_time(node, time);
+            }
+        }
+    }
+
+    /// Whether a node has a seat in the control group, and the next move may be waiting for word from this one.
+    fn awaits_move(&self, node: NodeId) -> bool {
+        let placed = |shard| self.view.cluster.shard(shard);
+        // A leader says when a move is over, and the receiver how much room it has left.
+        let is_moving = |replica: &Shard| {
+            placed(replica.shard).is_some_and(|shard| {
+                shard.is_moving() && replica.leader().is_some() || shard.joining.contains(&self.view.node.0)
+            })
+        };
+        placed(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
+            && self.worker.shards.iter().any(is_moving)
+    }
+
+    pub(super) fn beat_for(&self, node: NodeId) -> Beat {
+        let peer = &self.view.peers.all[&node];
+        let testimony = self.witnessing.others.get(&node).copied().unwrap_or_default();
+        let concerns = |replica: &&Shard| {
+            let is_placed = self.view.cluster.shard(replica.shard).is_some_and(|shard| shard.is_on(node));
+            self.view.health.serving && (is_placed || replica.member_nodes().any(|member| member == node))
+        };
+        let has_seat = self.view.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node));
+        let (usage, sums) = self.usage_for(node);
+        Beat {
+            usage,
+            sums,
+            needed: peer.is_needed(self.now),
+            witnessed_version: self.witnessing.witnessed_version(),
+            durable_version: self.witnessing.durable_version,
+            shard_rooms: if has_seat { self.shard_rooms() } else { Vec::new() },
+            topics_in_force: if has_seat { self.topics_in_force().collect() } else { Vec::new() },
+            topics_with_excess_eras: self.view.topics_with_excess_eras.iter().copied().collect(),
+            moved: if has_seat { self.finished_moves() } else { Vec::new() },
+            echo_age_micros: (self.now - peer.sent_arrived_at).as_micros() as u64,
+            is_probe: peer.must_probe,
+            timeout_floor_millis: self.view.timeout_floor.timeout(self.now).as_millis() as u32,
+            timeout_floor_remaining_seconds: self.view.timeout_floor.remaining_seconds(self.now),
+            mark: self.view.peers.mark,
+            at_start: self.witnessing.at_start(),
+            is_provisional: self.is_provisional(),
+            awaits_record: peer.is_provisional && self.witnessing.awaits_record_by(node),
+            memberships: self.memberships_for(node),
+            asks_about: self.questions_for(node),
+            hearsay: self.hearsay_for(node),
+            heard: testimony.heard,
+            recorded: testimony.recorded,
+            cluster_version: self.view.cluster.version,
+            close: peer.close,
+            replicas: self
+                .worker
+                .shards
+                .iter()
+                .filter(concerns)
+                .map(|replica| replica.report(node, self.read_context()))
+                .collect(),
+            ..self.time_of_day(peer.sent)
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What a node does about a new description of the cluster: it makes and deletes replicas, changes its
+//! witnesses and peers, and tells its clients.
+//!
+//! A replica is deleted only when some description since it was made has not had the shard on this node at all.
+//! By then its removal is committed, and every remaining voter durably knows so.
+
+use std::collections::BTreeSet;
+
+use runnel_model::config::Instant;
+use runnel_model::ids::ConnectionId;
+use runnel_model::notes::{Identity, Note};
+use runnel_model::storage::Log;
+use runnel_proto::wire::{Cluster, event};
+use runnel_proto::{NodeId, ShardId};
+
+use super::Node;
+
+impl Node {
+    /// Acts on the description, if the control group has changed it or a peer has passed on a newer one.
+    pub(super) fn follow_description(&mut self, log: &mut impl Log) {
+        if self.followed.version == self.view.cluster.version {
+            return;
+        }
+        self.ticks.is_quiet = false;
+        let cluster = self.view.cluster.clone();
+        let before = std::mem::replace(&mut self.followed, cluster.clone());
+        // Each step of each move is a new description, and every client has a connection to every node.
+        if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
+            let connections: Vec<_> = self.worker.local.clients.all.keys().copied().collect();
+            connections.into_iter().for_each(|id| self.announce_to(id));
+        }
+        for shard in cluster.shards.iter().filter(|shard| shard.moved_version > before.version) {
+            self.with_leader(ShardId(shard.id), |mut leading| leading.began_to_move());
+        }
+        if cluster.topics_version != before.topics_version {
+            self.with_leaders(|mut leading| leading.topics_changed());
+        }
+        self.joiners.forget_members(&cluster);
+        self.witnessing.follow(&cluster, self.view.node);
+        let member = cluster.member(self.view.node);
+        // The former witnesses were never told of their relief, and would vouch for any copy of these replicas.
+        let was_emptied = member.is_some_and(|member| member.emptied_version > self.noted_version);
+        let is_dead = was_emptied || member.is_some_and(|member| member.dead);
+        if was_emptied {
+            self.delete_all_replicas(log);
+        }
+        let address =
+            Note { cluster: Some(cluster), ..Note::default() }.append(self.worker.quotas.next_space(), log);
+        self.describing.push_back((address, self.followed.version));
+        self.follow_salvages(log);
+        self.follow_doubts();
+        self.delete_replicas(log);
+        if is_dead && self.worker.shards.iter().next().is_none() && self.witnessing.lose_data() {
+            self.start_afresh();
+        }
+        if self.view.health.serving {
+            self.make_replicas();
+        }
+        self.spread_cluster();
+    }
+
+    /// Lets a client know of the description. Where all nodes' copies to all clients would be a flood, it is
+    /// only offered, and the client asks one node.
+    pub(super) fn announce_to(&mut self, id: ConnectionId) {
+        let (cluster, connections) = (&self.view.cluster, &mut self.worker.local.clients.all);
+        if connections.len() * cluster.shards.len() <= self.view.config.described_shards {
+            self.describe_to(id);
+        } else if let Some(connection) = connections.get_mut(&id)
+            && connection.client.is_some()
+            && connection.cluster_version < cluster.version
+        {
+            connection.offer = Some(cluster.version);
+        }
+    }
+
+    /// Sends a client the description, unless it has this one.
+    pub(super) fn describe_to(&mut self, id: ConnectionId) {
+        let cluster = &self.view.cluster;
+        if let Some(connection) = self.worker.local.clients.all.get_mut(&id)
+            && connection.client.is_some()
+            && connection.cluster_version < cluster.version
+        {
+            connection.cluster_version = cluster.version;
+            self.worker.local.clients.send(id, event::Kind::Cluster(cluster.clone()));
+        }
+    }
+
+    /// Makes an empty replica of each shard that should be here, which its leader will then admit.
+    pub(super) fn make_replicas(&mut self) {
+        let placed = self.view.cluster.shards_on(self.view.node).map(|shard| ShardId(shard.id));
+        for shard in placed.filter(|&shard| self.worker.shards.get(shard).is_none()).collect::<Vec<_>>() {
+            self.add_empty_shard(shard);
+        }
+    }
+
+    pub(super) fn delete_replicas(&mut self, log: &mut impl Log) {
+        let is_placed =
+            |shard| self.view.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.view.node));
+        let unplaced =
+            self.worker.shards.iter().map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
+        for shard in unplaced.collect::<Vec<_>>() {
+            tracing::info!(shard = shard.0, "the shard has moved away: deleting its replica");
+            self.delete_replica(shard, log);
+        }
+    }
+
+    pub(super) fn delete_all_replicas(&mut self, log: &mut impl Log) {
+        let shards: Vec<ShardId> = self.worker.shards.iter().map(|replica| replica.shard).collect();
+        shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
+    }
+
+    pub(super) fn delete_replica(&mut self, shard: ShardId, log: &mut impl Log) {
+        self.worker.shards.remove(shard).resign(&mut self.context());
+        let gone = Identity { shard: shard.0, ..Identity::default() };
+        Note { replicas: vec![gone], ..Note::default() }.append(self.worker.quotas.next_space(), log);
+        self.checkpoints.has_garbage = true;
+        self.worker.local.counters.replicas_deleted += 1;
+    }
+
+    /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.
+    pub(super) fn spread_cluster(&mut self) {
+        self.take_events();
+        self.plan_hearsay();
+        let (cluster, me) = (&self.view.cluster, self.view.node);
+        let sharing = cluster.shards_on(me).flat_map(|shard| shard.all_node_ids());
+        let close: BTreeSet<NodeId> = sharing.chain(self.witnessing.witnesses()).collect();
+        // The control group seeks out everyone: a node that has been away may know none of its seats.
+        let mut distant: BTreeSet<NodeId> = match cluster.shard(ShardId::CONTROL) {
+            Some(control) if !control.is_on(me) => control.all_node_ids().collect(),
+            _ => cluster.members.iter().map(|member| NodeId(member.id)).collect(),
+        };
+        distant.extend(self.hearsay.values().flat_map(|words| words.keys()));
+        for &node in close.union(&distant).filter(|&&node| node != me) {
+            self.view.peers.all.entry(node).or_default();
+        }
+        for (node, peer) in &mut self.view.peers.all {
+            (peer.close, peer.needed) =
+                (close.contains(node), close.contains(node) || distant.contains(node));
+            (peer.beat_due, peer.cluster_sent_at) = (Instant::ZERO, None);
+        }
+        self.view.peers.all.retain(|&node, _| !cluster.has_removed(node));
+        self.worker.out.forget_removed(cluster);
+        self.witnessing.others.retain(|&node, _| !cluster.has_removed(node));
+        self.view.peers.check_beats = true;
+    }
+
+    /// Whether it has learnt that it is no longer a member. The driver should then stop it.
+    pub fn is_removed(&self) -> bool {
+        self.view.cluster.has_removed(self.view.node)
+    }
+}
+
+/// Whether the topics have changed, or the members' addresses.
+fn concerns_clients(before: &Cluster, after: &Cluster) -> bool {
+    let ids = |cluster: &Cluster| cluster.members.iter().map(|member| member.id).collect::<Vec<_>>();
+    before.topics != after.topics || ids(before) != ids(after)
+}

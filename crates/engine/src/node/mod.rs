@@ -1,0 +1,442 @@
+//! A node: all that concerns the broker as a whole, such as heartbeats, disk witnesses, the clock, checkpoints and the
+//! cluster's description. It owns the [`Worker`] that runs its shards, and the [`NodeView`] that those read.
+//!
+//! The driver works in turns. It sets the time, passes in what has happened with the `handle_*`
+//! methods, and calls [`Node::step`]. All that a turn gathers, in whatever shards, shares one sync
+//! and one write to each socket.
+
+mod beats;
+mod checkpoint;
+mod description;
+mod disk;
+mod first_run;
+mod guard;
+mod health;
+mod hearsay;
+mod identity;
+mod recovery;
+mod relay;
+mod requests;
+mod room;
+mod salvage;
+mod slowness;
+mod steward;
+mod stopping;
+mod tally;
+mod ticks;
+mod timekeeping;
+mod usage;
+#[cfg(test)]
+mod witness_model;
+mod workers;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use runnel_proto::wire::Cluster;
+use runnel_proto::{NodeId, ShardId};
+
+pub use guard::{Credential, Verified};
+pub use recovery::Start;
+
+use runnel_cluster::identity::Superseded;
+use runnel_cluster::peer::Lane;
+use runnel_cluster::witness::{Proof, Witnessing};
+use runnel_model::config::Instant;
+use runnel_model::counters::Counters;
+use runnel_model::ids::ConnectionId;
+use runnel_model::message::Address;
+use runnel_model::storage::{Log, Mark};
+use runnel_shard::context::{Load, NodeView, SyncTimes};
+use runnel_shard::shard::Shard;
+use runnel_shard::state::Eviction;
+
+use crate::driver::{Distrusted, Driver};
+use crate::worker::{Stepped, Tick, Worker};
+use checkpoint::Checkpoints;
+use first_run::FirstRun;
+use health::Joiners;
+use hearsay::Hearsay;
+use room::RoomKeeper;
+use slowness::Slowness;
+use steward::Steward;
+use stopping::Stopping;
+use tally::Tally;
+use ticks::Ticks;
+use timekeeping::Timekeeping;
+use usage::Usages;
+
+/// A gap between turns as long as this means that the process was paused or starved.
+const PAUSE: Duration = Duration::from_millis(400);
+/// How long it then listens before it judges its peers.
+const DAZE: Duration = Duration::from_millis(300);
+
+/// How often the connections are looked over.
+const CLIENT_CHECK: Duration = Duration::from_secs(1);
+
+/// With this many sends in a tick, a commit that waits a little is likely to find one to ride with.
+const BUSY_SENDS: u64 = 16;
+
+/// A shard that this node leads, or believes that it leads.
+#[derive(Clone, Copy, Debug)]
+pub struct Leadership {
+    /// The shard.
+    pub shard: ShardId,
+    /// The term in which this node was elected.
+    pub term: u64,
+    /// The end of its lease, on this node's monotonic clock.
+    pub lease_until: Instant,
+    /// Whether it has lifted its fence, because it is sure that no earlier leader can deliver.
+    pub is_established: bool,
+}
+
+/// A whole node, less its threads, sockets and files.
+pub struct Node {
+    /// The time of the present turn.
+    now: Instant,
+    view: NodeView,
+    worker: Worker,
+    /// Why the disk can no longer be trusted. The node must stop, and start again with an empty one.
+    distrust: Option<String>,
+    /// The index has given a record that passed its checksum and is of another release.
+    has_unreadable_record: bool,
+    /// It has been told to stop.
+    is_stopping: bool,
+    /// A damaged replica on another node is waiting for this node's next checkpoint.
+    is_checkpoint_wanted: bool,
+    sync_times: SyncTimes,
+    witnessing: Witnessing,
+    /// A salvage has gone on from this disk since the start.
+    is_salvage_source: bool,
+    /// A salvage that this disk has survived has begun a new epoch, and no operator has handed it to this node yet.
+    awaits_epoch: bool,
+    superseded: Option<Superseded>,
+    hearsay: Hearsay,
+    first_run: FirstRun,
+    steward: Steward,
+    joiners: Joiners,
+    usages: Usages,
+    tally: Tally,
+    checkpoints: Checkpoints,
+    /// Names this start, so that an echo of an earlier one is not taken for one of its own.
+    process: u64,
+    ticks: Ticks,
+    timekeeping: Timekeeping,
+    /// Where each sync ended and when, until the replicas may act on it.
+    unreleased: VecDeque<(Address, Instant)>,
+    /// Testimony that has been appended, by where.
+    recording: VecDeque<(Address, NodeId, Mark)>,
+    /// Versions of the description that have been appended, by where.
+    describing: VecDeque<(Address, u64)>,
+    /// This run's start, or that a witness has recorded it, has yet to be appended.
+    must_note_start: bool,
+    /// The replicas are empty, and of the run before.
+    must_drop_replicas: bool,
+    /// The description that the log, the replicas and the witnessing know of.
+    followed: Cluster,
+    /// The version of the newest description in the log, from this run or an earlier one.
+    noted_version: u64,
+    disk: u64,
+    sends_at_tick: u64,
+    room_keeper: RoomKeeper,
+    slowness: Slowness,
+    stopping: Option<Stopping>,
+    clients_checked_at: Instant,
+    /// Access tokens for the driver to verify.
+    credentials: VecDeque<Credential>,
+    /// No connection's token expires before this time of day.
+    next_expiry: u64,
+    driver_counters: Vec<(&'static str, u64)>,
+}
+
+impl Node {
+    /// Begins a turn. `wall` is the time of day, in milliseconds since the Unix epoch. Nothing from a socket may be from a later
+    /// millisecond than this, so a turn that lasts into the next calls it again.
+    pub fn set_time(&mut self, now: Instant, wall: u64) {
+        if now > self.now + PAUSE {
+            self.view.dazed_until = now + DAZE;
+        }
+        // Nothing is due before the first tick, however long recovery has taken.
+        if self.ticks.next_at() != Instant::ZERO {
+            self.view.lateness.record(self.ticks.next_at(), now);
+        }
+        self.now = now;
+        let is_due = self.timekeeping.is_check_due(self.view.clock.wall() != wall, now);
+        self.view.clock.read_wall(wall, now);
+        if is_due {
+            self.check_time();
+            self.dismiss_expired();
+        }
+    }
+
+    /// Ends a turn: does all that has become possible, and hands the results to the driver.
+    ///
+    /// What somebody waits for goes first. The sync takes longest, and a commit needs the other nodes' syncs too.
+    /// Nobody waits for a follower to apply entries, so the chores come after the sockets.
+    pub fn step(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+        driver.append(|log| {
+            self.flush(log);
+            if self.distrust.is_some() { Err(Distrusted) } else { Ok(self.witnessing.mark) }
+        })?;
+        driver.write_to_nodes(self);
+        driver.write_to_clients(self);
+        self.worker.do_chores(&self.view, self.now, |chores| driver.run_chores(chores));
+        self.take_events();
+        while let Some(job) = self.worker.local.jobs.poll() {
+            let ticket = self.worker.local.jobs.ticket(&job);
+            driver.start_job(job, ticket);
+        }
+        Ok(())
+    }
+
+    /// Does all that has become possible, and appends to the log what that needs.
+    fn flush(&mut self, log: &mut impl Log) {
+        self.take_events();
+        if self.distrust.is_some() {
+            return;
+        }
+        let mut tally = std::mem::take(&mut self.tally);
+        let now = self.now;
+        self.drop_outrun_replicas(&mut tally.over(log, now));
+        // The description goes into the log ahead of anything that is done because of it.
+        self.follow_description(&mut tally.over(log, now));
+        if now >= self.ticks.next_at() {
+            let is_beat = self.ticks.begin(now, self.view.clock.wall());
+            self.tick(&tally, is_beat);
+        }
+        let has_touched = self.worker.shards.has_touched();
+        self.write_notes(&mut tally.over(log, now));
+        if self.view.health.serving {
+            let log = &mut tally.over(log, now);
+            self.confirm_topics();
+            while self.worker.step(&self.view, now, log) == Stepped::ViewIsOutdated {
+                self.take_events();
+            }
+            self.take_events();
+            self.witnessing.mark.writes += log.appends();
+            self.save_clock(log.appends() > 0, log);
+            self.continue_checkpoint(log);
+        }
+        self.follow_description(&mut tally.over(log, now));
+        self.take_events();
+        self.send_beats();
+        self.tally = tally;
+        // Shards change only when they are touched, so they are asked only in a turn that has touched one.
+        let shards_need_tick =
+            || has_touched && self.worker.needs_tick_before(self.ticks.beat_at(), &self.view, now);
+        self.ticks.is_quiet = self.ticks.is_quiet && !self.needs_every_tick() && !shards_need_tick();
+    }
+
+    /// Whether the node's own review, in [`Node::tick`], must not wait for a heartbeat: it is unwell, or something that
+    /// it measures or decides is under way. The shards' timers speak for themselves.
+    fn needs_every_tick(&self) -> bool {
+        let NodeView { health, peers, .. } = &self.view;
+        !health.serving
+            || health.reluctant
+            || health.nearly_full
+            || self.view.is_busy
+            || self.is_stopping
+            || self.view.load != Load::Normal
+            || self.now < self.view.dazed_until
+            || self.tally.unsynced_since().is_some()
+            || self.worker.is_syncing()
+            || self.slowness.has_doubts()
+            || self.steward.leads()
+            || self.witnessing.others.values().any(|testimony| testimony.heard > testimony.noted)
+            || peers.all.values().any(|peer| peer.health.nearly_full)
+    }
+
+    fn tick(&mut self, tally: &Tally, is_beat: bool) {
+        let now = self.now;
+        self.worker.local.counters.ticks += 1;
+        self.tick_room(tally);
+        self.tick_peers();
+        if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.view.dazed_until {
+            self.clients_checked_at = now;
+            self.view.health.clients = self.worker.local.clients.heard_lately(now);
+            self.close_silent_connections();
+        }
+        if !self.view.health.serving {
+            return;
+        }
+        self.worker.local.counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
+        let unsynced_since = tally.unsynced_since().filter(|_| now >= self.view.dazed_until);
+        let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
+        let synced_at = self.unreleased.back().map_or(Instant::ZERO, |&(_, at)| at);
+        let sync_began_at = unsynced_since.unwrap_or(now).max(synced_at);
+        self.view.hung_sync = self.sync_times.record(now - sync_began_at, now);
+        self.view.health.is_settling = self.worker.local.background_lane.due_at().is_some()
+            || self.worker.shards.iter().any(|replica| replica.is_lagging(now));
+        // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
+        // Where slow links explain the wait, the next leader would soon wait too, and hand everything back.
+        // TCP may stall for three round trips on such a link.
+        let witnesses = self.witnessing.witnesses().filter_map(|node| self.view.peers.all.get(&node));
+        let allowance =
+            witnesses.map(|peer| 3 * peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
+        let is_unwitnessed =
+            !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.dazed_until;
+        let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);
+        let has_stalled_read = self.worker.local.jobs.has_stalled_read(now)
+            || self.worker.shards.iter().any(|replica| replica.awaits_stalled_index(now));
+        let reads_hang = has_stalled_read && now >= self.view.dazed_until;
+        let cannot_repair = self.worker.shards.iter().any(|replica| replica.has_unfit_disk(now));
+        let is_unfit =
+            self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
+        self.view.health.reads_crawl = self.worker.local.read_pace.crawls();
+        self.view.health.reluctant = is_unfit || is_slow || is_unwitnessed;
+        self.view.is_only_slow = self.view.health.reluctant && !is_unfit;
+        self.view.health.longest_sync_millis =
+            self.view.is_only_slow.then(|| self.sync_times.longest().as_millis() as u32);
+        let leaders = self.worker.shards.iter().filter_map(Shard::leader);
+        self.view.topics_with_excess_eras =
+            leaders.flat_map(|it| &it.topics_with_excess_eras).copied().collect();
+        let sends = self.worker.local.counters.sends;
+        self.view.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
+
+        let (config, replicas) = (&self.view.config, || self.worker.shards.iter());
+        let unapplied: u64 = replicas()
+            .filter(|replica| replica.leader().is_some())
+            .map(|replica| replica.state.pending_bytes())
+            .sum();
+        let unsaved = self.checkpoints.work_since(tally, &self.worker.local.counters);
+        self.view.disk_load = Load::of(tally.unsynced_bytes(), config.backlog_bytes)
+            .max(Load::of(unsaved, (8 * config.checkpoint_bytes).max(config.backlog_bytes)));
+        self.view.load = self.view.disk_load.max(Load::of(unapplied, config.backlog_bytes));
+        // A pool's channels are in use though nobody holds them. Pools are in every shard, so those that
+        // this node leads speak for those that it follows.
+        let has_pools = replicas().filter_map(Shard::leader).any(|leader| leader.has_pools());
+        let eviction = Eviction {
+            second: now.as_secs() as u16,
+            age: config.cache_age.as_secs().try_into().unwrap_or(u16::MAX),
+            over_budget: replicas().map(|replica| replica.state.table.bytes()).sum::<u64>()
+                > config.cache_bytes,
+            unheld_over_budget: replicas().map(|replica| replica.state.table.unheld_bytes()).sum::<u64>()
+                > config.cache_bytes / if has_pools { 4 } else { 32 },
+        };
+        let retained = (config.retained_entries / replicas().count().max(1)) as u64;
+        self.view.leaders = replicas().filter(|replica| replica.leader().is_some()).count();
+        self.worker.quotas.recount_pulls(replicas().filter(|replica| replica.is_pulling()).count());
+        let repairing = replicas().filter(|replica| replica.is_repairing());
+        self.view.is_repair_backlog_full =
+            repairing.map(|replica| replica.state.pending_bytes()).sum::<u64>() > config.backlog_bytes;
+        if let Some(timeout_at) = self.worker.tick(Tick { is_beat, eviction, retained }, &self.view, now) {
+            self.ticks.hasten(timeout_at);
+        }
+        self.take_events();
+        self.tick_steward();
+        if is_beat {
+            self.tick_usage();
+        }
+    }
+
+    /// When the next turn must begin, if nothing happens before.
+    pub fn next_turn_at(&self) -> Instant {
+        if self.view.health.serving && self.checkpoints.is_collecting() {
+            return self.now;
+        }
+        let tick_at = self.ticks.next_at();
+        self.worker.next_deadline(&self.view, self.now).map_or(tick_at, |due| due.min(tick_at))
+    }
+
+    /// Whether so many sends are arriving that the next iteration will follow within about a millisecond.
+    pub fn is_busy(&self) -> bool {
+        self.view.is_busy
+    }
+
+    /// What the batch that is sealed now must carry.
+    pub fn mark(&self) -> Mark {
+        self.witnessing.mark
+    }
+
+    /// Frames for a client, and whether its connection is to be closed after them.
+    pub fn poll_client(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
+        self.worker.local.clients.poll()
+    }
+
+    /// Frames for another node. They may be dropped if it can't be reached.
+    pub fn poll_peer(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
+        self.worker.out.poll()
+    }
+
+    /// Why the disk can't be trusted, once that has been found. The broker then does nothing more,
+    /// and the driver must set the data aside and start again with an empty disk.
+    pub fn distrust(&self) -> Option<&str> {
+        self.distrust.as_deref()
+    }
+
+    /// How far its disk has got, if it is serving and so knows that this disk is the node's latest.
+    pub fn proven_mark(&self) -> Option<Proof> {
+        self.view.health.serving.then(|| self.witnessing.proof(self.view.peers.mark))
+    }
+
+    /// Takes the [`Node::proven_mark`] of the broker that this same process ran until a moment ago, on the same log.
+    /// The process is then a witness to its own disk, so the start need not wait for a node that is down.
+    pub fn succeed(&mut self, proven: Proof) {
+        if let Err(why) = self.witnessing.succeed(proven) {
+            self.distrust = Some(why);
+        }
+    }
+
+    /// Names an entry or a record that only another release can read, if there is one. The driver must then stop the
+    /// node, and leave its disk as it is. This overrides [`Node::distrust`].
+    pub fn unreadable(&self) -> Option<String> {
+        let name =
+            |replica: &Shard| Some(format!("entry {} of shard {}", replica.state.unreadable?, replica.shard));
+        let record = || self.has_unreadable_record.then(|| "a record in the index".to_owned());
+        self.worker.shards.iter().find_map(name).or_else(record)
+    }
+
+    /// Whether it has begun a run, and takes part in its shards.
+    pub fn serves(&self) -> bool {
+        self.view.health.serving
+    }
+
+    /// Whether it serves, every replica that it should have is a voter, and it can speak as a witness.
+    pub fn is_whole(&self) -> bool {
+        self.view.health.serving && self.unbuilt_replicas() == 0 && self.unknown_nodes().next().is_none()
+    }
+
+    /// Whether any of its replicas lacks a message. Data that has been set aside may have the last copy of that.
+    pub fn misses_messages(&self) -> bool {
+        self.worker.shards.iter().any(Shard::misses_messages)
+    }
+
+    /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.
+    pub fn excused_witnesses(&self) -> usize {
+        self.witnessing.excuse().witnesses.iter().filter(|&&node| self.witnessing.has_excused(node)).count()
+    }
+
+    /// How many of its replicas are no voters yet. One that the shard is leaving counts too, unless it has
+    /// been a voter: it may stand for one that was lost, and that the shard is short of until the move is over.
+    fn unbuilt_replicas(&self) -> usize {
+        let is_leaving = |shard| {
+            self.view.cluster.shard(shard).is_some_and(|shard| shard.leaving.contains(&self.view.node.0))
+        };
+        let is_built =
+            |replica: &&Shard| replica.is_rebuilt() || replica.was_rebuilt() && is_leaving(replica.shard);
+        self.worker.shards.iter().filter(|replica| !is_built(replica)).count()
+    }
+
+    /// The shards that it leads. The simulator checks these against those of other nodes.
+    pub fn leaderships(&self) -> impl Iterator<Item = Leadership> {
+        self.worker.shards.iter().filter_map(|replica| {
+            let leader = replica.leader()?;
+            Some(Leadership {
+                shard: replica.shard,
+                term: leader.term(),
+                lease_until: leader.lease_until(),
+                is_established: leader.is_established(),
+            })
+        })
+    }
+
+    /// The newest description of the cluster that it has.
+    pub fn cluster(&self) -> &Cluster {
+        &self.view.cluster
+    }
+
+    /// Its counts since it started.
+    pub fn counters(&self) -> &Counters {
+        &self.worker.local.counters
+    }
+}

@@ -1,0 +1,584 @@
+//! The node's dealings with clients as connections: greetings, status, and finding each request's shard.
+
+use std::time::Duration;
+
+use runnel_cluster::control::salvage::GENERATION_LEAP;
+use runnel_model::channel::Evidence;
+use runnel_model::command::ClientId;
+use runnel_model::config::{CLIENT_SILENCE, STALL};
+use runnel_model::ids::{ConnectionId, SubjectId};
+use runnel_proto::grants::Grants;
+use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
+use runnel_proto::wire::replica_status::Repair;
+use runnel_proto::wire::{
+    Cluster, Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, TopicCensus, Welcome, event,
+    node_status, request,
+};
+use runnel_proto::{Code, Error, NodeId, ShardId};
+use runnel_shard::context::Connection;
+use runnel_shard::shard::Shard;
+
+use super::relay::MAX_HOPS;
+use super::{Node, guard};
+
+/// The most that a status says of the unread topics of single shards, so that it fits in a frame.
+const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 2;
+/// Of a status or a renewal, in a connection's questions.
+const HEAVY_QUESTION: u32 = 10;
+/// A connection with holds is probed this long before it would be closed for its silence.
+const PROBE_BEFORE_CLOSING: Duration = Duration::from_secs(3);
+/// The detail of a survivor that the salvage's command has not reached.
+const AWAITS_EPOCH: &str =
+    "waiting, since a salvage has begun and has not reached this node; run `runnel cluster salvage` again";
+
+impl Node {
+    /// A client has connected, and sent its preamble.
+    pub fn handle_connected(&mut self, id: ConnectionId) {
+        let mut connection = Connection::default();
+        connection.heard_at = self.now;
+        self.worker.local.clients.all.insert(id, connection);
+    }
+
+    /// Whether a connection's `Hello` has been accepted.
+    pub fn is_welcomed(&self, id: ConnectionId) -> bool {
+        self.worker.local.clients.all.get(&id).is_some_and(|connection| connection.client.is_some())
+    }
+
+    /// The subject of a connection's access token.
+    pub fn subject_of(&self, id: ConnectionId) -> SubjectId {
+        self.worker.local.clients.all.get(&id).map_or(SubjectId::NO_TOKEN, |connection| connection.subject)
+    }
+
+    /// A client's connection has ended, and with it its holds.
+    pub fn handle_disconnected(&mut self, id: ConnectionId) {
+        self.worker.unbind(id, &self.view, self.now);
+        self.worker.local.clients.remove(id);
+    }
+
+    /// A client's connection has been closed from the other end, or has broken. If the client is a pool worker and
+    /// does not come back, that counts as its death. The other end may be a relay that has failed, so there it counts
+    /// only if the relay has said that its client hung up.
+    pub fn handle_hung_up(&mut self, id: ConnectionId) {
+        if self
+            .worker
+            .local
+            .clients
+            .all
+            .get(&id)
+            .is_some_and(|connection| !connection.is_relayed && !connection.closing)
+        {
+            self.note_departure(id, Evidence::Certain);
+        }
+        self.handle_disconnected(id);
+    }
+
+    /// Takes a relay's word that the client of this connection has hung up.
+    fn end_relayed(&mut self, id: ConnectionId) {
+        self.note_departure(id, Evidence::Certain);
+        self.dismiss(id, Error::new(Code::Unavailable, "the client has closed its connection to the relay"));
+    }
+
+    /// Takes a relay's report that a client has hung up in the middle of a frame, or has the driver pass it on. The driver
+    /// does so only for a connection that it is relaying, so a stranger cannot make it dial.
+    fn take_report(&mut self, id: ConnectionId, hello: &Hello, is_first_request: bool) {
+        if is_first_request && let Some(relay) = self.relay_for(id, hello) {
+            self.worker.local.clients.all.get_mut(&id).expect("it has just sent this").relay =
+                Some(Box::new(relay));
+            return;
+        }
+        if let Some(relayed) = self.worker.local.clients.by_relay_id.remove(&hello.hung_up_of) {
+            self.end_relayed(relayed);
+        }
+        self.dismiss(id, Error::new(Code::Unavailable, "the relay's report has been taken"));
+    }
+
+    fn note_departure(&mut self, id: ConnectionId, evidence: Evidence) {
+        self.worker.note_departure(id, evidence, &self.view, self.now);
+    }
+
+    /// Closes the connections that have been silent for too long. A loan's deadline may be longer than that.
+    pub(super) fn close_silent_connections(&mut self) {
+        let now = self.now;
+        let due = self
+            .worker
+            .local
+            .clients
+            .all
+            .iter()
+            .map(|(&id, it)| (id, it.heard_at + CLIENT_SILENCE, it.holds));
+        for (id, due, holds) in Vec::from_iter(due.filter(|&(_, due, _)| due <= now + PROBE_BEFORE_CLOSING)) {
+            if due <= now {
+                if self.read_context().has_vanished(id) {
+                    self.note_departure(id, Evidence::Doubtful);
+                }
+                self.dismiss(id, Error::new(Code::Unavailable, "the connection was silent for a minute"));
+            } else if holds > 0 {
+                self.context().probe_client(id, due - PROBE_BEFORE_CLOSING);
+            }
+        }
+    }
+
+    /// Asks the driver, of each silent client that has been probed, whether its machine has acknowledged anything within
+    /// the given time. Call this in each turn, before `step`. A driver that cannot tell says yes.
+    pub fn check_probes(&mut self, is_acknowledged: impl FnMut(ConnectionId, Duration) -> bool) {
+        self.context().check_probes(is_acknowledged);
+    }
+
+    /// Says how much of what was polled for a client the socket has yet to take.
+    pub fn handle_backlog(&mut self, id: ConnectionId, bytes: usize) {
+        self.worker.local.clients.set_backlog(id, bytes);
+    }
+
+    /// Says whether clients together have left so much unread that the slow ones among them should be given less.
+    pub fn handle_short_of_buffers(&mut self, is_short: bool) {
+        self.worker.local.clients.is_short = is_short;
+    }
+
+    /// The memory that is kept for requests which a client has given up, until it reads what it has been sent.
+    pub fn stale_bytes(&self, id: ConnectionId) -> usize {
+        self.worker.local.clients.stale_bytes(id)
+    }
+
+    /// Says whether clients' calls are waiting so long to be read that sends had better be refused.
+    pub fn handle_behind(&mut self, is_behind: bool) {
+        self.view.is_behind = is_behind;
+    }
+
+    /// Tells a client why, and has its connection closed.
+    pub fn dismiss(&mut self, id: ConnectionId, why: Error) {
+        self.worker.unbind(id, &self.view, self.now);
+        self.worker.local.clients.dismiss(id, why);
+    }
+
+    /// Takes one request from a client.
+    pub fn handle_request(&mut self, id: ConnectionId, request: Request) {
+        if let Some(request) = self.worker.handle_request(id, request, &self.view, self.now) {
+            self.answer_request(id, request);
+        }
+    }
+
+    /// Takes a request that concerns the connection or the node, and no shard's leader.
+    fn answer_request(&mut self, id: ConnectionId, request: Request) {
+        let Some(connection) =
+            self.worker.local.clients.all.get_mut(&id).filter(|connection| !connection.closing)
+        else {
+            return;
+        };
+        // These are the relay's words, and no sign that its client lives.
+        if connection.is_relayed && matches!(request.kind, Some(request::Kind::Unreachable(_))) {
+            return connection.unreachable_at = self.now;
+        }
+        connection.heard_at = self.now;
+        if let Some(relay) = &mut connection.relay {
+            return relay.early.push(request);
+        }
+        let is_greeted = connection.client.is_some();
+        // The client's access token may have expired since its `Hello`, so the secret id has to do instead.
+        if let Some(request::Kind::Hello(hello)) = &request.kind
+            && hello.hung_up_of != 0
+        {
+            let is_first_request = !is_greeted && connection.verifying.is_none();
+            return self.take_report(id, hello, is_first_request);
+        }
+        if self.view.config.needs_tokens && !is_greeted {
+            return self.challenge(id, request).unwrap_or_else(|error| self.dismiss(id, error));
+        }
+        if let (Some(grants), Some(kind)) = (&connection.grants, &request.kind)
+            && let Err(error) = guard::check_request(grants, kind)
+        {
+            self.worker.local.clients.forbidden += 1;
+            return self.dismiss(id, error);
+        }
+        use request::Kind::{Renew, Salvage, Status, Vouch};
+        if matches!(request.kind, Some(Status(_) | Vouch(_) | Salvage(_) | Renew(_)))
+            && let Err(error) = self.context().charge(id, HEAVY_QUESTION)
+        {
+            return self.dismiss(id, error);
+        }
+        match request.kind {
+            Some(request::Kind::Ping(_)) => self.worker.local.clients.send(id, event::Kind::Pong(Empty {})),
+            Some(request::Kind::Status(request)) => {
+                if request.probe {
+                    self.probe_shards();
+                }
+                self.send_status(id);
+            }
+            Some(request::Kind::Vouch(_)) => {
+                if self.awaits_proof() {
+                    tracing::warn!("an operator has vouched for this node's disk");
+                    self.trust_disk();
+                }
+                self.witnessing.vouch(self.now);
+                self.send_status(id);
+            }
+            Some(request::Kind::Salvage(order)) => match self.salvage(&order) {
+                Ok(()) => self.send_status(id),
+                Err(error) => self.dismiss(id, error),
+            },
+            Some(request::Kind::Hello(hello)) if !is_greeted => {
+                self.greet(id, hello, None).unwrap_or_else(|error| self.dismiss(id, error));
+            }
+            Some(request::Kind::Renew(token)) if is_greeted => self.renew(id, token),
+            Some(request::Kind::HungUp(_)) if is_greeted => self.end_relayed(id),
+            Some(request::Kind::Cluster(_)) if is_greeted => self.describe_to(id),
+            // This node does not lead the shard.
+            Some(request::Kind::Open(open)) if is_greeted => {
+                let replica = self.worker.shards.get(ShardId(open.shard));
+                let route = replica.map_or(Route { shard: open.shard, ..Route::default() }, Shard::route);
+                // The client may be looking for the shard where it no longer is.
+                self.announce_to(id);
+                self.worker.local.clients.send(id, event::Kind::Closed(route));
+            }
+            Some(_) => {
+                self.dismiss(id, Error::new(Code::BadRequest, "a connection must begin with one `Hello`"))
+            }
+            None => {
+                self.dismiss(id, Error::new(Code::BadRequest, "this node does not know that kind of request"))
+            }
+        }
+    }
+
+    fn send_status(&mut self, id: ConnectionId) {
+        let status = self.status();
+        self.worker.local.clients.send(id, event::Kind::Status(status));
+    }
+
+    /// Accepts a `Hello`. `verified` has the rights of its token, and the id that stands for this client and subject.
+    pub(super) fn greet(
+        &mut self,
+        id: ConnectionId,
+        hello: Hello,
+        verified: Option<(Grants, ClientId)>,
+    ) -> Result<(), Error> {
+        let sent_client = guard::client_of(&hello)?;
+        if let Some(relay) = self.relay_for(id, &hello) {
+            self.worker.local.clients.all.get_mut(&id).expect("it has just sent this").relay =
+                Some(Box::new(relay));
+            return Ok(());
+        }
+        let (grants, client) = verified.unzip();
+        let client = client.unwrap_or(sent_client);
+        let expires_in = grants.as_ref().map_or(0, |grants| self.watch_expiry(grants.expires_at));
+        let cluster = &self.view.cluster;
+        check_cluster(&hello, cluster)?;
+        let welcome = Welcome {
+            expires_in,
+            node: self.view.node.0,
+            cluster: (hello.cluster_version < cluster.version).then(|| cluster.clone()),
+            routes: self.worker.shards.iter().map(Shard::route).filter(|route| route.leader != 0).collect(),
+        };
+        if let Some(connection) = self.worker.local.clients.all.get_mut(&id) {
+            (connection.client, connection.name) = (Some(client), hello.name);
+            connection.grants = grants.map(Box::new);
+            connection.is_relayed = hello.relay_hops > 0;
+            let relays = hello.relayed_by.iter().take(MAX_HOPS as usize).map(|&node| NodeId(node));
+            connection.relays = relays.filter(|&node| node != self.view.node).collect();
+            connection.cluster_version = hello.cluster_version.max(cluster.version);
+            if hello.relay_id != 0 {
+                connection.relay_id = hello.relay_id;
+                self.worker.local.clients.by_relay_id.insert(hello.relay_id, id);
+            }
+        }
+        self.worker.local.clients.send(id, event::Kind::Welcome(welcome));
+        Ok(())
+    }
+
+    /// Counts and sizes of the driver's own, to be given out with the broker's.
+    pub fn set_driver_counters(&mut self, counters: Vec<(&'static str, u64)>) {
+        self.driver_counters = counters;
+    }
+
+    /// Says how long the disk took to write and sync a batch.
+    pub fn record_sync(&mut self, took: Duration) {
+        self.worker.local.timings.sync.get_or_insert_default().record(took, 1);
+    }
+
+    /// How the node is, and why.
+    pub fn status(&self) -> NodeStatus {
+        let (behind, without_room) = (self.unbuilt_replicas(), self.replicas_without_room());
+        let unknown = self.unknown_nodes().next().map_or(0, |node| node.0);
+        let lacking = self.witnessing.lacking(self.now);
+        let is_waiting = |replica: &&Shard| replica.repair_status() == Repair::Waiting;
+        let unrepairable: Vec<ShardId> =
+            self.worker.shards.iter().filter(is_waiting).map(|it| it.shard).collect();
+        let damaged = self.worker.shards.iter().find(|replica| replica.is_damaged_beyond_repair());
+        let incomplete = self.worker.shards.iter().find(|replica| replica.missing_messages() > 0);
+        let refuses_subjects = self.worker.quotas.writers.is_refusing(self.now);
+        let unled = self.unled_shards().first().copied();
+        let (state, detail) = match behind {
+            // Operators are told to vouch for nodes that are `waiting`, which would condemn this one's former disk.
+            _ if let Some(shard) = unled => (node_status::State::CatchingUp, self.why_unbuilt(shard)),
+            _ if !self.view.health.serving => (node_status::State::Waiting, self.why_waiting()),
+            _ if !unrepairable.is_empty() => (node_status::State::CatchingUp, why_unrepaired(&unrepairable)),
+            0 if unknown != 0 => (
+                node_status::State::CatchingUp,
+                format!(
+                    "as a witness for node {unknown}, it must hear from that node or from all of its other witnesses"
+                ),
+            ),
+            _ if without_room > 0 => (
+                node_status::State::CatchingUp,
+                format!(
+                    "{without_room} replicas have no room on the disk to catch up; grow the disk or add a node"
+                ),
+            ),
+            0 if self.view.health.nearly_full => (
+                node_status::State::Serving,
+                "the disk is nearly full, so a shard that cannot do without it refuses sends".into(),
+            ),
+            0 if let Some(Shard { shard, .. }) = damaged => (
+                node_status::State::Serving,
+                format!("its copy of shard {shard} is damaged and is the only one, so calls that need what is damaged are refused"),
+            ),
+            0 if let Some(replica) = incomplete => (node_status::State::Serving, self.why_incomplete(replica)),
+            0 if refuses_subjects => (
+                node_status::State::Serving,
+                "disks are getting short, so subjects that have stored their share are refused; the log names them".into(),
+            ),
+            0 if self.view.cluster.members.len() == 1 => {
+                (node_status::State::Serving, "a single node keeps one copy of the data".into())
+            }
+            0 => (node_status::State::Serving, String::new()),
+            _ => (
+                node_status::State::CatchingUp,
+                format!("{behind} replicas are being rebuilt from other nodes"),
+            ),
+        };
+        let (state, detail) = match self.awaits_epoch {
+            true => (node_status::State::Waiting, AWAITS_EPOCH.into()),
+            false => (state, detail),
+        };
+        let detail = match state {
+            _ if self.awaits_epoch => detail,
+            node_status::State::Waiting if !self.witnessing.is_stranded(self.now) => detail,
+            _ if lacking.is_empty() || unled.is_some() => detail,
+            _ => self.why_unwitnessed(&lacking),
+        };
+        let detail = match self.awaits_first_run() && detail.contains("node vouch") {
+            true => format!(
+                "{detail}. But its data folder is empty, so vouch only if its former disk is gone for good"
+            ),
+            false => detail,
+        };
+        let sum = |size: fn(&Shard) -> usize| self.worker.shards.iter().map(size).sum::<usize>() as u64;
+        let now = self.now;
+        let waits = self
+            .worker
+            .shards
+            .iter()
+            .filter_map(Shard::leader)
+            .map(|leader| leader.reads().longest_wait(&self.worker.local.jobs, now));
+        let read_wait = waits.max().unwrap_or_default();
+        let sizes = [
+            ("cached_channels", sum(|replica| replica.state.table.channels())),
+            ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
+            ("session_bytes", sum(|replica| replica.state.sessions.ledger().total().bytes() as usize)),
+            ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
+            ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
+            ("disk_nearly_full", self.view.health.nearly_full.into()),
+            ("disk_short", self.view.health.subject_share.is_some().into()),
+            ("refuses_subjects", refuses_subjects.into()),
+            ("recent_bytes", sum(|replica| replica.state.recent.bytes())),
+            ("waiting_reads", sum(|replica| replica.leader().map_or(0, |leader| leader.reads().len()))),
+            ("read_wait_millis", read_wait.as_millis() as u64),
+            ("reads_behind", (read_wait >= STALL).into()),
+            (
+                "disk_slow",
+                (self.slowness.was_slow(now) || self.worker.local.read_pace.is_troubled(now)).into(),
+            ),
+            ("disk_stalled", self.is_disk_stalled().into()),
+            ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
+            ("lacking_witnesses", lacking.len() as u64),
+            ("excused_witnesses", self.excused_witnesses() as u64),
+            ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
+            ("missing_messages", self.worker.shards.iter().map(Shard::missing_messages).sum()),
+            ("replicas_without_room", without_room as u64),
+            ("refused_tokens", self.worker.local.clients.refused_tokens),
+            ("forbidden", self.worker.local.clients.forbidden),
+            ("connections", self.worker.local.clients.all.len() as u64),
+        ];
+        let counters = self
+            .worker
+            .local
+            .counters
+            .named()
+            .into_iter()
+            .chain(sizes)
+            .chain(self.driver_counters.iter().copied());
+        let leaders = self.led().count();
+        NodeStatus {
+            node: self.view.node.0,
+            disk: self.disk,
+            timings: Some(self.worker.local.timings.clone()),
+            state: state.into(),
+            detail,
+            cluster_version: self.view.cluster.version,
+            replicas: self
+                .worker
+                .shards
+                .iter()
+                .map(|replica| self.replica_status(replica, leaders))
+                .collect(),
+            has_nothing_planned: self.has_nothing_planned(),
+            peers: self.peer_statuses(),
+            joiners: self.joiners.recent(self.now),
+            is_ready: self.is_ready(),
+            http_address: self.view.config.http_address.clone(),
+            topics: self.view.cluster.topics.iter().map(|topic| self.census(topic, self.led())).collect(),
+            counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
+        }
+    }
+
+    fn replica_status(&self, replica: &Shard, leaders: usize) -> ReplicaStatus {
+        let topics = self.view.cluster.topics.iter().filter(|_| replica.leader().is_some());
+        let topics = topics.map(|topic| self.census(topic, [replica].into_iter()));
+        ReplicaStatus {
+            unread_topics: within_share(topics.filter(|topic| topic.unread_channels > 0).collect(), leaders),
+            service: replica.service(self.read_context()).into(),
+            ..replica.status()
+        }
+    }
+
+    /// The detail of a node whose `replica` lacks messages.
+    fn why_incomplete(&self, replica: &Shard) -> String {
+        let sources =
+            Vec::from_iter(replica.possible_sources(self.read_context()).iter().map(NodeId::to_string));
+        let outlook = match sources.is_empty() {
+            true => "no node has an intact copy, so calls that need one are refused".to_owned(),
+            false => format!(
+                "these nodes may have an intact copy, and keep their replicas until they have given it: {}",
+                sources.join(", ")
+            ),
+        };
+        let (count, shard) = (replica.missing_messages(), replica.shard);
+        format!(
+            "{count} damaged messages of shard {shard} are missing here, and the log names a channel; {outlook}"
+        )
+    }
+
+    fn why_unwitnessed(&self, lacking: &[NodeId]) -> String {
+        let address = |&node| self.view.cluster.member(node).map_or("?", |member| &member.address);
+        let lacking = lacking.iter().map(address).collect::<Vec<_>>().join(" or ");
+        let why = format!(
+            "confirms no writes, because too few of its disk witnesses record them: bring back {lacking}"
+        );
+        if !self.witnessing.is_stranded(self.now) {
+            return why;
+        }
+        format!(
+            "{why}. Its other witnesses were away, and don't count until then. If you are sure that this disk is the \
+             node's latest, and that no copy of it will be restored, run `runnel node vouch {}`",
+            address(&self.view.node),
+        )
+    }
+
+    fn why_waiting(&self) -> String {
+        let address = |node| self.view.cluster.member(node).map_or("?", |member| &member.address);
+        if self.awaits_vouch() {
+            return format!(
+                "waiting, since this disk knows of no other node, and may be from before the cluster grew. If it has not \
+                 grown, run `runnel node vouch {}`. If it is to stay a single node, start it with --alone",
+                address(self.view.node),
+            );
+        }
+        let awaited = self.witnessing.awaited();
+        if awaited.is_empty() && self.witnessing.is_established() {
+            return "waiting for another node's clock to agree with this one's; set the clocks, or start a third node".into();
+        }
+        if awaited.is_empty() {
+            return "waiting for other nodes to record that this one has started".into();
+        }
+        let those = |have_answered| -> Vec<&str> {
+            let those = awaited.iter().filter(|&&node| self.witnessing.has_answered(node) == have_answered);
+            those.copied().map(address).collect()
+        };
+        let (silent, forgetful) = (those(false).join(" or "), those(true).join(" and "));
+        let lost = format!("witnesses have lost what they knew of it ({forgetful})");
+        let wait =
+            format!("waiting to hear from {silent}, which may know that this disk is not the node's latest");
+        let why = match (silent.is_empty(), forgetful.is_empty()) {
+            (true, _) => format!("{}: {lost}", runnel_cluster::control::salvage::FORGOTTEN),
+            (_, true) => wait,
+            _ => format!("{wait}; other {lost}"),
+        };
+        format!(
+            "{why}. If you are sure that it is, and has not been restored from a copy, run `runnel node vouch {}`",
+            address(self.view.node),
+        )
+    }
+
+    fn why_unbuilt(&self, shard: ShardId) -> String {
+        let lead = match self.witnessing.awaited().is_empty() {
+            true => "its data folder is empty",
+            false => runnel_cluster::control::salvage::EMPTY_AND_UNANSWERED,
+        };
+        format!(
+            "{lead}, and shard {shard} has no leader to rebuild it from. If the node's former disk can be had back, \
+             start it on that. Otherwise bring back that shard's other nodes, or see `runnel cluster salvage`"
+        )
+    }
+}
+
+/// Refuses a client of another cluster, and one that has seen a salvage which this node has missed.
+fn check_cluster(hello: &Hello, cluster: &Cluster) -> Result<(), Error> {
+    let (theirs, ours) = (hello.cluster_id, cluster.id);
+    if cluster.replaced_ids.contains(&theirs) {
+        let message = format!(
+            "a restore has replaced cluster {theirs:016x} with {ours:016x}, and has undone what came after its backup; \
+             start the client again, with the new id if it was given one"
+        );
+        Err(Error { replaced_by: Some(ours), ..Error::new(Code::WrongCluster, message) })
+    } else if theirs != 0 && theirs != ours {
+        let message = format!(
+            "the node belongs to another cluster, {ours:016x} and not {theirs:016x}; check the addresses and the id"
+        );
+        Err(Error::new(Code::WrongCluster, message))
+    } else if (cluster.version + GENERATION_LEAP..NO_DESCRIPTION).contains(&hello.cluster_version) {
+        Err(Error::new(Code::Unavailable, "the node has missed a salvage that the client has seen"))
+    } else {
+        Ok(())
+    }
+}
+
+/// The detail of a node whose damaged replicas of these shards have been offered no good copy.
+fn why_unrepaired(shards: &[ShardId]) -> String {
+    let shards: Vec<String> = shards.iter().map(ShardId::to_string).collect();
+    format!(
+        "its replicas of these shards are damaged, and no node within reach has a good copy of all that they had: {}; \
+         start the nodes that are down",
+        shards.join(", ")
+    )
+}
+
+/// One shard's unread topics, on a node that leads so many. If they do not all fit, those that have waited longest.
+fn within_share(mut topics: Vec<TopicCensus>, leaders: usize) -> Vec<TopicCensus> {
+    let share = MAX_UNREAD_TOPICS_BYTES / leaders.max(1);
+    let size = |topic: &TopicCensus| prost::encoding::message::encoded_len(1, topic);
+    let mut bytes: usize = topics.iter().map(size).sum();
+    if bytes > share {
+        topics.sort_by_key(|topic| std::cmp::Reverse(topic.oldest_unread_age));
+    }
+    while let Some(topic) = topics.pop_if(|_| bytes > share) {
+        bytes -= size(&topic);
+    }
+    topics
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+
+    #[test]
+    fn a_status_fits_in_a_frame_and_keeps_each_shard_s_oldest_unread_topic() {
+        let topic =
+            |age| TopicCensus { topic: "x".repeat(255), oldest_unread_age: age, ..TopicCensus::default() };
+        for leaders in [64, runnel_cluster::control::MAX_SHARDS as usize] {
+            let unread_topics = within_share((1..=256).map(topic).collect(), leaders);
+            let replica = ReplicaStatus { unread_topics, ..ReplicaStatus::default() };
+            assert!(leaders * replica.encoded_len() <= MAX_FRAME_BYTES / 2);
+            assert_eq!(replica.unread_topics[0].oldest_unread_age, 256);
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! A node's part in a [`salvage`]: taking the operator's word, and acting on the
+//! description that comes of it.
+//!
+//! One survivor takes the order, and describes the cluster in a new epoch. The operator's command hands that description to
+//! each of the others. A node acts in the very batch of its log that notes the description, so it does so just once.
+
+use std::time::Duration;
+
+use runnel_cluster::control::salvage;
+use runnel_model::ids::LogTime;
+use runnel_model::storage::{Log, Mark};
+use runnel_proto::wire::{Cluster, Salvage};
+use runnel_proto::{Code, Error, NodeId, ShardId};
+use runnel_shard::shard::Shard;
+
+use super::Node;
+
+/// A node that has been heard from as lately as this is not lost.
+const SILENT_FOR: Duration = Duration::from_secs(3);
+/// Well above the age of a peer's last beat, and below the time between two restores.
+const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(10);
+
+impl Node {
+    pub(super) fn salvage(&mut self, order: &Salvage) -> Result<(), Error> {
+        match &order.salvaged {
+            Some(salvaged) => self.take_epoch(salvaged),
+            None => self.begin_epoch(order),
+        }
+    }
+
+    fn take_epoch(&mut self, salvaged: &Cluster) -> Result<(), Error> {
+        let own = self.cluster();
+        if (salvaged.id, salvaged.epoch) == (own.id, own.epoch) {
+            return Ok(());
+        }
+        let is_survivor = salvaged.id == own.id
+            && salvaged.replaced_epochs.contains(&own.epoch)
+            && salvaged.surviving_disks.contains(&self.disk)
+            && salvaged.member(self.view.node).is_some();
+        if !is_survivor {
+            return Err(Error::new(
+                Code::Unsafe,
+                "this node's disk is not among the survivors of that salvage",
+            ));
+        }
+        tracing::error!("an operator has handed this node a salvage: acknowledged data may be lost");
+        self.enter_epoch(salvaged);
+        Ok(())
+    }
+
+    fn enter_epoch(&mut self, salvaged: &Cluster) {
+        self.view.adopt(salvaged);
+        self.awaits_epoch &= self.cluster().epoch != salvaged.epoch;
+    }
+
+    fn begin_epoch(&mut self, order: &Salvage) -> Result<(), Error> {
+        let is_heard = |node: &NodeId| {
+            let peer = self.view.peers.all.get(node);
+            *node == self.view.node || peer.is_some_and(|peer| peer.heard_within(self.now, SILENT_FOR))
+        };
+        if let Some(node) = order.lost.iter().copied().map(NodeId).find(is_heard) {
+            let message = format!("nothing has been salvaged: node {node} was running a moment ago");
+            return Err(Error::new(Code::Unsafe, message));
+        }
+        let now = self.time_of_salvage()?;
+        let epoch = self.worker.local.random().max(1);
+        let cluster = salvage::describe(&self.view.cluster, order, now, epoch)?;
+        tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
+        let awaits_only_leaders = !self.unled_shards().is_empty() && self.witnessing.awaited().is_empty();
+        self.enter_epoch(&cluster);
+        // The control group begins anew here. An empty disk that got it before its first run would pass for an old one.
+        if awaits_only_leaders {
+            self.trust_disk();
+        }
+        Ok(())
+    }
+
+    /// Only its time puts a salvage's lives above those of an earlier restore, and below those of a later one. A majority
+    /// of clocks can't settle it, since they may be those of emptied machines. So the survivors' wall clocks must agree.
+    fn time_of_salvage(&self) -> Result<LogTime, Error> {
+        let (now, wall) = (self.now, self.view.clock.wall());
+        for (node, peer) in self.view.peers.all.iter().filter(|(_, peer)| peer.heard_within(now, SILENT_FOR))
+        {
+            let gap = Duration::from_millis(peer.claimed_time.abs_diff(wall));
+            if peer.claimed_time != 0 && gap > CLOCKS_AGREE_WITHIN {
+                let (own, gap) = (self.view.node, gap.as_secs());
+                let message = format!(
+                    "nothing has been salvaged: the clocks of nodes {own} and {node} differ by {gap} s. Set them right, and try again"
+                );
+                return Err(Error::new(Code::Unsafe, message));
+            }
+        }
+        // Clocks that have all jumped back may have been corrected, or may all be wrong now.
+        let earliest = self.view.clock.earliest(now);
+        if Duration::from_millis(earliest.saturating_sub(wall)) > CLOCKS_AGREE_WITHIN {
+            let message = format!(
+                "nothing has been salvaged: the clocks are {} s behind the time that the nodes have kept. If they are wrong, set \
+                 them. If they are right, stop all nodes, reboot their machines, and try again",
+                (earliest - wall) / 1_000
+            );
+            return Err(Error::new(Code::Unsafe, message));
+        }
+        Ok(wall.max(earliest))
+    }
+
+    /// Ends the terms from before a salvage in the shards that it has doubted. A node does so before it serves, so no
+    /// leader that needs its vote is elected in one of those.
+    pub(super) fn follow_doubts(&mut self) {
+        let doubted = self.view.cluster.shards.iter().filter(|shard| shard.doubted_version > 0);
+        let doubted = doubted.map(|shard| (ShardId(shard.id), shard.doubted_version));
+        for (shard, term) in doubted.collect::<Vec<_>>() {
+            self.with_shard(shard, |replica, cx| replica.raise_term(term, cx));
+        }
+    }
+
+    /// Acts on each salvage that the log does not know of. The description has just been appended.
+    pub(super) fn follow_salvages(&mut self, log: &mut impl Log) {
+        let noted = std::mem::replace(&mut self.noted_version, self.view.cluster.version);
+        let salvaged = self.view.cluster.shards.iter().filter(|shard| shard.salvaged_version > noted);
+        let salvaged = salvaged.map(|shard| (ShardId(shard.id), shard.salvaged_version, shard.salvaged_disk));
+        for (shard, version, disk) in salvaged.collect::<Vec<_>>() {
+            // A log that knows of no description may have lost the group that was made here.
+            let is_source = disk == self.disk && noted != 0;
+            // Any other replica may hold entries that the source lacks, and that now count for nothing.
+            // A source that has discarded or lost its copy starts the shard from nothing, as an empty replica does.
+            let is_kept = |replica: &Shard| {
+                is_source && shard != ShardId::CONTROL && replica.has_copy() && !replica.has_lost_checkpoint()
+            };
+            if self.worker.shards.get(shard).is_some_and(|replica| !is_kept(replica)) {
+                self.delete_replica(shard, log);
+            }
+            if is_source {
+                tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
+                if self.worker.shards.get(shard).is_none() {
+                    self.add_empty_shard(shard);
+                }
+                self.with_shard(shard, |replica, cx| replica.salvage(version, cx, log));
+                self.worker.await_sync(shard);
+                self.witnessing.gain_data();
+                // The operator has chosen this disk, knowing that the others have lost theirs.
+                self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
+                (self.must_note_start, self.is_salvage_source) = (true, true);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::config::{Config, Instant};
+    use runnel_model::message::Address;
+    use runnel_model::storage::{EntryHeader, Recovered};
+    use runnel_proto::wire::{Member, Source};
+
+    use super::*;
+    use crate::node::Start;
+
+    /// A log that forgets everything.
+    struct NoLog;
+
+    impl Log for NoLog {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            Address(1)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            Address(1)
+        }
+    }
+
+    #[test]
+    fn a_source_that_has_discarded_its_copy_starts_the_shard_from_nothing() {
+        const DISK: u64 = 7;
+        let members = vec![Member { founding_disk: DISK, ..Member::default() }; 3];
+        let cluster = runnel_cluster::control::found(1, members, 1);
+        let order = Salvage {
+            cluster_id: cluster.id,
+            cluster_version: cluster.version,
+            lost: vec![1, 2],
+            sources: (0..2).map(|shard| Source { shard, node: 3, disk: DISK }).collect(),
+            surviving_disks: vec![DISK],
+            ..Salvage::default()
+        };
+        let (config, node) = (Config::default(), NodeId(3));
+        let start = Start { config, cluster, node, disk: DISK, seed: 0, now: Instant::ZERO, boot: None };
+        let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
+        let mut broker = Node::start(start, recovered).unwrap();
+        broker.follow_description(&mut NoLog);
+        broker.with_shard(ShardId(1), Shard::discard);
+
+        broker.salvage(&order).unwrap();
+        broker.follow_description(&mut NoLog);
+        // Without a copy it would take no entries from a later leader, and refuse candidates of its own new group.
+        assert!(broker.worker.shards.get(ShardId(1)).unwrap().has_copy());
+    }
+}

@@ -1,0 +1,245 @@
+//! What a node with a seat in the control group does about the other nodes: it keeps count of their
+//! silence and, while it leads, proposes what [`control::review`] makes of all that it has heard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use runnel_cluster::control::{self, MAX_MEMBERS, News, Sighting};
+use runnel_cluster::peer::{Applicant, Kind, Moved, TopicsInForce};
+use runnel_model::config::{BEAT, Instant, SLOW_BEAT, TICK};
+use runnel_proto::{NodeId, ShardId};
+use runnel_shard::context::Splits;
+use runnel_shard::shard::Shard;
+
+use super::Node;
+
+/// Every change goes to every node and into its log, so changes are gathered for this long.
+const REVIEW: Duration = Duration::from_millis(200);
+/// A node that has missed two slow beats is taken to be away, and a new leader listens for as long.
+const AWAY: Duration = SLOW_BEAT.saturating_mul(3);
+
+#[derive(Default)]
+pub struct Steward {
+    ticked_at: Instant,
+    /// For how long each member has not served, not counting this node's own pauses.
+    silence: BTreeMap<NodeId, Duration>,
+    applicants: BTreeMap<String, String>,
+    /// The zones that members have asked for. They go by id, so that one which is removed meanwhile is not admitted anew.
+    zones: BTreeMap<NodeId, String>,
+    leads_since: Option<Instant>,
+    /// Who served at the last review, and since when that has been so.
+    serving: (Vec<(NodeId, bool)>, Instant),
+    review_due: Instant,
+    /// The last version and news from which nothing followed.
+    reviewed: (u64, News),
+}
+
+impl Steward {
+    /// Whether this node led the control group at its last tick.
+    pub fn leads(&self) -> bool {
+        self.leads_since.is_some()
+    }
+}
+
+impl Node {
+    /// A node wants to be a member. The request may be lost on its way to the control group's leader,
+    /// so it must be repeated until the description shows it.
+    pub fn handle_join(&mut self, address: String, zone: String) {
+        self.note_joiner(&address, String::new());
+        self.apply(Applicant { address, zone, member: 0 });
+    }
+
+    /// This node wants to have another zone. That must be repeated likewise.
+    pub fn ask_for_zone(&mut self, zone: String) {
+        if let Some(own) = self.view.cluster.member(self.view.node) {
+            self.apply(Applicant { address: own.address.clone(), zone, member: own.id });
+        }
+    }
+
+    fn apply(&mut self, applicant: Applicant) {
+        let seats =
+            self.view.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|shard| shard.all_node_ids());
+        for node in Vec::from_iter(seats.filter(|&node| node != self.view.node)) {
+            self.send(node, Kind::Join(applicant.clone()));
+        }
+        self.applicant_arrived(applicant);
+    }
+
+    /// Like [`Self::handle_join`], but heeded only if it would be the one member that is no founder. Only the control group's
+    /// leader can know that, so the request is not passed on.
+    pub fn handle_first_join(&mut self, address: String, zone: String) {
+        self.note_joiner(&address, String::new());
+        let has_only_founders = self.view.cluster.members.iter().all(|member| member.founding_disk != 0);
+        if has_only_founders && self.steward.applicants.is_empty() && !self.is_describing() {
+            self.applicant_arrived(Applicant { address, zone, member: 0 });
+        }
+    }
+
+    pub(super) fn applicant_arrived(&mut self, Applicant { address, zone, member }: Applicant) {
+        let Steward { applicants, zones, leads_since, .. } = &mut self.steward;
+        if leads_since.is_none() || control::check_applicant(&address, &zone).is_err() {
+            return;
+        }
+        if member == 0 && applicants.len() < MAX_MEMBERS {
+            applicants.insert(address, zone);
+        } else if self.view.cluster.member(NodeId(member)).is_some() {
+            zones.insert(NodeId(member), zone);
+        }
+    }
+
+    /// The moves that are over in the shards which this node leads.
+    pub(super) fn finished_moves(&self) -> Vec<Moved> {
+        self.worker.shards.iter().filter_map(|replica| replica.finished_move(self.read_context())).collect()
+    }
+
+    /// The topics that are in force in the shards which this node leads.
+    pub(super) fn topics_in_force(&self) -> impl Iterator<Item = TopicsInForce> {
+        let reports = self.worker.shards.iter().filter_map(|replica| {
+            let leader = replica.leader().filter(|it| it.is_established())?;
+            Some(leader.topics_in_force(replica.state.summary.topics_version))
+        });
+        reports.flatten()
+    }
+
+    /// Tells the control group's leader the oldest version of the topics that any shard may still have.
+    pub(super) fn confirm_topics(&mut self) {
+        let awaits_shards = |seat: &Shard| {
+            seat.leader().is_some_and(|leader| leader.is_established())
+                && (seat.state.summary.topics_version < self.view.cluster.topics_version
+                    || !self.view.splits.are_all_done(self.view.cluster.topics_version))
+        };
+        if !std::mem::take(&mut self.view.peers.check_topics)
+            || !self.worker.shards.get(ShardId::CONTROL).is_some_and(awaits_shards)
+        {
+            return;
+        }
+        let mut shards = vec![TopicsInForce::default(); self.view.cluster.shards.len()];
+        let reported = self.view.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().cloned());
+        let mut split_versions = vec![0; shards.len()];
+        for report in reported.chain(self.topics_in_force()) {
+            if let Some(version) = split_versions.get_mut(report.shard as usize)
+                && report.unsplit.is_empty()
+            {
+                *version = report.version.max(*version);
+            }
+            // Under one version, topics only leave the list, so the shortest is the newest.
+            if let Some(newest) = shards.get_mut(report.shard as usize)
+                && (report.version, newest.unsplit.len()) > (newest.version, report.unsplit.len())
+            {
+                *newest = report;
+            }
+        }
+        let oldest = shards.iter().skip(1).map(|it| it.version).min().unwrap_or(0);
+        let unsplit = shards.into_iter().flat_map(|it| it.unsplit).collect();
+        let done_version = split_versions.into_iter().skip(1).min().unwrap_or(0);
+        self.view.splits = Splits { version: oldest, unsplit, done_version };
+        self.with_leader(ShardId::CONTROL, |mut seat| seat.confirm_topics(oldest));
+    }
+
+    pub(super) fn tick_steward(&mut self) {
+        let now = self.now;
+        let Some(seat) = self.worker.shards.get(ShardId::CONTROL) else {
+            return self.steward = Steward::default();
+        };
+        let leads = seat.leader().is_some_and(|leader| leader.is_established());
+        self.view.peers.check_topics = true;
+        let elapsed = (now - std::mem::replace(&mut self.steward.ticked_at, now)).min(BEAT + TICK);
+        let silence = self.view.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
+            let before = self.steward.silence.get(&node).copied().unwrap_or_default();
+            (node, if self.is_serving(node, SLOW_BEAT + BEAT) { Duration::ZERO } else { before + elapsed })
+        });
+        self.steward.silence = silence.collect();
+        self.steward.leads_since = leads.then(|| self.steward.leads_since.unwrap_or(now));
+        if !leads {
+            self.steward.applicants.clear();
+            self.steward.zones.clear();
+        } else if now >= self.steward.review_due.max(self.view.dazed_until) && !self.is_describing() {
+            self.steward.review_due = now + REVIEW;
+            self.review();
+        }
+    }
+
+    /// Whether a change is on its way through the log, which the next one must start from.
+    fn is_describing(&self) -> bool {
+        self.worker.shards.get(ShardId::CONTROL).is_some_and(Shard::has_unapplied)
+    }
+
+    fn is_serving(&self, node: NodeId, within: Duration) -> bool {
+        let peer = self.view.peers.all.get(&node).filter(|peer| peer.heard_within(self.now, within));
+        node == self.view.node || peer.is_some_and(|peer| peer.health.serving)
+    }
+
+    /// Whether this node leads the control group, and has found nothing to do although nothing held it back.
+    pub(super) fn has_nothing_planned(&self) -> bool {
+        let (cluster, (version, news)) = (&self.view.cluster, &self.steward.reviewed);
+        let staying = cluster.members.iter().filter(|member| !member.dead && !member.draining);
+        let mut sightings = staying.map(|member| news.nodes.get(&NodeId(member.id)));
+        self.steward.leads_since.is_some()
+            && *version == cluster.version
+            && news.is_calm
+            && sightings.all(|sighting| sighting.is_some_and(|it| it.is_serving && it.has_room))
+    }
+
+    fn review(&mut self) {
+        let heard = (self.view.cluster.version, self.news());
+        if heard == self.steward.reviewed {
+            return;
+        }
+        let Some(next) = control::review(&self.view.cluster, &heard.1) else {
+            return self.steward.reviewed = heard;
+        };
+        for member in &next.members {
+            match self.view.cluster.member(NodeId(member.id)).map(|before| (before.dead, member.dead)) {
+                None => tracing::info!(node = member.id, address = member.address, "admitting a node"),
+                Some((false, true)) => {
+                    tracing::warn!(
+                        node = member.id,
+                        "a node is taken for dead: rebuilding its replicas elsewhere"
+                    )
+                }
+                Some((true, false)) => {
+                    tracing::info!(node = member.id, "a node that was taken for dead is back")
+                }
+                Some(_) => {}
+            }
+        }
+        self.with_leader(ShardId::CONTROL, |mut seat| seat.describe(&next));
+    }
+
+    fn news(&mut self) -> News {
+        let now = self.now;
+        // This node may itself have been the one that was cut off.
+        let has_listened = self.steward.leads_since.is_some_and(|since| now >= since + AWAY);
+        let sighting = |(&node, &silence): (&NodeId, &Duration)| {
+            let (health, witnessed_version) = match self.view.peers.all.get(&node) {
+                Some(peer) if node != self.view.node => (peer.health, peer.witnessed_version),
+                None if node != self.view.node => Default::default(),
+                _ => (self.view.health, self.witnessing.witnessed_version()),
+            };
+            let sighting = Sighting {
+                is_serving: self.is_serving(node, AWAY),
+                has_room: !health.nearly_full && !health.reluctant,
+                is_overdue: has_listened && silence >= Duration::from_millis(self.view.cluster.heal_after),
+                witnessed_version,
+            };
+            (node, sighting)
+        };
+        let nodes: BTreeMap<NodeId, Sighting> = self.steward.silence.iter().map(sighting).collect();
+        let reported = self.view.peers.all.values().flat_map(|peer| peer.moved.iter().copied());
+        let (kept, moved): (Vec<_>, Vec<_>) =
+            reported.chain(self.finished_moves()).partition(|moved| moved.keeps_old_copies);
+        let [arrived, moved] = [kept, moved].map(|all| all.iter().map(|it| (it.shard, it.version)).collect());
+
+        let serving: Vec<_> = nodes.iter().map(|(&node, sighting)| (node, sighting.is_serving)).collect();
+        if serving != self.steward.serving.0 {
+            self.steward.serving = (serving, now);
+        }
+        let is_calm = now >= self.steward.serving.1 + self.view.config.calm;
+        let mut applicants = std::mem::take(&mut self.steward.applicants);
+        let zones = std::mem::take(&mut self.steward.zones).into_iter();
+        applicants.extend(
+            zones.filter_map(|(node, zone)| Some((self.view.cluster.member(node)?.address.clone(), zone))),
+        );
+        News { disks: self.disk_news(AWAY), nodes, moved, arrived, applicants, is_calm }
+    }
+}

@@ -1,0 +1,181 @@
+//! Connects the node's [`Clock`](runnel_cluster::clock::Clock) to its peers, its log and its operator.
+
+use std::time::Duration;
+
+use runnel_cluster::clock::Leap;
+use runnel_cluster::clock::Reading;
+use runnel_cluster::peer::{Beat, Moment, Trust};
+use runnel_model::config::{Boot, Instant, TICK};
+use runnel_model::notes::{Note, SavedClock};
+use runnel_model::storage::Log;
+use runnel_proto::NodeId;
+
+use super::Node;
+
+/// A peer's time of day is timely if the beat that it echoes is no older than the link's round trip and this.
+const TIMELY: Duration = Duration::from_millis(300);
+/// A peer's time of day never counts if the beat that it echoes is older than this.
+const STALE: Duration = Duration::from_secs(3);
+/// A node that has doubted the time for this long hands its shards over. After a pause, doubt lasts for a round trip.
+const LONG_DOUBT: Duration = Duration::from_secs(1);
+/// How often the clock is saved while the log is being written anyway, so that saving costs no sync.
+const BUSY_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the clock is saved on an idle node. After a restart, a leap below an eighth of the note's age goes unseen.
+const IDLE_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The least time between two reports, so that a wall clock that keeps jumping cannot flood the logs.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What has been saved and reported of the node's clock.
+#[derive(Default)]
+pub struct Timekeeping {
+    boot: Option<Boot>,
+    /// When the clock was last saved, or `None` if it must be saved at once.
+    saved_at: Option<Instant>,
+    reported_leap: Option<Leap>,
+    next_report_at: Instant,
+    in_doubt_since: Option<Instant>,
+    last_check_at: Instant,
+}
+
+impl Timekeeping {
+    pub fn new(boot: Option<Boot>) -> Timekeeping {
+        Timekeeping { boot, ..Timekeeping::default() }
+    }
+
+    /// Says whether to check the time in this turn. That is once for each millisecond that the wall clock shows, and
+    /// once a tick if it has stopped, since access tokens expire all the same.
+    pub fn is_check_due(&mut self, has_wall_moved: bool, now: Instant) -> bool {
+        let is_due = has_wall_moved || now >= self.last_check_at + TICK;
+        if is_due {
+            self.last_check_at = now;
+        }
+        is_due
+    }
+
+    /// Call at each tick. Says whether the node has doubted the time for so long that another should lead.
+    pub fn has_long_doubted(&mut self, is_in_doubt: bool, now: Instant) -> bool {
+        self.in_doubt_since = is_in_doubt.then(|| self.in_doubt_since.unwrap_or(now));
+        self.in_doubt_since.is_some_and(|since| now >= since + LONG_DOUBT)
+    }
+}
+
+impl Node {
+    /// The part of a beat that [`Node::hear_time`] reads.
+    pub(super) fn time_of_day(&self, echo: Moment) -> Beat {
+        Beat {
+            sent: Moment { process: self.process, micros: self.now.as_micros() as u64 },
+            echo,
+            wall: self.view.clock.wall(),
+            trust: self.view.clock.trust().into(),
+            earliest: self.view.clock.earliest(self.now),
+            latest: self.view.clock.latest(self.now),
+            is_clock_set: self.view.clock.is_checked(self.now),
+            reckoning: self.view.clock.reckoning(),
+            health: self.view.health,
+            ..Beat::default()
+        }
+    }
+
+    /// Takes a time of day that has come by the clock's own lane. Only beats say which of a node's processes is the
+    /// present one, and only they show that it is alive.
+    pub(super) fn time_arrived(&mut self, from: NodeId, time: &Beat) {
+        let since = self.echoed_moment(time);
+        let Some(peer) = self.view.peers.all.get_mut(&from) else { return };
+        let is_overtaken = time.sent.micros < peer.sent.micros || peer.has_told_time_of(time.sent);
+        if time.sent.process != peer.sent.process || is_overtaken {
+            return;
+        }
+        peer.time_sent = time.sent;
+        if let Some(since) = since {
+            self.hear_time(from, time, since);
+            self.check_time();
+        }
+    }
+
+    /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
+    pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
+        let (now, is_quarantined) = (self.now, beat.trust() == Trust::Quarantined);
+        let peer = self.view.peers.all.entry(from).or_default();
+        peer.claimed_time = beat.wall;
+        let round_trips = peer.round_trips.extremes(now);
+        // A beat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
+        let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
+        let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
+        // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
+        if is_timely || now < since + STALE && self.view.clock.is_confirmed(now) {
+            // A peer that is only starting has kept time through its restart, if it has bounds that are not this node's.
+            let has_kept_time = beat.health.serving
+                || beat.earliest != 0 && self.view.clock.rules_out(beat.earliest, beat.latest, since);
+            self.view.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
+                true => Reading::quarantined(beat.earliest, beat.latest, since, now)
+                    .reckoning(beat.reckoning, since)
+                    .serving(beat.is_clock_set),
+                false => Reading::new(beat.wall, beat.trust(), since, now).serving(has_kept_time),
+            });
+        }
+        // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.
+        match beat.earliest {
+            0 => {}
+            _ if is_timely && beat.is_clock_set && !is_quarantined => {
+                self.view.clock.start_from(beat.earliest, beat.latest, since)
+            }
+            _ => self.view.clock.start_provisionally_from(beat.earliest, beat.latest, since),
+        }
+    }
+
+    /// Updates the bounds on the time of day from the newest readings of the wall clocks.
+    pub(super) fn check_time(&mut self) {
+        // Two rebooted nodes could agree on a false time, while a witness that they have not heard yet knows better.
+        if !self.view.clock.has_bounds() && !self.witnessing.awaited().is_empty() {
+            return;
+        }
+        let walls = self.view.peers.all.values().filter_map(|peer| peer.wall);
+        // A member that is nobody's witness yet may never have started, and must not be waited for.
+        let witnesses = self.view.cluster.member(self.view.node).map_or(0, |member| member.witnesses.len());
+        self.view.clock.check(walls, witnesses + 1);
+        self.report_leap();
+    }
+
+    /// Logs and counts the beginning of a leap, the end of its quarantine, and its end.
+    fn report_leap(&mut self) {
+        let (leap, now, state) = (self.view.clock.leap(), self.now, &mut self.timekeeping);
+        if leap == state.reported_leap || now < state.next_report_at {
+            return;
+        }
+        (state.reported_leap, state.next_report_at, state.saved_at) = (leap, now + REPORT_INTERVAL, None);
+        let (node, ahead_ms) = (self.view.node.0, self.view.clock.leap_millis());
+        match leap {
+            Some(leap) if leap.is_quarantined => {
+                self.worker.local.counters.clock_leaps += 1;
+                tracing::warn!(
+                    node,
+                    ahead_ms,
+                    "the wall clock has leapt away from the cluster's time, and is ignored for ten minutes"
+                );
+            }
+            Some(_) => tracing::warn!(
+                node,
+                ahead_ms,
+                "the wall clock's leap has lasted ten minutes; the cluster follows it if most clocks agree"
+            ),
+            None => tracing::info!(node, "the wall clock agrees with the cluster's time again"),
+        }
+    }
+
+    /// Appends the clock to the log if that is due, so that a restarted process can recognise a leap.
+    pub(super) fn save_clock(&mut self, is_log_busy: bool, log: &mut impl Log) {
+        let interval = if is_log_busy { BUSY_SAVE_INTERVAL } else { IDLE_SAVE_INTERVAL };
+        if self.timekeeping.saved_at.is_some_and(|at| self.now < at + interval) {
+            return;
+        }
+        self.timekeeping.saved_at = Some(self.now);
+        if let Some(clock) = self.saved_clock() {
+            Note { clock: Some(clock), ..Note::default() }.append(self.worker.quotas.next_space(), log);
+        }
+    }
+
+    /// The clock as a note records it, unless the machine's boot cannot be identified.
+    pub(super) fn saved_clock(&self) -> Option<SavedClock> {
+        self.view.clock.save(self.timekeeping.boot?)
+    }
+}

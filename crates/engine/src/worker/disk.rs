@@ -1,0 +1,141 @@
+//! What a worker does with the results of its shards' disk jobs.
+
+use runnel_cluster::peer::{Chunk, Kind};
+use runnel_model::config::Instant;
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::{Done, Job, JobId, Missing};
+use runnel_proto::ShardId;
+use runnel_shard::context::{Local, NodeEvent, NodeView, Purpose};
+
+use super::{Shards, Worker};
+
+impl Worker {
+    /// Passes a result to the shard that awaits it. Gives back any news that is for the node itself.
+    pub fn handle_done(&mut self, done: Done, view: &NodeView, now: Instant) -> Option<Done> {
+        if let Done::Read(job, _) | Done::Skipped(job) = done {
+            self.unrepaired_reads.forget(job);
+        }
+        let (shards, mut cx) = self.split(view, now);
+        match done {
+            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => return Some(done),
+            Done::Loaded(space, records) => {
+                let replica = shard_of(shards, space).and_then(|shard| shards.touch(shard));
+                if replica.is_some_and(|replica| replica.state.loaded(&records).is_err()) {
+                    cx.out.emit(NodeEvent::UnreadableRecord);
+                }
+            }
+            Done::Damaged(space, why) => {
+                if let Some(replica) = shard_of(shards, space).and_then(|shard| shards.touch(shard)) {
+                    replica.found_damage(&why, &mut cx);
+                }
+            }
+            Done::Read(job, result) => {
+                let (shard, _) = finish(cx.local, job);
+                let replica = shards.touch(shard)?;
+                let missing = result.as_ref().err().copied();
+                let stranded =
+                    replica.leading(&mut cx).and_then(|mut leading| leading.read_done(job, result));
+                if let Some(stranded) = stranded {
+                    if !matches!(missing, Some(Missing::Lost | Missing::OutOfReach)) {
+                        replica.found_damage("a message that is held can't be found", &mut cx);
+                    }
+                    // A replica that can be replaced has resigned, which sends its clients to the next leader.
+                    match replica.leading(&mut cx) {
+                        Some(mut leading) if missing == Some(Missing::OutOfReach) => {
+                            leading.await_repair(stranded)
+                        }
+                        Some(mut leading) => leading.give_up(stranded),
+                        None => {}
+                    }
+                }
+            }
+            Done::Unrepaired(id, job) => self.read_unrepaired(id, job, view, now),
+            Done::DamagedMessages(space) => {
+                if let Some(replica) = shard_of(shards, space).and_then(|shard| shards.touch(shard)) {
+                    replica.messages_damaged(&mut cx);
+                }
+            }
+            Done::Repaired(job, result) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(replica) = shards.touch(shard) {
+                    replica.repair_job_done(job, result, &mut cx);
+                }
+                self.review_unrepaired_reads(view, now);
+            }
+            Done::Copies(job, copies) => {
+                if let (shard, Purpose::Copies(request)) = finish(cx.local, job)
+                    && let Some(replica) = shards.touch(shard)
+                {
+                    replica.give_copies(request, copies, &mut cx);
+                }
+            }
+            Done::Measured(job, extent) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.measured(job, extent);
+                }
+            }
+            Done::Unfinished(job, rest) => {
+                let leading = shards.get_mut(cx.local.jobs.shard_of(job)).and_then(|it| it.leading(&mut cx));
+                match (leading.is_some_and(|mut leading| leading.read_paused(job, &rest)), rest) {
+                    (true, Job::Read(_, read)) => {
+                        return self.handle_done(Done::Read(job, Ok(read.so_far)), view, now);
+                    }
+                    (_, rest) => cx.local.jobs.go_on(rest),
+                }
+            }
+            Done::Skipped(job) => {
+                let (shard, _) = finish(cx.local, job);
+                cx.local.counters.cancelled_reads += 1;
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.read_skipped(job);
+                }
+            }
+            Done::Listed(job, records) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.list_done(job, &records);
+                }
+            }
+            Done::Entries(job, result) => {
+                if let (shard, Purpose::Follower(fetch)) = finish(cx.local, job)
+                    && let Some(replica) = shards.touch(shard)
+                {
+                    replica.fetched(fetch, result, &mut cx);
+                }
+            }
+            Done::Exported(job, data) => {
+                if let (shard, Purpose::Export { to, transfer, number }) = finish(cx.local, job) {
+                    cx.send(
+                        to,
+                        Kind::Chunk(Chunk {
+                            shard: shard.0,
+                            transfer,
+                            number,
+                            data: data.unwrap_or_default(),
+                        }),
+                    );
+                }
+            }
+            Done::Imported(job, result) => {
+                let (shard, _) = finish(cx.local, job);
+                if let Some(replica) = shards.touch(shard) {
+                    replica.imported(job, result, &mut cx);
+                }
+            }
+        }
+        None
+    }
+}
+
+fn finish(local: &mut Local, job: JobId) -> (ShardId, Purpose) {
+    let (shard, purpose) = local.jobs.finish(job);
+    if let Purpose::Client { connection, kind } = purpose {
+        local.clients.read_finished(connection, kind);
+    }
+    (shard, purpose)
+}
+
+fn shard_of(shards: &Shards, space: SpaceId) -> Option<ShardId> {
+    shards.iter().find(|replica| replica.state.space == space).map(|replica| replica.shard)
+}

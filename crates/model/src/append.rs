@@ -1,0 +1,224 @@
+//! An append as it lies in the log, and its outcome as a session keeps it.
+//!
+//! ```text
+//! append  topic | channel | mode | form | order | flags | [id (16) | epoch | place] | [life | seq] | [group | life | seq]
+//!         | [generation] | count | (length | message)*
+//! ```
+//!
+//! The flags say whether the optional parts are there: the producer, the expected last position, the message that
+//! must be unread, and the generation of the expected last position.
+//!
+//! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
+//! transfers messages knows that they came together.
+
+use runnel_proto::Position;
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::{self, Appended};
+
+use crate::channel::{Key, Producer, Terms, decode_form, encode_form, is_accepted};
+use crate::codec::{Malformed, Put, Reader};
+use crate::ids::{GroupId, LogTime, TopicId};
+use crate::message::Stored;
+
+const HAS_PRODUCER: u8 = 1;
+const HAS_EXPECTED_LAST: u8 = 2;
+const HAS_EXPECTED_UNREAD: u8 = 4;
+const HAS_EXPECTED_GENERATION: u8 = 8;
+
+/// An encoded append, taken apart.
+#[derive(Clone, Debug)]
+pub struct Append<'a> {
+    /// Its channel.
+    pub key: Key<'a>,
+    /// Its conditions.
+    pub terms: Terms<'a>,
+    /// The generation in which its caller saw the last position that it expects.
+    pub expected_generation: Option<u64>,
+    messages: &'a [u8],
+}
+
+impl<'a> Append<'a> {
+    /// Appends the encoding of a call that the leader took at `time`. Only `expected_unread` uses `group`.
+    pub fn encode(out: &mut Vec<u8>, key: Key, group: GroupId, time: LogTime, append: &wire::Append) {
+        out.number(key.topic.0);
+        out.string(key.name);
+        out.push(append.mode() as u8);
+        encode_form(append.form.as_ref().unwrap_or(&wire::Form::default()), out);
+        out.string(&append.order);
+        let producer_flag = if append.producer.is_some() { HAS_PRODUCER } else { 0 };
+        let expected_last_flag = if append.expected_last.is_some() { HAS_EXPECTED_LAST } else { 0 };
+        let expected_unread_flag = if append.expected_unread.is_some() { HAS_EXPECTED_UNREAD } else { 0 };
+        let generation_flag = if append.expected_generation.is_some() { HAS_EXPECTED_GENERATION } else { 0 };
+        out.push(producer_flag | expected_last_flag | expected_unread_flag | generation_flag);
+        if let Some(producer) = Producer::of(append) {
+            producer.encode(out);
+        }
+        if let Some(Position { life, seq }) = append.expected_last {
+            out.number(life);
+            out.number(seq);
+        }
+        if let Some(Position { life, seq }) = append.expected_unread {
+            out.number(group.0);
+            out.number(life);
+            out.number(seq);
+        }
+        if let Some(generation) = append.expected_generation {
+            out.number(generation);
+        }
+        out.number(append.messages.len() as u64);
+        let mut message = Vec::new();
+        for send in &append.messages {
+            message.clear();
+            Stored::encode(&mut message, key.topic, key.name, time, send);
+            out.string(&message);
+        }
+    }
+
+    /// Leaves the messages as they are.
+    pub fn decode(bytes: &'a [u8]) -> Result<Append<'a>, Malformed> {
+        let reader = &mut Reader(bytes);
+        let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+        let mode = Mode::try_from(reader.number::<i32>()?).map_err(|_| Malformed)?;
+        let (form, order, flags) = (decode_form(reader)?, reader.string()?, reader.number::<u8>()?);
+        let producer = (flags & HAS_PRODUCER != 0).then(|| Producer::decode(reader)).transpose()?;
+        let expected_last = match flags & HAS_EXPECTED_LAST {
+            0 => None,
+            _ => Some(Position::new(reader.number()?, reader.number()?)),
+        };
+        let expected_unread = match flags & HAS_EXPECTED_UNREAD {
+            0 => None,
+            _ => Some((GroupId(reader.number()?), Position::new(reader.number()?, reader.number()?))),
+        };
+        let expected_generation =
+            (flags & HAS_EXPECTED_GENERATION != 0).then(|| reader.number()).transpose()?;
+        let terms =
+            Terms { mode, form, order, producer, expected_last, expected_unread, count: reader.number()? };
+        Ok(Append { key, terms, expected_generation, messages: reader.0 })
+    }
+
+    /// Gives its channel, if all of it can be decoded.
+    pub fn check(bytes: &'a [u8]) -> Result<Key<'a>, Malformed> {
+        let append = Append::decode(bytes)?;
+        let mut reader = Reader(append.messages);
+        (0..append.terms.count).try_for_each(|_| Stored::decode(reader.string()?).map(drop))?;
+        if reader.is_empty() { Ok(append.key) } else { Err(Malformed) }
+    }
+
+    /// Each an encoded [`Stored`], within the bytes that were decoded.
+    pub fn messages(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let mut reader = Reader(self.messages);
+        std::iter::from_fn(move || reader.string().ok())
+    }
+}
+
+/// An [`Appended`] in no more room than any other outcome, of which a node keeps one for each call in flight.
+/// A `seq` and a producer's numbers are below 2^53, so seven bytes hold them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// Twice the verdict, plus 1 if the channel is closed, plus [`IGNORED_MESSAGES`].
+    kind: u8,
+    life: [u8; 8],
+    seq: [u8; 7],
+    producer: [u8; 7],
+}
+
+/// Set in a receipt's kind if the verdict is `EXISTS` and the append had messages, which were therefore not stored.
+const IGNORED_MESSAGES: u8 = 0x80;
+
+impl Receipt {
+    pub fn new(appended: Appended, has_messages: bool) -> Receipt {
+        let mut receipt = Receipt::from(appended);
+        if has_messages && appended.verdict() == wire::appended::Verdict::Exists {
+            receipt.kind |= IGNORED_MESSAGES;
+        }
+        receipt
+    }
+
+    /// Whether the sends that were pipelined behind the append may be stored.
+    pub fn is_success(self) -> bool {
+        Appended::from(self).verdict().refusal(self.kind & IGNORED_MESSAGES != 0).is_none()
+    }
+
+    pub fn from_numbers([kind, life, seq, producer]: [u64; 4]) -> Receipt {
+        let [[seq @ .., _], [producer @ .., _]] = [seq, producer].map(u64::to_le_bytes);
+        Receipt { kind: kind as u8, life: life.to_le_bytes(), seq, producer }
+    }
+
+    pub fn is_accepted(self) -> bool {
+        is_accepted(Appended::from(self).verdict())
+    }
+
+    pub fn to_numbers(self) -> [u64; 4] {
+        let wide = |bytes: &[u8]| bytes.iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
+        [self.kind.into(), wide(&self.life), wide(&self.seq), wide(&self.producer)]
+    }
+}
+
+impl From<Appended> for Receipt {
+    fn from(Appended { verdict, end, closed, producer, .. }: Appended) -> Receipt {
+        let Position { life, seq } = end.unwrap_or_default();
+        Receipt::from_numbers([2 * verdict as u64 + u64::from(closed), life, seq, producer])
+    }
+}
+
+impl From<Receipt> for Appended {
+    fn from(receipt: Receipt) -> Appended {
+        let [kind, life, seq, producer] = receipt.to_numbers();
+        let end = (life != 0).then(|| Position::new(life, seq));
+        Appended {
+            verdict: (receipt.kind & !IGNORED_MESSAGES) as i32 / 2,
+            end,
+            closed: kind % 2 == 1,
+            producer,
+            // A session ends with its generation, so the leader adds the present one.
+            generation: 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use runnel_proto::wire::form::Expiry;
+
+    proptest! {
+        #[test]
+        fn an_append_round_trips_and_no_part_of_one_passes(
+            mode in 0..3, bodies: Vec<Vec<u8>>, content_type: String, closed: bool, order: Vec<u8>,
+            expiry: Option<(bool, u64)>, cut: prop::sample::Index,
+            producer in prop::option::of((any::<Vec<u8>>(), any::<u64>(), 0..1_u64 << 53)), part in 0..1_024_u32, has_more_parts: bool,
+            expected_last: Option<(u64, u64)>, abandon_after: Option<u64>, unread: Option<(u64, u64)>,
+            expected_generation: Option<u64>,
+        ) {
+            let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
+            let form = wire::Form { content_type, closed, expiry, abandon_after: abandon_after.unwrap_or(0), abandoned: false };
+            let expected_last = expected_last.map(|(life, seq)| Position::new(life, seq));
+            let call = wire::Append {
+                expected_last,
+                expected_generation,
+                expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
+                mode,
+                part,
+                has_more_parts,
+                messages: bodies.iter().map(|body| wire::Send { body: body.clone().into(), headers: vec![] }).collect(),
+                form: Some(form.clone()),
+                order: order.clone().into(),
+                producer: producer.map(|(id, epoch, seq)| wire::Producer { id: id.into(), epoch, seq }),
+            };
+            let (key, mut bytes) = (Key { topic: TopicId(3), name: b"chat" }, Vec::new());
+            Append::encode(&mut bytes, key, GroupId(5), 7, &call);
+            prop_assert_eq!(Append::check(&bytes), Ok(key));
+            prop_assert!(Append::check(&bytes[..cut.index(bytes.len())]).is_err());
+
+            let owner = bytes::Bytes::from(bytes);
+            let append = Append::decode(&owner).unwrap();
+            let (producer, count) = (Producer::of(&call), bodies.len() as u64);
+            let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
+            let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_unread, count };
+            prop_assert_eq!((&append.terms, append.expected_generation), (&terms, expected_generation));
+            let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;
+            prop_assert_eq!(append.messages().map(body).collect::<Vec<_>>(), bodies);
+        }
+    }
+}

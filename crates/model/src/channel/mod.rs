@@ -1,0 +1,312 @@
+//! One channel: its record, and the rules by which calls and the passing of time change it.
+//!
+//! Everything here is a pure function of the record, the topic's settings and the log's time, so
+//! every replica comes to the same result. Holds, connections and storage are not known here.
+
+#[cfg(test)]
+mod append_tests;
+mod appending;
+mod attempts;
+mod backlog;
+mod borrowed;
+mod encoding;
+mod eras;
+mod form;
+mod generations;
+mod lease;
+mod producers;
+mod rules;
+#[cfg(test)]
+mod tests;
+
+use runnel_proto::wire::Topic;
+use runnel_proto::{Position, Token, wire};
+use smallvec::SmallVec;
+
+pub use appending::{Terms, is_accepted};
+pub use attempts::Evidence;
+pub use backlog::Backlog;
+pub use borrowed::Borrowed;
+pub use encoding::{decode_run, encode_run};
+pub use eras::{Era, Eras};
+pub use form::{decode_form, encode_form};
+pub use lease::{NO_SESSION, lease_slack};
+pub use producers::Producer;
+
+use crate::census::{Entry, EntryKind};
+use crate::ids::{GroupId, LogTime, SessionId, TopicId};
+use crate::message::Location;
+
+/// A record carries the locations of its newest messages. Each time `seq` reaches a multiple of this,
+/// they move to an index entry of their own, a run. A short conversation never needs one.
+pub const RUN_LENGTH: u64 = 8;
+
+/// A channel's name with its topic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key<'a> {
+    /// The topic.
+    pub topic: TopicId,
+    /// The name in that topic.
+    pub name: &'a [u8],
+}
+
+/// What is known of a name. A record can outlast its channel, for the sake of a hold or a suspension.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    /// The era of the topic's settings that the record has been brought up to.
+    era: u32,
+    /// It has not been written since the topic's settings changed, so the census does not have it.
+    pub is_uncounted: bool,
+    /// 0 while the channel does not exist.
+    pub life: u64,
+    /// The newest message. 0 if an append has made the channel with none.
+    pub last: u64,
+    /// The latest send, append, commit or attach, or renewal of a ttl.
+    pub active_at: LogTime,
+    /// One for each of the topic's groups.
+    pub cursors: SmallVec<[Cursor; 1]>,
+    /// While the topic has no groups, the end of an operator's suspension of every group, or 0. The next group takes it over.
+    pub suspended_without_groups_until: LogTime,
+    /// The size and age of what is unread.
+    pub backlog: Backlog,
+    /// The newest message that has outlived the topic's `history`. Until one has, its `time` is that of the first message.
+    aged: Stamp,
+    /// When the later ones were sent, a quarter of `history` at a time. So the record alone says
+    /// which messages are held, whatever this replica happens still to have on disk.
+    stamps: SmallVec<[Stamp; rules::MAX_STAMPS]>,
+    /// Where this replica has the newest messages, the last one last. Not replicated.
+    tail: Run,
+    /// The present life's form, order and producers, if it has any.
+    extras: Option<Box<form::Extras>>,
+    /// Why each group's latest attempt failed. Read it with [`Record::failure_reason`], which ignores stale entries.
+    reasons: Vec<(GroupId, Box<str>)>,
+}
+
+/// The locations of consecutive messages, the last one last.
+pub type Run = SmallVec<[Location; RUN_LENGTH as usize]>;
+
+/// One group's place in one channel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cursor {
+    /// The group.
+    pub group: GroupId,
+    /// The last committed message of the present life.
+    pub committed: u64,
+    /// The newest attach, until it is detached. 0 if there is none.
+    pub token: Token,
+    /// Who made that attach. The token lapses with the session, so an idle hold needs no renewing.
+    pub session: SessionId,
+    /// How often that hold has had its uncommitted messages handed back.
+    pub round: u64,
+    /// The round that began when an operator last took a message from that hold, by a skip or a deletion, or 0.
+    /// A `fail` from an earlier round is about that message, and must not count against the next.
+    pub round_after_skip: u64,
+    /// Whether the holder may still be working on an unread message that an operator took from it. Until a commit
+    /// or a round shows that it has moved on, a `fail` without a round could be about either message.
+    pub may_fail_late: bool,
+    /// The end of the latest suspension.
+    pub suspended_until: LogTime,
+    /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring
+    /// `suspended_until` forward to before this time.
+    pub operator_suspended_until: LogTime,
+    /// Whether that suspension was for every group, so that a group which is added while it lasts has it too.
+    pub suspends_new_groups: bool,
+    /// The end of the latest back-off.
+    pub retry_at: LogTime,
+    /// Failed attempts since the position last advanced.
+    pub attempts: u32,
+    /// How many of those attempts ended with the death of a pool worker.
+    pub worker_deaths: u8,
+    /// How many of those deaths rest on [doubtful](Evidence::Doubtful) evidence.
+    pub doubtful_deaths: u8,
+    /// Deaths have used up its attempts, but one of them is doubtful. It is parked after its back-off, unless one is taken back.
+    pub awaits_parking: bool,
+    /// Waits for `resume` or `skip`.
+    pub parked: bool,
+    /// If the hold is a loan, the last message that it may have. Otherwise 0.
+    pub lent_until: u64,
+    /// The group's latest attach or commit, which decides the channel's place in a new pool's queue.
+    /// It is 0 once every group has read everything, so a dormant record does not pay for it.
+    pub served_at: LogTime,
+    /// If the hold is a loan, what `served_at` was before it. Otherwise 0.
+    pub served_before_loan: LogTime,
+    /// If the hold is a lease, how many milliseconds it lasts unused. Otherwise 0.
+    pub lease_span: u32,
+    /// When that lease ends.
+    pub lapses_at: LogTime,
+}
+
+/// Who asks for a suspension, or for its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requester {
+    /// The group's present holder, which shows its fencing token.
+    Holder,
+    /// A caller with administrative rights, which shows no fencing token.
+    Operator,
+}
+
+/// Every message up to `seq` was sent by `time`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Stamp {
+    seq: u64,
+    time: LogTime,
+    /// The stored size of the messages since the stamp before. It is 0 once they have outlived `history`.
+    bytes: u64,
+}
+
+/// The stored size of so many consecutive messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    /// How many they are.
+    pub messages: u64,
+    /// What they take together.
+    pub bytes: u64,
+}
+
+impl Record {
+    /// Whether the channel exists.
+    pub fn exists(&self) -> bool {
+        self.life != 0
+    }
+
+    /// Whether any group is suspended, or the next to be added will be. A name can be suspended before its first send.
+    #[inline]
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_until() != 0
+    }
+
+    /// When the last of its suspensions ends, or 0 if it has none.
+    #[inline]
+    fn suspended_until(&self) -> LogTime {
+        let ends = self.cursors.iter().map(|cursor| cursor.suspended_until);
+        ends.fold(self.suspended_without_groups_until, LogTime::max)
+    }
+
+    /// When the last of its leases lapses, or 0 if it has none.
+    #[inline]
+    pub fn leased_until(&self) -> LogTime {
+        self.cursors.iter().map(|cursor| cursor.lapses_at).max().unwrap_or(0)
+    }
+
+    /// Whether the name has a channel, a suspension or a lease. Such a name counts towards the topic's
+    /// `max_channels` and appears in listings.
+    #[inline]
+    pub fn is_in_use(&self) -> bool {
+        self.exists() || self.is_suspended() || self.leased_until() != 0
+    }
+
+    /// The position of a message of the present life.
+    pub fn position(&self, seq: u64) -> Position {
+        Position::new(self.life, seq)
+    }
+
+    /// The last message that every group has committed.
+    pub fn read_by_all(&self) -> u64 {
+        self.cursors.iter().map(|cursor| cursor.committed).min().unwrap_or(self.last)
+    }
+
+    /// The groups that have not committed its last message.
+    pub fn unread_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
+        self.cursors.iter().filter(|cursor| cursor.committed < self.last).map(|cursor| cursor.group)
+    }
+
+    /// The oldest message that is held, or one past the last if none is.
+    pub fn first(&self) -> u64 {
+        self.aged.seq.min(self.read_by_all()) + 1
+    }
+
+    /// Whether a message is held.
+    pub fn holds(&self, position: Position) -> bool {
+        position.life == self.life && (self.first()..=self.last).contains(&position.seq)
+    }
+
+    /// Whether a message that was sent at or after `time` may be among those that have gone.
+    pub fn may_have_lost_since(&self, time: LogTime) -> bool {
+        self.first() > 1 && time <= self.aged.time
+    }
+
+    /// Whether the record says nothing that its absence would not.
+    pub fn is_vacant(&self) -> bool {
+        !self.exists() && !self.is_held() && !self.is_suspended()
+    }
+
+    /// Whether any group has a token.
+    pub fn is_held(&self) -> bool {
+        self.cursors.iter().any(|cursor| cursor.token != Token(0))
+    }
+
+    /// What a settled record adds to its topic's census, if it is counted.
+    #[inline]
+    pub fn census_entry(&self, topic: &Topic) -> Option<Entry> {
+        if !self.is_in_use() || self.is_uncounted {
+            return None;
+        }
+        let suspended_until = self.suspended_until();
+        let is_unread = self.read_by_all() < self.last;
+        let (kind, time) = if !self.exists() {
+            (EntryKind::Name, suspended_until)
+        } else if is_unread {
+            (EntryKind::Unread, self.backlog.since().unwrap_or(self.active_at))
+        } else {
+            (EntryKind::Read, self.lives_until(topic).max(suspended_until))
+        };
+        Some(Entry {
+            kind,
+            time,
+            unread_bytes: self.backlog.bytes(),
+            borrowed_bytes: self.borrowed().bytes,
+            suspended_until,
+            leased_until: self.leased_until(),
+            // One with nothing unread holds nothing up, and will die unseen.
+            is_parked: is_unread && self.cursors.iter().any(|cursor| cursor.parked),
+        })
+    }
+
+    /// A group's cursor.
+    pub fn cursor(&self, group: GroupId) -> Option<&Cursor> {
+        self.cursors.iter().find(|cursor| cursor.group == group)
+    }
+
+    /// What a holder is told of its hold. Only the topic can say whether a loan is the last attempt.
+    pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
+        let committed = self.exists().then(|| self.position(cursor.committed));
+        let isolated = cursor.lent_until != 0 && cursor.needs_isolation();
+        wire::Held {
+            token: cursor.token.0,
+            committed,
+            round: cursor.round,
+            paused: Some(cursor.paused()),
+            isolated,
+            last_attempt: false,
+        }
+    }
+
+    /// The newest messages and where they lie.
+    pub fn tail(&self) -> impl Iterator<Item = (u64, Location)> + '_ {
+        (self.last + 1 - self.tail.len() as u64..).zip(self.tail.iter().copied())
+    }
+
+    /// Forgets where the messages lie, for a record that goes to another node.
+    pub fn clear_tail(&mut self) {
+        self.tail.clear();
+    }
+}
+
+impl Cursor {
+    /// The time from which the group may get deliveries.
+    pub fn open_at(&self) -> LogTime {
+        if self.parked { runnel_proto::NEVER } else { self.suspended_until.max(self.retry_at) }
+    }
+
+    /// Whether a client's session has the hold, which is so for every hold but a lease.
+    #[inline]
+    pub fn is_held_by_session(&self) -> bool {
+        self.token != Token(0) && !self.is_leased()
+    }
+
+    /// What clients are told of it.
+    pub fn paused(&self) -> wire::Paused {
+        let Cursor { suspended_until, retry_at, attempts, parked, .. } = *self;
+        wire::Paused { suspended_until, retry_at, attempts, parked }
+    }
+}

@@ -1,0 +1,161 @@
+//! What a node writes to its log besides entries: its replicas and their votes, its testimony as a
+//! witness, its description of the cluster, and its clock.
+//!
+//! A later note overrides an earlier one, item by item. Each checkpoint begins by writing all of it
+//! afresh, so recovery never needs a note from before that.
+
+use prost::Message;
+use runnel_proto::wire::Cluster;
+
+use crate::ids::SpaceId;
+use crate::message::Address;
+use crate::storage::{Log, Logged, Mark};
+use crate::summary::LogEnd;
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Note {
+    #[prost(message, repeated, tag = "1")]
+    pub replicas: Vec<Identity>,
+    #[prost(message, repeated, tag = "2")]
+    pub witnessed: Vec<Witnessed>,
+    #[prost(message, optional, tag = "3")]
+    pub cluster: Option<Cluster>,
+    /// The lowest space that has never been used.
+    #[prost(uint32, tag = "4")]
+    pub next_space: u32,
+    /// The disk has had replicas, though it may have none now.
+    #[prost(bool, tag = "5")]
+    pub has_served: bool,
+    /// What each of this node's witnesses has recorded of it, if this is not empty.
+    #[prost(message, repeated, tag = "6")]
+    pub entrusted: Vec<Witnessed>,
+    #[prost(message, optional, tag = "15")]
+    pub clock: Option<SavedClock>,
+    /// The witnesses that this node has excused, if that has changed.
+    #[prost(message, optional, tag = "80")]
+    pub excuse: Option<ExcuseNote>,
+    /// Checkpoints that have just been taken or received. The index has the same facts, but it may be damaged.
+    #[prost(message, repeated, tag = "120")]
+    pub checkpoints: Vec<CheckpointNote>,
+    /// In the note that ends a checkpoint, the address from which recovery must read the log.
+    #[prost(uint64, optional, tag = "121")]
+    pub replay_from: Option<u64>,
+    // Format 5 used tag 830, which is skipped.
+}
+
+/// The durable part of a node's excuse for its absent disk witnesses.
+#[derive(Clone, PartialEq, Message)]
+pub struct ExcuseNote {
+    /// A watermark that only these have recorded does not count as witnessed. Empty if there is no excuse.
+    #[prost(uint32, repeated, tag = "1")]
+    pub witnesses: Vec<u32>,
+    /// This disk may also start without their answers.
+    #[prost(bool, tag = "2")]
+    pub is_granted: bool,
+}
+
+/// What a node knew of the time of day at one moment. A later process can use it until the machine reboots.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct SavedClock {
+    /// The [id of the boot](crate::config::Boot::id).
+    #[prost(fixed64, tag = "1")]
+    pub boot: u64,
+    /// The machine's uptime at that moment.
+    #[prost(uint64, tag = "2")]
+    pub uptime_micros: u64,
+    /// The earliest that the time of day could be, in milliseconds since the Unix epoch.
+    #[prost(uint64, tag = "3")]
+    pub earliest: u64,
+    /// The latest that the time of day could be.
+    #[prost(uint64, tag = "4")]
+    pub latest: u64,
+    /// What the node's wall clock showed.
+    #[prost(uint64, tag = "5")]
+    pub wall: u64,
+    /// What the wall clock showed when its present leap began, if it had leapt.
+    #[prost(uint64, optional, tag = "6")]
+    pub leap_began: Option<u64>,
+    /// What the node voted with, if its wall clock was in quarantine.
+    #[prost(message, optional, tag = "7")]
+    pub reckoning: Option<Reckoning>,
+    /// How many billionths faster than the monotonic clock the wall clock had been found to run.
+    #[prost(sint64, optional, tag = "8")]
+    pub wall_rate: Option<i64>,
+}
+
+/// This node's replica of a shard.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct Identity {
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// 0 if it has been deleted.
+    #[prost(uint64, tag = "2")]
+    pub replica: u64,
+    #[prost(uint32, tag = "3")]
+    pub space: u32,
+    #[prost(uint64, tag = "4")]
+    pub term: u64,
+    #[prost(uint64, tag = "5")]
+    pub vote: u64,
+    /// The index has a checkpoint of the space.
+    #[prost(bool, tag = "7")]
+    pub is_saved: bool,
+    /// The last change of members that it has applied, and so knows to be committed.
+    #[prost(uint64, tag = "8")]
+    pub members_changed_at: u64,
+    /// Where its log ended, if it has discarded its copy of the shard and has not received a new one.
+    #[prost(message, optional, tag = "70")]
+    pub discarded: Option<LogEnd>,
+    /// It has begun a new log after the entry that `discarded` names, and applies none of it.
+    #[prost(bool, tag = "140")]
+    pub is_log_only: bool,
+    /// It is damaged, and must not vote or answer before it has a good copy.
+    #[prost(bool, tag = "120")]
+    pub is_repairing: bool,
+    // Format 5 used the tag 976 for a damaged message in an only copy. Such damage is found again.
+}
+
+/// Where a space's checkpoint stands in its replica's log.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct CheckpointNote {
+    #[prost(uint32, tag = "1")]
+    pub space: u32,
+    /// The last entry that the checkpoint reflects.
+    #[prost(message, required, tag = "2")]
+    pub last_applied: LogEnd,
+    /// The entry before those that the checkpoint has left in the replayed log for a member that may lack them.
+    #[prost(message, optional, tag = "3")]
+    pub kept_after: Option<LogEnd>,
+}
+
+/// What a node's wall clock would show if it had not leapt.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Reckoning {
+    /// It would show no earlier time than this,
+    #[prost(uint64, tag = "1")]
+    pub earliest: u64,
+    /// and no later one than this.
+    #[prost(uint64, tag = "2")]
+    pub latest: u64,
+}
+
+/// How far a disk has got, and the other node: that whose disk it is, or that which knows.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct Witnessed {
+    #[prost(uint32, tag = "1")]
+    pub node: u32,
+    #[prost(message, required, tag = "2")]
+    pub mark: Mark,
+}
+
+/// Where recovery must begin to read, if this is the note that ends a checkpoint.
+pub fn replay_start(logged: &Logged) -> Option<Address> {
+    let Logged::Note(note) = logged else { return None };
+    Note::decode(&note[..]).ok()?.replay_from.map(Address)
+}
+
+impl Note {
+    pub fn append(self, next_space: SpaceId, log: &mut impl Log) -> Address {
+        log.append_note(&Note { next_space: next_space.0, ..self }.encode_to_vec())
+    }
+}

@@ -1,0 +1,625 @@
+//! The node's client connections, each with its output and its ready set.
+//!
+//! A connection's ready set holds what has something to send and waits for its turn. It is served first come, first
+//! served, a bounded piece at a time, and only while the connection has room. So a frozen client costs its own queue and
+//! nothing else, and no channel is ever polled. What needs the disk waits apart for a slot of its [kind](ReadKind), so
+//! a connection's backlogs hold up neither its pages nor its holds that are nearly caught up.
+//!
+//! Holds whose suspension or back-off has ended enter the ready sets at a limited pace, because thousands can be due at
+//! one instant. They enter one connection at a time, so that their messages and commits share packets.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use runnel_model::command::ClientId;
+use runnel_model::config::{Instant, PerConnection, TICK};
+use runnel_model::ids::{ConnectionId, Map, SubjectId};
+use runnel_model::shares::Shares;
+use runnel_proto::grants::Grants;
+use runnel_proto::wire::{Event, Hello, Request, event};
+use runnel_proto::{Code, Error, ShardId, frame};
+
+use super::Lane;
+use super::relay::Relay;
+use crate::state::HoldId;
+
+/// How much one iteration of the engine serves from memory to holds, and again to calls, so that live messages go between.
+/// Holds then wait for the next. Any caller can repeat a large read, so those go to the disk, where subjects take turns.
+const MAX_COPIED_BYTES: usize = 4 << 20;
+/// A connection is closed when one turn has this much for it. Deliveries and pages stop long before, but one
+/// frame can ask a million small questions, and their answers would take gigabytes.
+const MAX_TURN_BYTES: usize = 64 << 20;
+/// Deliveries and pages wait for the next turn once this one has so much for all connections together.
+const ALL_TURN_BYTES: usize = 128 << 20;
+/// A connection is closed when its ready set has this many more turns than twice what could still use them.
+const MAX_STALE_TURNS: usize = 1 << 16;
+/// Clients with tokens may together have this many times what one connection may, or may by default if that is more.
+const NODE_FACTOR: usize = 4;
+/// A subject with no more holds, or no more reads that wait, is served also when the node is short of room for them.
+const MODEST: usize = 1_024;
+/// How many of a connection's resumed holds enter its ready set together.
+const RESUMED_AT_ONCE: usize = 16;
+/// An idle client pings every five seconds.
+const LATELY: Duration = Duration::from_secs(6);
+
+/// A place in a ready set. It may be out of date when its turn comes.
+#[derive(Clone, Copy, Debug)]
+pub enum Turn {
+    Hold(HoldId),
+    /// The oldest of the connection's `read` and `list` calls in the shard.
+    Page,
+    Follow {
+        number: u32,
+    },
+}
+
+/// What a read from disk is for. A connection has some slots for each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadKind {
+    /// A hold, a lease or a follow that tails a channel, if it is nearly caught up.
+    Near,
+    /// Any other follow that is near the channel's end. An HTTP server makes all its callers' follows on one connection.
+    ShortPage,
+    /// A `read`, a `list`, or a follow that loads what a channel has.
+    Page,
+    /// A hold, or a follow that tails a channel, if it is far behind.
+    Backlog,
+}
+
+impl ReadKind {
+    const ALL: [ReadKind; 4] = [ReadKind::Near, ReadKind::ShortPage, ReadKind::Page, ReadKind::Backlog];
+
+    /// Whether a caller waits for all of it. The others take their messages in slices of any size.
+    pub fn is_page(self) -> bool {
+        matches!(self, ReadKind::ShortPage | ReadKind::Page)
+    }
+
+    /// How many such reads one connection may have under way.
+    fn slots(self) -> u32 {
+        if self.is_page() { 4 } else { 16 }
+    }
+}
+
+/// A connection's reads of one kind.
+#[derive(Default)]
+struct Slots {
+    taken: u32,
+    waiting: VecDeque<(ShardId, Turn)>,
+}
+
+/// What waits for the verdict on an access token.
+pub enum Verifying {
+    /// With the requests that have come since, and their size.
+    Hello { hello: Hello, early: Vec<Request>, bytes: usize },
+    /// With the newest token that has come since.
+    Renewal { next: Option<String> },
+}
+
+#[derive(Default)]
+pub struct Connection {
+    /// Set by its `Hello`.
+    pub client: Option<ClientId>,
+    /// The subject of its access token.
+    pub subject: SubjectId,
+    pub name: String,
+    /// What it may do, once it has been welcomed, unless that is everything.
+    pub grants: Option<Box<Grants>>,
+    pub verifying: Option<Box<Verifying>>,
+    /// Set in place of `client` if its `Hello` is for another node, until the driver takes the connection.
+    pub relay: Option<Box<Relay>>,
+    /// It has come through a relay, whose failure looks the same as the client's.
+    pub is_relayed: bool,
+    /// The other nodes through which it has come.
+    pub relays: Box<[runnel_proto::NodeId]>,
+    /// What its first relay calls it, or 0.
+    pub relay_id: u64,
+    /// It has shown a node's certificate.
+    pub is_node: bool,
+    /// In all shards: its holds, its queries that wait, and how many of those may become holds.
+    pub holds: usize,
+    pub waiting: usize,
+    pub attaching: usize,
+    pub follows: usize,
+    /// Its `read` and `list` calls that wait for their turn.
+    waiting_pages: usize,
+    /// The second in which it last asked something costly, and how much it has asked in that.
+    asked: (u64, u32),
+    /// Of the newest description that it has.
+    pub cluster_version: u64,
+    /// A newer one, which is offered in the next packet that it gets anyway.
+    pub offer: Option<u64>,
+    pub heard_at: Instant,
+    /// When the latest [probe](super::probes) was sent that its machine, or each of its relays, has answered.
+    pub acknowledged_at: Instant,
+    /// When a probe was last answered so late that a cut may just have ended.
+    pub reachable_since: Instant,
+    /// When its relay last said that its machine acknowledges nothing.
+    pub unreachable_at: Instant,
+    /// Nothing more is taken from it, and it is closed once its output has gone.
+    pub closing: bool,
+    out: frame::Writer,
+    /// Bytes that the driver has taken and the socket has not.
+    backlog: usize,
+    ready: VecDeque<(ShardId, Turn)>,
+    /// For each [`ReadKind`].
+    slots: [Slots; 4],
+    /// Holds whose pause has ended, and that wait to enter `ready`.
+    resumed: VecDeque<(ShardId, HoldId)>,
+
+    listed: bool,
+}
+
+impl Connection {
+    fn turn_users(&self) -> usize {
+        self.holds + self.follows + self.waiting_pages
+    }
+
+    fn turn_queues(&self) -> impl Iterator<Item = &VecDeque<(ShardId, Turn)>> {
+        self.slots.iter().map(|slots| &slots.waiting).chain([&self.ready])
+    }
+
+    fn has_free_slot(&self, kind: ReadKind) -> bool {
+        self.slots[kind as usize].taken < kind.slots()
+    }
+
+    /// What has waited for a slot comes first, so that no new turn takes it.
+    fn next_turn(&mut self) -> Option<(ShardId, Turn)> {
+        let may_go =
+            |&kind: &ReadKind| self.has_free_slot(kind) && !self.slots[kind as usize].waiting.is_empty();
+        match ReadKind::ALL.into_iter().find(may_go) {
+            Some(kind) => self.slots[kind as usize].waiting.pop_front(),
+            None => self.ready.pop_front(),
+        }
+    }
+
+    fn has_too_many_turns(&self) -> bool {
+        self.turn_queues().map(VecDeque::len).sum::<usize>() > 2 * self.turn_users() + MAX_STALE_TURNS
+    }
+}
+
+pub struct Clients {
+    pub all: Map<ConnectionId, Connection>,
+    pub by_relay_id: Map<u64, ConnectionId>,
+    pub(super) probes: Map<ConnectionId, super::probes::Probe>,
+    /// Connections and renewals that were refused for a missing, bad or expired access token.
+    pub refused_tokens: u64,
+    /// Calls and requests that an access token did not grant.
+    pub forbidden: u64,
+    room: usize,
+    /// Clients together have left much unread, so one whose socket is full gets less room.
+    pub is_short: bool,
+    shared_floor: PerConnection,
+    /// Of the connections that have a token: their holds, and their follows and pages that wait.
+    holds: Shares,
+    waiting_reads: Shares,
+    /// All output that the driver has yet to take.
+    gathered: usize,
+    /// How much of that is messages that had waited, and were still in memory.
+    copied_for_holds: usize,
+    copied_for_calls: usize,
+    with_output: Vec<ConnectionId>,
+    /// Those whose ready sets may be worth serving.
+    to_serve: VecDeque<ConnectionId>,
+    /// Those that have resumed holds, each behind its [rank](Self::ranked).
+    resuming: Lane<(u64, ConnectionId)>,
+    seed: u64,
+}
+
+impl Clients {
+    pub fn new(room: usize, shared_floor: PerConnection, seed: u64) -> Clients {
+        Clients {
+            all: Map::default(),
+            refused_tokens: 0,
+            forbidden: 0,
+            room,
+            is_short: false,
+            shared_floor,
+            holds: Shares::default(),
+            waiting_reads: Shares::default(),
+            by_relay_id: Map::default(),
+            probes: Map::default(),
+            gathered: 0,
+            copied_for_holds: 0,
+            copied_for_calls: 0,
+            with_output: Vec::new(),
+            to_serve: VecDeque::new(),
+            resuming: Lane::new(TICK),
+            seed,
+        }
+    }
+
+    #[inline]
+    pub fn send(&mut self, to: ConnectionId, kind: event::Kind) {
+        if let Some(connection) = self.all.get_mut(&to).filter(|connection| !connection.closing) {
+            let before = connection.out.len();
+            if before == 0 {
+                self.with_output.push(to);
+            }
+            if let Some(version) = connection.offer.take() {
+                connection.out.push(&Event { kind: Some(event::Kind::Newest(version)) });
+            }
+            connection.closing = connection.out.len() > MAX_TURN_BYTES;
+            let kind = if connection.closing { event::Kind::Fatal(asked_too_much()) } else { kind };
+            connection.out.push(&Event { kind: Some(kind) });
+            self.gathered += connection.out.len() - before;
+        }
+    }
+
+    /// Sends to every connection that has been welcomed.
+    pub fn broadcast(&mut self, kind: &event::Kind) {
+        let welcomed = self.all.iter().filter(|(_, connection)| connection.client.is_some());
+        for id in welcomed.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.send(id, kind.clone());
+        }
+    }
+
+    /// Says why, and has the connection closed.
+    pub fn dismiss(&mut self, id: ConnectionId, why: Error) {
+        self.send(id, event::Kind::Fatal(why));
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.closing = true;
+        }
+    }
+
+    /// Counts something that costs the node much more than its sender, unless that is too much for this second.
+    pub fn charge(&mut self, id: ConnectionId, cost: u32, most: u32, now: Instant) -> Result<(), Error> {
+        let Some(Connection { asked, .. }) = self.all.get_mut(&id) else { return Ok(()) };
+        let before = if asked.0 == now.as_secs() { asked.1 } else { 0 };
+        if before >= most {
+            let why =
+                "the connection has asked too many costly questions; slow down, or raise --max-questions";
+            return Err(Error::new(Code::Overloaded, why));
+        }
+        *asked = (now.as_secs(), before.saturating_add(cost));
+        Ok(())
+    }
+
+    pub fn count_holds(&mut self, id: ConnectionId, change: isize) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.holds = connection.holds.strict_add_signed(change);
+            count_share(&mut self.holds, connection, change);
+        }
+    }
+
+    pub fn count_follows(&mut self, id: ConnectionId, change: isize) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.follows = connection.follows.strict_add_signed(change);
+            count_share(&mut self.waiting_reads, connection, change);
+        }
+    }
+
+    pub fn count_pages(&mut self, id: ConnectionId, change: isize) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            connection.waiting_pages = connection.waiting_pages.strict_add_signed(change);
+            count_share(&mut self.waiting_reads, connection, change);
+        }
+    }
+
+    pub fn remove(&mut self, id: ConnectionId) {
+        if let Some(gone) = self.all.remove(&id) {
+            self.by_relay_id.remove(&gone.relay_id);
+            count_share(&mut self.holds, &gone, -(gone.holds as isize));
+            count_share(&mut self.waiting_reads, &gone, -((gone.follows + gone.waiting_pages) as isize));
+        }
+    }
+
+    /// Whether the node has room for one more hold of a subject, if each connection may have `limit`.
+    pub fn has_room_to_hold(&self, subject: SubjectId, limit: usize) -> bool {
+        admits(&self.holds, subject, limit.max(self.shared_floor.holds))
+    }
+
+    /// Whether the node has room for one more follow, `read` or `list` of a subject, if each connection may have `limit`.
+    pub fn has_room_to_read(&self, subject: SubjectId, limit: usize) -> bool {
+        admits(&self.waiting_reads, subject, limit.max(self.shared_floor.waiting))
+    }
+
+    #[inline]
+    pub fn has_room(&self, id: ConnectionId) -> bool {
+        self.gathered < ALL_TURN_BYTES
+            && self.all.get(&id).is_some_and(|connection| {
+                connection.out.len() + connection.backlog < self.room
+                    && !(self.is_short && connection.backlog >= self.room / 4)
+            })
+    }
+
+    /// Whether messages that have come from disk should be read again later instead of being sent now. A connection
+    /// has room when its reads begin, but together they can bring many times as much.
+    pub fn is_overfed(&self, id: ConnectionId) -> bool {
+        self.is_short && !self.has_room(id)
+    }
+
+    /// The memory of a connection's ready set, beyond what its holds, follows and pages account for.
+    pub fn stale_bytes(&self, id: ConnectionId) -> usize {
+        let Some(connection) = self.all.get(&id) else { return 0 };
+        let turns: usize = connection.turn_queues().map(VecDeque::capacity).sum();
+        turns.saturating_sub(2 * (connection.turn_users() + MODEST)) * size_of::<(ShardId, Turn)>()
+    }
+
+    pub fn enqueue(&mut self, id: ConnectionId, shard: ShardId, turn: Turn) {
+        // A turn outlives a hold or follow that ends first, and only a client that reads uses its turns up. To pick
+        // the stale ones out instead would let a client have the whole set searched again and again.
+        if self.all.get(&id).is_some_and(Connection::has_too_many_turns) {
+            let why = "the connection goes on asking, and does not read its answers";
+            return self.dismiss(id, Error::new(Code::Overloaded, why));
+        }
+        self.update(id, |connection| match turn {
+            Turn::Hold(_) | Turn::Follow { .. } => connection.ready.push_back((shard, turn)),
+            Turn::Page => connection.slots[ReadKind::Page as usize].waiting.push_back((shard, turn)),
+        });
+    }
+
+    /// Whether a turn that is being served may begin a read. If not, it is served again once a slot is free.
+    pub fn claims_slot(&mut self, id: ConnectionId, kind: ReadKind, shard: ShardId, turn: Turn) -> bool {
+        let connection = self.all.get_mut(&id).expect("it is having its turn");
+        let is_free = connection.has_free_slot(kind);
+        if !is_free {
+            connection.slots[kind as usize].waiting.push_back((shard, turn));
+        }
+        is_free
+    }
+
+    /// Whether this iteration of the engine may answer more large reads and follows from memory.
+    pub fn may_copy_for_calls(&self) -> bool {
+        self.copied_for_calls < MAX_COPIED_BYTES
+    }
+
+    pub fn count_copied_for_call(&mut self, bytes: u32) {
+        self.copied_for_calls += bytes as usize;
+    }
+
+    pub fn count_copied_for_hold(&mut self, bytes: u32) {
+        self.copied_for_holds += bytes as usize;
+    }
+
+    /// Queues a hold whose suspension or back-off has ended.
+    pub fn enqueue_resumed(&mut self, id: ConnectionId, shard: ShardId, hold: HoldId) {
+        // A hold that is restarted leaves its entry behind. The limit keeps a client from piling those up.
+        match self.all.get_mut(&id).filter(|connection| connection.resumed.len() < connection.holds) {
+            Some(connection) => {
+                connection.resumed.push_back((shard, hold));
+                self.resuming.join(self.ranked(id));
+            }
+            None => self.enqueue(id, shard, Turn::Hold(hold)),
+        }
+    }
+
+    /// Gives connections an order that differs on every node. Clients connect to all nodes in about the same order, so
+    /// in the order of their ids each client would get its share of a crowd from every node at the same moment.
+    fn ranked(&self, id: ConnectionId) -> (u64, ConnectionId) {
+        (id.0.wrapping_mul(self.seed | 1), id)
+    }
+
+    /// Lets resumed holds into their ready sets, one in each `interval` on average.
+    pub fn admit_resumed(&mut self, interval: Duration, now: Instant) {
+        while let Some((_, id)) = self.resuming.next(now) {
+            let Some(Connection { resumed, ready, .. }) = self.all.get_mut(&id) else { continue };
+            let count = resumed.len().min(RESUMED_AT_ONCE);
+            ready.extend(resumed.drain(..count).map(|(shard, hold)| (shard, Turn::Hold(hold))));
+            if !resumed.is_empty() {
+                self.resuming.join(self.ranked(id));
+            }
+            self.resuming.charge(interval * count as u32, now);
+            self.update(id, |_| {});
+        }
+    }
+
+    /// When more resumed holds may enter the ready sets, if any are waiting.
+    pub fn resumed_due_at(&self) -> Option<Instant> {
+        self.resuming.due_at()
+    }
+
+    pub fn set_backlog(&mut self, id: ConnectionId, bytes: usize) {
+        self.update(id, |connection| connection.backlog = bytes);
+    }
+
+    pub fn read_started(&mut self, id: ConnectionId, kind: ReadKind) {
+        self.update(id, |connection| connection.slots[kind as usize].taken += 1);
+    }
+
+    pub fn read_finished(&mut self, id: ConnectionId, kind: ReadKind) {
+        self.update(id, |connection| connection.slots[kind as usize].taken -= 1);
+    }
+
+    fn update(&mut self, id: ConnectionId, change: impl FnOnce(&mut Connection)) {
+        if let Some(connection) = self.all.get_mut(&id) {
+            change(connection);
+            let is_waiting = connection.turn_queues().any(|turns| !turns.is_empty());
+            if is_waiting && !std::mem::replace(&mut connection.listed, true) {
+                self.to_serve.push_back(id);
+            }
+        }
+    }
+
+    /// How many are known to get through. A connection that was cut stays open for much longer.
+    pub fn heard_lately(&self, now: Instant) -> u32 {
+        self.all.values().filter(|connection| now < connection.heard_at + LATELY).count() as u32
+    }
+
+    pub fn may_have_turns(&self) -> bool {
+        !self.to_serve.is_empty()
+    }
+
+    /// The next turn that can be served now. Connections take theirs in rotation.
+    pub fn next_turn(&mut self) -> Option<(ConnectionId, ShardId, Turn)> {
+        loop {
+            let may_serve = self.gathered < ALL_TURN_BYTES && self.copied_for_holds < MAX_COPIED_BYTES;
+            let id = self.to_serve.pop_front_if(|_| may_serve)?;
+            let has_room = self.has_room(id);
+            let Some(connection) = self.all.get_mut(&id) else { continue };
+            match has_room.then(|| connection.next_turn()).flatten() {
+                Some((shard, turn)) => {
+                    self.to_serve.push_back(id);
+                    return Some((id, shard, turn));
+                }
+                None => {
+                    connection.listed = false;
+                    let waiting = connection.slots.iter_mut().map(|slots| &mut slots.waiting);
+                    for turns in waiting.chain([&mut connection.ready]) {
+                        if turns.is_empty() {
+                            turns.shrink_to(MODEST);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /// A connection's output, and whether it is to be closed after that.
+    pub fn poll(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
+        loop {
+            let Some(id) = self.with_output.pop() else {
+                (self.gathered, self.copied_for_holds, self.copied_for_calls) = (0, 0, 0);
+                return None;
+            };
+            if let Some(connection) = self.all.get_mut(&id) {
+                connection.backlog += connection.out.len();
+                return Some((id, connection.out.take(), connection.closing));
+            }
+        }
+    }
+}
+
+/// Clients without a token are trusted: they are the nodes' own, or those of a cluster that trusts everyone.
+#[inline]
+fn count_share(shares: &mut Shares, connection: &Connection, change: isize) {
+    if connection.subject != SubjectId::NO_TOKEN {
+        shares.count(connection.subject, change);
+    }
+}
+
+fn admits(shares: &Shares, subject: SubjectId, limit: usize) -> bool {
+    subject == SubjectId::NO_TOKEN || shares.admits(subject, 1, limit.saturating_mul(NODE_FACTOR), MODEST)
+}
+
+#[cold]
+fn asked_too_much() -> Error {
+    Error::new(Code::Overloaded, "the connection has asked for too much at once")
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Empty;
+
+    use super::*;
+
+    const ALICE: SubjectId = SubjectId(1);
+    const MALLORY: SubjectId = SubjectId(2);
+
+    fn connected(subjects: impl IntoIterator<Item = SubjectId>) -> Clients {
+        let mut clients = Clients::new(1 << 20, PerConnection::default(), 0);
+        for (id, subject) in (0..).zip(subjects) {
+            clients.all.insert(ConnectionId(id), Connection { subject, ..Connection::default() });
+        }
+        clients
+    }
+
+    #[test]
+    fn more_connections_give_a_subject_no_more_room_and_it_leaves_some_for_others() {
+        let (mut clients, limits) = (connected([MALLORY; 8]), PerConnection::default());
+        for id in (0..8).map(ConnectionId) {
+            while clients.all[&id].follows < limits.waiting
+                && clients.has_room_to_read(MALLORY, limits.waiting)
+            {
+                clients.count_follows(id, 1_024);
+            }
+            while clients.all[&id].holds < limits.holds && clients.has_room_to_hold(MALLORY, limits.holds) {
+                clients.count_holds(id, 1_024);
+            }
+        }
+        assert_eq!(clients.all.values().map(|it| it.follows).sum::<usize>(), 917_504);
+        assert_eq!(clients.all.values().map(|it| it.holds).sum::<usize>(), 3_670_016);
+        let has_room = |clients: &Clients, subject| {
+            [
+                clients.has_room_to_read(subject, limits.waiting),
+                clients.has_room_to_hold(subject, limits.holds),
+            ]
+        };
+        assert_eq!([has_room(&clients, ALICE), has_room(&clients, SubjectId::NO_TOKEN)], [[true; 2]; 2]);
+        clients.remove(ConnectionId(0));
+        assert_eq!(has_room(&clients, MALLORY), [true; 2]);
+    }
+
+    #[test]
+    fn a_connection_is_closed_for_piling_up_stale_turns_and_not_for_live_ones() {
+        let (mut clients, ids) = (connected([ALICE, MALLORY]), [0, 1].map(ConnectionId));
+        for number in 0..4 * MAX_STALE_TURNS as u32 {
+            for id in ids {
+                clients.count_follows(id, 1);
+                clients.enqueue(
+                    id,
+                    ShardId(1),
+                    if number % 2 == 0 { Turn::Follow { number } } else { Turn::Page },
+                );
+            }
+            clients.count_follows(ids[1], -1);
+        }
+        assert_eq!(ids.map(|id| clients.all[&id].closing), [false, true]);
+        assert!(clients.all[&ids[1]].ready.len() < MAX_STALE_TURNS);
+    }
+
+    #[test]
+    fn the_turns_of_follows_that_are_dropped_all_at_once_count_as_stale_until_they_are_used_up() {
+        let (mut clients, id) = (connected([MALLORY]), ConnectionId(0));
+        clients.count_follows(id, 250_000);
+        (0..250_000).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Follow { number }));
+        assert_eq!(clients.stale_bytes(id), 0);
+        clients.count_follows(id, -250_000);
+        assert!(clients.stale_bytes(id) > 250_000 * size_of::<Turn>());
+        while clients.next_turn().is_some() {}
+        assert_eq!(clients.stale_bytes(id), 0);
+    }
+
+    #[test]
+    fn a_turn_gathers_only_so_much_for_all_connections_and_the_rest_is_served_in_the_next() {
+        let (mut clients, last) = (connected([MALLORY; 200]), ConnectionId(199));
+        let large = event::Kind::Fatal(Error::new(Code::Overloaded, "x".repeat(1 << 20)));
+        for id in (0..199).map(ConnectionId) {
+            let kind = if clients.has_room(id) { large.clone() } else { event::Kind::Pong(Empty {}) };
+            clients.send(id, kind);
+        }
+        clients.enqueue(last, ShardId(1), Turn::Page);
+        assert!(clients.next_turn().is_none() && clients.may_have_turns());
+        let bytes: usize = std::iter::from_fn(|| clients.poll()).map(|(_, bytes, _)| bytes.len()).sum();
+        assert!(bytes < ALL_TURN_BYTES + (2 << 20));
+        assert!(clients.next_turn().is_some());
+    }
+
+    #[test]
+    fn a_connection_s_backlogs_hold_up_neither_its_pages_nor_its_holds_that_are_nearly_caught_up() {
+        let (mut clients, id) = (connected([ALICE]), ConnectionId(0));
+        // Holds from 100 on are nearly caught up.
+        let start_reads = |clients: &mut Clients| {
+            let mut started = Vec::new();
+            while let Some((_, shard, turn)) = clients.next_turn() {
+                let (kind, number) = match turn {
+                    Turn::Hold(HoldId(number @ ..100)) => (ReadKind::Backlog, number),
+                    Turn::Hold(HoldId(number)) => (ReadKind::Near, number),
+                    _ => (ReadKind::Page, 0),
+                };
+                if clients.claims_slot(id, kind, shard, turn) {
+                    clients.read_started(id, kind);
+                    started.push((kind, number));
+                }
+            }
+            started
+        };
+        (0..100).for_each(|number| clients.enqueue(id, ShardId(1), Turn::Hold(HoldId(number))));
+        assert_eq!(start_reads(&mut clients).len(), 16);
+        (0..100).for_each(|_| clients.enqueue(id, ShardId(1), Turn::Page));
+        assert_eq!(start_reads(&mut clients), [(ReadKind::Page, 0); 4]);
+        for number in [0, 100] {
+            clients.enqueue(id, ShardId(1), Turn::Hold(HoldId(number)));
+        }
+        clients.read_finished(id, ReadKind::Backlog);
+        assert_eq!(start_reads(&mut clients), [(ReadKind::Backlog, 16), (ReadKind::Near, 100)]);
+    }
+
+    #[test]
+    fn one_iteration_serves_only_so_much_from_memory() {
+        let mut clients = connected([ALICE]);
+        clients.enqueue(ConnectionId(0), ShardId(1), Turn::Page);
+        clients.count_copied_for_hold(MAX_COPIED_BYTES as u32);
+        assert!(clients.next_turn().is_none() && clients.may_have_turns());
+        assert!(clients.poll().is_none() && clients.next_turn().is_some());
+    }
+}

@@ -1,0 +1,33 @@
+//! A context for tests of a shard, which need no node and no worker.
+
+use runnel_model::config::{Config, Instant};
+use runnel_proto::NodeId;
+use runnel_proto::wire::Cluster;
+
+use super::{Context, Local, NodeView, Outbox, Quotas, ReadContext};
+
+pub struct Fixture {
+    pub now: Instant,
+    pub view: NodeView,
+    pub local: Local,
+    pub quotas: Quotas,
+    pub out: Outbox,
+}
+
+impl Fixture {
+    pub fn new(node: NodeId, cluster: Cluster, now: Instant) -> Fixture {
+        let view = NodeView::new(node, Config::default(), cluster);
+        let local = Local::new(&view.config, 0);
+        Fixture { now, view, local, quotas: Quotas::default(), out: Outbox::default() }
+    }
+
+    pub fn context(&mut self) -> Context<'_> {
+        let Fixture { now, view, local, quotas, out } = self;
+        Context { now: *now, view, local, quotas, out }
+    }
+
+    pub fn read(&self) -> ReadContext<'_> {
+        let Fixture { now, view, local, quotas, out } = self;
+        ReadContext { now: *now, view, local, quotas, out }
+    }
+}

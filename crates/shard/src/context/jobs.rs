@@ -1,0 +1,304 @@
+//! The jobs that wait for the disk, and what each one's result is for.
+
+use std::collections::VecDeque;
+
+use std::time::Duration;
+
+use runnel_model::config::{Instant, STALL};
+use runnel_model::ids::{ConnectionId, Map, ReplicaId, SubjectId};
+use runnel_model::message::Address;
+use runnel_model::read_queue::{Place, Ticket};
+use runnel_model::storage::{Job, JobId};
+use runnel_proto::{NodeId, ShardId};
+
+use super::ReadKind;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// A read for a client, which the shard's leader keeps track of.
+    Client {
+        connection: ConnectionId,
+        kind: ReadKind,
+    },
+    Follower(Fetch),
+    /// A chunk for a node that pulls the shard.
+    Export {
+        to: NodeId,
+        transfer: u64,
+        number: u64,
+    },
+    Import,
+    /// A step of a replica's repair of its missing messages.
+    Repair,
+    Copies(CopyRequest),
+    /// A page of channels for the shard's leader itself.
+    Sweep,
+}
+
+impl Purpose {
+    /// Whether a delivery or an answer waits for the job.
+    fn is_leaders_read(self) -> bool {
+        matches!(self, Purpose::Client { .. } | Purpose::Sweep)
+    }
+}
+
+/// A job whose result a shard expects.
+struct Expected {
+    shard: ShardId,
+    purpose: Purpose,
+    /// Only a client's read has one.
+    ticket: Option<Ticket>,
+    is_suspended: bool,
+}
+
+/// A node's request for messages that it lacks, which came when this node's description was of `cluster_version`.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyRequest {
+    pub from: NodeId,
+    pub id: u64,
+    pub cluster_version: u64,
+}
+
+/// A read for a follower that lags, which a leader began in `term`.
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    pub replica: ReplicaId,
+    pub term: u64,
+    /// The index of the first entry.
+    pub first: u64,
+    /// It reads a block of the archive, which has the entries' places and not their data.
+    pub is_block: bool,
+}
+
+#[derive(Default)]
+pub struct Jobs {
+    ready: VecDeque<Job>,
+    /// Each waits until the append at its address is durable.
+    waiting: Vec<(Address, Job)>,
+    synced: Address,
+    expected: Map<JobId, Expected>,
+    last_id: u64,
+    /// How many are for followers, which are rationed so that catching up does not crowd out clients.
+    pub for_followers: usize,
+    /// The chunks that are being made, each as the node that pulls, the transfer and the chunk's number.
+    exports: Vec<(NodeId, u64, u64)>,
+    leaders_reads: usize,
+    /// Whether one of the leaders' reads has ended or paused since the last tick.
+    has_progressed: bool,
+    /// The last tick at which that was so, or at which there was no such read.
+    progressed_at: Instant,
+    /// For how long a thread has been at one of the leaders' reads without a pause, as the driver has said last.
+    pub longest_read: Duration,
+}
+
+impl Jobs {
+    /// An id for a job whose result a shard expects.
+    pub fn expect(&mut self, shard: ShardId, purpose: Purpose) -> JobId {
+        self.last_id += 1;
+        self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
+        self.leaders_reads += usize::from(purpose.is_leaders_read());
+        self.expected
+            .insert(JobId(self.last_id), Expected { shard, purpose, ticket: None, is_suspended: false });
+        JobId(self.last_id)
+    }
+
+    /// The same for a chunk, unless it has a job already. A repeated pull would only keep a second thread waiting.
+    pub fn expect_export(&mut self, shard: ShardId, to: NodeId, transfer: u64, number: u64) -> Option<JobId> {
+        if self.exports.contains(&(to, transfer, number)) {
+            return None;
+        }
+        self.exports.push((to, transfer, number));
+        Some(self.expect(shard, Purpose::Export { to, transfer, number }))
+    }
+
+    /// The same for a client's read.
+    pub fn expect_read(
+        &mut self,
+        shard: ShardId,
+        client: (SubjectId, ConnectionId),
+        kind: ReadKind,
+        is_small: bool,
+    ) -> JobId {
+        let (subject, connection) = client;
+        let id = self.expect(shard, Purpose::Client { connection, kind });
+        let place = Place { owner: (subject.0, kind.is_page()), flow: connection.0, has_begun: false };
+        self.expected.get_mut(&id).expect("it has just been added").ticket =
+            Some(Ticket::new(id, place, is_small));
+        id
+    }
+
+    /// How the driver should queue a job, if it is for a client.
+    pub fn ticket(&self, job: &Job) -> Option<Ticket> {
+        let (Job::Read(id, _) | Job::List(id, _)) = job else { return None };
+        let mut ticket = self.expected[id].ticket.clone()?;
+        ticket.place.has_begun = job.has_paused();
+        Some(ticket)
+    }
+
+    /// Has the driver skip a client's read, unless a thread is running it. Either way it still has one result.
+    pub fn cancel(&self, id: JobId) {
+        self.expected[&id].ticket.as_ref().expect("it is a client's").cancel();
+    }
+
+    pub fn shard_of(&self, id: JobId) -> ShardId {
+        self.expected[&id].shard
+    }
+
+    pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
+        let Expected { shard, purpose, .. } = self.expected.remove(&id).expect("a job has one result");
+        self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
+        if let Purpose::Export { to, transfer, number } = purpose {
+            self.exports.retain(|export| *export != (to, transfer, number));
+        }
+        if purpose.is_leaders_read() {
+            self.leaders_reads -= 1;
+            self.has_progressed = true;
+        }
+        (shard, purpose)
+    }
+
+    /// Stops watching a leader's read that waits for something other than the disk.
+    pub fn suspend(&mut self, id: JobId) -> Purpose {
+        self.leaders_reads -= 1;
+        self.has_progressed = true;
+        self.set_suspended(id, true)
+    }
+
+    /// Undoes that, before the read is queued again or gets its result.
+    pub fn resume(&mut self, id: JobId) -> Purpose {
+        self.leaders_reads += 1;
+        self.set_suspended(id, false)
+    }
+
+    fn set_suspended(&mut self, id: JobId, is_suspended: bool) -> Purpose {
+        let expected = self.expected.get_mut(&id).expect("the job has had no result");
+        expected.is_suspended = is_suspended;
+        expected.purpose
+    }
+
+    pub fn is_suspended(&self, id: JobId) -> bool {
+        self.expected.get(&id).is_some_and(|expected| expected.is_suspended)
+    }
+
+    /// Queues the rest of a leader's read.
+    pub fn go_on(&mut self, rest: Job) {
+        self.has_progressed = true;
+        self.push(rest);
+    }
+
+    /// Call at each tick. Says whether a read that a leader began has stalled. That outlasts the leadership.
+    ///
+    /// Any caller can make its own reads queue for seconds, and must not move the node's leaderships by that. So a read
+    /// that hangs beside others that go on is known only from the driver, which sees when each begins.
+    pub fn has_stalled_read(&mut self, now: Instant) -> bool {
+        if std::mem::take(&mut self.has_progressed) || self.leaders_reads == 0 {
+            self.progressed_at = now;
+        }
+        self.is_stalled(now)
+    }
+
+    /// The same, between two ticks.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        now >= self.progressed_at + STALL || self.longest_read >= STALL
+    }
+
+    pub fn push(&mut self, job: Job) {
+        self.ready.push_back(job);
+    }
+
+    /// Holds a job back until the append at `address` is durable.
+    pub fn push_after(&mut self, address: Address, job: Job) {
+        if address < self.synced { self.push(job) } else { self.waiting.push((address, job)) }
+    }
+
+    /// Whether a client's read waits for a sync.
+    pub fn has_unsynced_read(&self) -> bool {
+        self.waiting.iter().any(|(_, job)| matches!(job, Job::Read(..)))
+    }
+
+    pub fn synced(&mut self, end: Address) {
+        self.synced = end;
+        self.ready.extend(self.waiting.extract_if(.., |(address, _)| *address < end).map(|(_, job)| job));
+    }
+
+    pub fn poll(&mut self) -> Option<Job> {
+        self.ready.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::config::TICK;
+
+    use super::*;
+
+    /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
+    fn stalled_after(per_tick: usize) -> Instant {
+        let mut jobs = Jobs::default();
+        let purpose = Purpose::Client { connection: ConnectionId(1), kind: ReadKind::Page };
+        let ids = Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), purpose)));
+        let (mut queue, mut now) = (ids.into_iter().skip(1), Instant::ZERO);
+        while !jobs.has_stalled_read(now) {
+            for id in queue.by_ref().take(per_tick) {
+                jobs.finish(id);
+            }
+            now += TICK;
+        }
+        now
+    }
+
+    #[test]
+    fn a_long_queue_of_reads_is_no_stall_and_hides_no_read_that_hangs() {
+        assert!(stalled_after(0) < STALL + TICK);
+        let worked_off = TICK * 5_000;
+        assert!((worked_off..=worked_off + STALL + TICK).contains(&stalled_after(2)));
+    }
+
+    #[test]
+    fn a_pull_that_is_repeated_while_its_chunk_is_being_made_gets_no_second_job() {
+        let mut jobs = Jobs::default();
+        let pull = |jobs: &mut Jobs, number| jobs.expect_export(ShardId(1), NodeId(2), 7, number);
+        let first = pull(&mut jobs, 0).unwrap();
+        assert!(pull(&mut jobs, 0).is_none() && pull(&mut jobs, 1).is_some());
+        jobs.finish(first);
+        assert!(pull(&mut jobs, 0).is_some());
+    }
+
+    #[test]
+    fn a_read_that_hangs_is_found_beside_long_reads_that_make_progress() {
+        let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+        let [_hanging, long @ ..] = [(); 3].map(|()| jobs.expect(ShardId(1), Purpose::Sweep));
+        while !jobs.has_stalled_read(now) {
+            assert!(now < 10 * STALL, "a read that hangs is hidden");
+            for id in long.repeat(2) {
+                jobs.go_on(Job::Entries(id, Vec::new()));
+            }
+            now += TICK;
+            jobs.longest_read = now - Instant::ZERO;
+        }
+    }
+
+    #[test]
+    fn a_long_read_that_makes_progress_is_no_stall_until_it_hangs() {
+        let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+        let id = jobs.expect(ShardId(1), Purpose::Sweep);
+        while now < 3 * STALL {
+            assert!(!jobs.has_stalled_read(now));
+            jobs.go_on(Job::Entries(id, Vec::new()));
+            now += 4 * TICK;
+        }
+        assert!(!jobs.has_stalled_read(now) && jobs.has_stalled_read(now + STALL));
+    }
+
+    #[test]
+    fn a_read_that_waits_behind_one_that_makes_progress_is_no_stall() {
+        let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
+        let id = jobs.expect(ShardId(1), Purpose::Sweep);
+        jobs.expect(ShardId(1), Purpose::Sweep);
+        while now < 3 * STALL {
+            assert!(!jobs.has_stalled_read(now));
+            jobs.go_on(Job::Entries(id, Vec::new()));
+            now += 2 * TICK;
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! All that a shard may see and touch outside itself. A shard keeps none of it: its worker lends it a [`Context`] for
+//! the length of one call.
+//!
+//! | Part | Owner | A shard may |
+//! |---|---|---|
+//! | [`NodeView`] | The node | Only read it |
+//! | [`Local`] | The worker | Write to clients, queue disk jobs, count, and draw random numbers |
+//! | [`Quotas`] | The worker, which has them from the node | Spend them |
+//! | [`Outbox`] | The worker | Send to other nodes, and tell its own node of a [`NodeEvent`] |
+
+mod clients;
+#[cfg(test)]
+mod fixture;
+mod jobs;
+mod lane;
+mod local;
+mod outbox;
+mod peers;
+mod probes;
+mod quotas;
+mod read_pace;
+mod relay;
+mod room;
+mod timing;
+mod view;
+mod writers;
+
+use runnel_proto::{Error, NodeId};
+
+pub use clients::{Clients, Connection, ReadKind, Turn, Verifying};
+#[cfg(test)]
+pub use fixture::Fixture;
+pub use jobs::{CopyRequest, Fetch, Jobs, Purpose};
+pub use lane::Lane;
+pub use local::Local;
+pub use outbox::{NodeEvent, Outbox};
+pub use peers::{Peer, Peers};
+pub use probes::RELAY_PATIENCE;
+pub use quotas::Quotas;
+pub use read_pace::{Deadline, ReadPace};
+pub use relay::Relay;
+pub use room::DiskRoom;
+pub use timing::{Extremes, SyncTimes};
+pub use view::{Load, NodeView, Splits};
+pub use writers::{Bulk, Stock, Writers};
+
+use runnel_cluster::peer::Kind;
+use runnel_model::config::Instant;
+use runnel_model::ids::ConnectionId;
+
+/// What a shard is lent for one call that may have effects.
+pub struct Context<'a> {
+    pub now: Instant,
+    pub view: &'a NodeView,
+    pub local: &'a mut Local,
+    pub quotas: &'a mut Quotas,
+    pub out: &'a mut Outbox,
+}
+
+/// What a shard is lent for one call that has no effect outside the shard.
+#[derive(Clone, Copy)]
+pub struct ReadContext<'a> {
+    pub now: Instant,
+    pub view: &'a NodeView,
+    pub local: &'a Local,
+    pub quotas: &'a Quotas,
+    pub out: &'a Outbox,
+}
+
+impl Context<'_> {
+    #[inline]
+    pub fn read(&self) -> ReadContext<'_> {
+        let Context { now, view, local, quotas, out } = self;
+        ReadContext { now: *now, view, local, quotas, out }
+    }
+
+    /// Lends the context on, to a value that keeps it for a while.
+    #[inline]
+    pub fn reborrow(&mut self) -> Context<'_> {
+        let Context { now, view, local, quotas, out } = self;
+        Context { now: *now, view, local, quotas, out }
+    }
+
+    /// Sends to another node.
+    #[inline]
+    pub fn send(&mut self, to: NodeId, kind: Kind) {
+        self.out.send(to, self.view.peers.mark, kind);
+    }
+
+    /// Counts against a connection's questions.
+    pub fn charge(&mut self, id: ConnectionId, cost: u32) -> Result<(), Error> {
+        self.local.clients.charge(id, cost, self.view.config.per_connection.questions, self.now)
+    }
+}
+
+impl ReadContext<'_> {
+    /// Whether a shard of this node has given a peer up as a silent leader since that peer's last heartbeat.
+    pub fn suspects(&self, node: NodeId) -> bool {
+        self.view.peers.all.get(&node).is_some_and(|peer| peer.is_suspected)
+            || self.out.has(&NodeEvent::LeaderSuspected(node))
+    }
+}

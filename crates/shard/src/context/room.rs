@@ -1,0 +1,278 @@
+//! How much of the node's disk each kind of writing may use.
+//!
+//! ```text
+//! free room   1.5 thresholds, or 1 and a tenth of the disk   replicas that move here stop
+//!     |       1.25 thresholds                                transfers stop, so that they fill no disk
+//!     |       the threshold                                  the disk is nearly full
+//!     |       the reserve, and room for a merge              followers pause if their shards can do without them
+//!     v       a quarter of the reserve, and room for a merge only deletes are still written
+//! ```
+//!
+//! One rule covers every write: **room counts as used from the moment when it is promised.** A call takes a little of
+//! the log at once, and perhaps far more of the index at the next checkpoint. That part is the node's *debt*, and no
+//! floor counts it as free. So each checkpoint fits, and so does the merge after it, and nothing but deletes can reach
+//! the last floor. A node can therefore always start, apply a delete, and reclaim what was deleted.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use runnel_model::config::{BEAT, Instant};
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::Room;
+use runnel_proto::ShardId;
+
+/// Every checkpoint lists all of a shard's sessions, at up to three bytes each, and a merge comes after two dozen.
+const LISTED_SESSION_BYTES: u64 = 3 * 24;
+
+/// A node's leaders may log topics at a pace that would use up its free room in this time. Its followers take twice
+/// as much from other nodes, and the room comes back a second or two later.
+const TOPICS_PACE: Duration = Duration::from_secs(8);
+/// They may get this far ahead of that pace, so that none waits on a disk with room.
+const TOPICS_BURST: Duration = Duration::from_secs(1);
+/// They wait until so many times the topics' size is free. A follower needs 16 times, and an entry that it cannot take
+/// would hold up the deletes behind it.
+const TOPICS_MARGIN: u64 = 24;
+/// A leader that waits for its turn asks at least once a heartbeat. One that has not for this long no longer leads.
+const TOPICS_PLACE_LIFETIME: Duration = BEAT.saturating_mul(3);
+
+/// The store's last report of its room, less what has been written since.
+pub struct DiskRoom {
+    room: Room,
+    /// The broker's total of work that `room` accounts for.
+    work: u64,
+    /// What the calls that have been accepted will add to the index, unless a checkpoint has taken them.
+    unsaved_bytes: u64,
+    /// What the checkpoints that `room` does not account for add to the index, each with its number.
+    checkpoints: Vec<(u64, u64)>,
+    /// The most that has been reported free since the last checkpoint began.
+    most_free_bytes: u64,
+    /// The entries that stuck replicas have not applied. Checkpoints write them again, or no later log could go.
+    pub stuck_bytes: u64,
+    /// How many sessions the node's replicas have.
+    pub sessions: u64,
+    /// What the transfers under way have yet to receive.
+    pub expected_bytes: u64,
+    /// Some shard would stop accepting sends if this disk became nearly full, so no transfer may make it so.
+    pub is_relied_on: bool,
+    /// When the topics that the node's leaders have logged would all have been written at [`TOPICS_PACE`].
+    topics_paced_until: Instant,
+    /// The leaders that wait to log topics, each with the version in its log and the time at which it last asked.
+    waiting_for_topics: BTreeMap<ShardId, (u64, Instant)>,
+}
+
+impl Default for DiskRoom {
+    fn default() -> DiskRoom {
+        let room = Room { free_bytes: u64::MAX, ..Room::default() };
+        DiskRoom {
+            room,
+            work: 0,
+            unsaved_bytes: 0,
+            checkpoints: Vec::new(),
+            most_free_bytes: 0,
+            stuck_bytes: 0,
+            sessions: 0,
+            expected_bytes: 0,
+            is_relied_on: false,
+            topics_paced_until: Instant::ZERO,
+            waiting_for_topics: BTreeMap::new(),
+        }
+    }
+}
+
+impl DiskRoom {
+    /// Takes a report that accounts for the broker's `work` so far.
+    pub fn reported(&mut self, room: Room, work: u64) {
+        self.checkpoints.retain(|&(number, _)| number > room.checkpoints);
+        self.most_free_bytes = self.most_free_bytes.max(room.free_bytes);
+        (self.room, self.work) = (room, work);
+    }
+
+    /// Takes the sum of what all replicas have yet to hand to a checkpoint.
+    pub fn set_unsaved(&mut self, bytes: u64) {
+        self.unsaved_bytes = bytes;
+    }
+
+    /// Counts what a call that has just been accepted will add to the index.
+    #[inline]
+    pub fn promise(&mut self, bytes: u64) {
+        self.unsaved_bytes += bytes;
+    }
+
+    /// Keeps counting unsaved changes that the checkpoint `number` has taken, until a report accounts for them.
+    pub fn saving(&mut self, number: u64, bytes: u64) {
+        self.unsaved_bytes = self.unsaved_bytes.saturating_sub(bytes);
+        match self.checkpoints.last_mut() {
+            Some((last, total)) if *last == number => *total += bytes,
+            _ => self.checkpoints.push((number, bytes)),
+        }
+    }
+
+    /// What checkpoints are bound to add to the index.
+    #[inline]
+    fn debt(&self) -> u64 {
+        self.unsaved_bytes + self.checkpoints.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
+    /// What the index will need for a merge once the debt is paid.
+    #[inline]
+    fn merge_bytes(&self) -> u64 {
+        self.room.merge_bytes + self.debt()
+    }
+
+    /// Whether the disk will be nearly full once the debt is paid. The margin lets the store, whose judgement does
+    /// not flap, find the same by then.
+    pub fn is_bound_to_fill(&self) -> bool {
+        let threshold = self.room.threshold_bytes + self.debt();
+        self.above(threshold.saturating_sub(self.room.reserve_bytes / 2)) == 0
+    }
+
+    /// Whether a checkpoint should begin now. The debt is an upper bound, so paying it early keeps calls from being
+    /// refused for room that they will not take.
+    pub fn is_debt_large(&self) -> bool {
+        self.unsaved_bytes > self.room.free_bytes.max(self.room.reserve_bytes) / 8
+    }
+
+    /// Whether a checkpoint should begin now, because a third of the last room has gone since the last one began. No
+    /// ration covers the node's own notes, and only a checkpoint lets them be reclaimed.
+    pub fn is_running_out(&self) -> bool {
+        self.headroom() == 0 && self.room.free_bytes < self.most_free_bytes / 3 * 2
+    }
+
+    pub fn checkpoint_began(&mut self) {
+        self.most_free_bytes = 0;
+    }
+
+    /// Counts the work since the last call against the room, so that writers slow down even if reports are late.
+    pub fn count_work(&mut self, work: u64) {
+        let new = work.saturating_sub(std::mem::replace(&mut self.work, work));
+        self.count_bytes(new);
+    }
+
+    pub fn count_bytes(&mut self, bytes: u64) {
+        self.room.free_bytes = self.room.free_bytes.saturating_sub(bytes);
+        self.room.segment_bytes += bytes;
+    }
+
+    /// Whether the leader of a shard whose log has the topics of `version` may log all topics now. Measuring their
+    /// `bytes` is slow, so after they have not fitted, nobody may for a heartbeat.
+    ///
+    /// The shards with the oldest topics go first. Otherwise those that ask first would take every turn while changes
+    /// keep coming, and none would be confirmed.
+    pub fn allows_topics(
+        &mut self,
+        shard: ShardId,
+        version: u64,
+        bytes: impl FnOnce() -> u64,
+        now: Instant,
+    ) -> bool {
+        self.waiting_for_topics.insert(shard, (version, now));
+        let goes_first =
+            |&(other, asked_at): &(u64, Instant)| other < version && now <= asked_at + TOPICS_PLACE_LIFETIME;
+        let is_due = self.topics_paced_until <= now + TOPICS_BURST
+            && !self.waiting_for_topics.values().any(goes_first);
+        let fits = is_due && bytes() * TOPICS_MARGIN <= self.room.free_bytes.saturating_sub(self.debt());
+        if is_due && !fits {
+            self.topics_paced_until = now + TOPICS_BURST + BEAT;
+        }
+        fits
+    }
+
+    /// Counts the topics that a leader logs. However many do, the next waits for at most [`TOPICS_PACE`].
+    pub fn count_topics(&mut self, shard: ShardId, bytes: u64, now: Instant) {
+        self.waiting_for_topics.remove(&shard);
+        let free = self.room.free_bytes.saturating_sub(self.debt()).max(bytes).max(1);
+        let until = self.topics_paced_until.max(now) + TOPICS_PACE.mul_f64(bytes as f64 / free as f64);
+        self.topics_paced_until = until.min(now + TOPICS_PACE);
+    }
+
+    /// About how much room a space takes.
+    pub fn size_of(&self, space: SpaceId) -> u64 {
+        let at = self.room.spaces.binary_search_by_key(&space, |&(space, _)| space);
+        at.map_or(0, |at| self.room.spaces[at].1)
+    }
+
+    #[inline]
+    fn above(&self, floor: u64) -> u64 {
+        self.room.free_bytes.saturating_sub(floor.saturating_add(self.debt() + self.stuck_bytes))
+    }
+
+    /// What is free once the debt is paid, or `None` before the store's first report.
+    pub fn free_bytes(&self) -> Option<u64> {
+        (self.room.free_bytes < u64::MAX / 2).then(|| self.above(0))
+    }
+
+    /// All the room that the log has or could have.
+    fn capacity(&self) -> u64 {
+        self.room.free_bytes.saturating_add(self.room.segment_bytes)
+    }
+
+    fn transfer_floor(&self) -> u64 {
+        self.room.threshold_bytes.saturating_add(self.room.threshold_bytes / 4)
+    }
+
+    /// The room for replicas that move here. It leaves some for the node's shards to grow in.
+    pub fn for_moves(&self) -> u64 {
+        let for_growth = (self.room.threshold_bytes / 2).max(self.capacity() / 10);
+        self.above(self.room.threshold_bytes.saturating_add(for_growth))
+    }
+
+    /// How much one token's subject may have stored lately, or `None` while the disk holds less than that in all.
+    ///
+    /// It is eight times the room that is left, so whoever has stored most is refused first. The last half of a
+    /// threshold does not count, and is kept for subjects that have stored less than an eighth of it.
+    pub fn subject_share(&self) -> Option<u64> {
+        let left = self.above(self.room.threshold_bytes);
+        let share = left.saturating_sub(self.room.threshold_bytes / 2).saturating_mul(8).max(left / 8);
+        let stored = self.room.segment_bytes.max(self.room.spaces.iter().map(|(_, bytes)| bytes).sum());
+        (share < stored).then_some(share)
+    }
+
+    /// The room that can be used without coming close to a nearly full disk.
+    pub fn above_threshold(&self) -> u64 {
+        self.above(self.transfer_floor())
+    }
+
+    /// The room that can be used without touching the reserve, or the room for a merge.
+    pub fn above_reserve(&self) -> u64 {
+        self.above(self.room.reserve_bytes + self.merge_bytes())
+    }
+
+    /// The room from which calls are rationed. It spares enough for a merge, and for deletes and their checkpoints.
+    #[inline]
+    pub fn headroom(&self) -> u64 {
+        self.above(self.room.reserve_bytes / 4 + self.merge_bytes() + self.sessions * LISTED_SESSION_BYTES)
+    }
+
+    /// The room for deletes, new sessions and reads, even without headroom. It spares enough to end a segment of the log.
+    pub fn last_room(&self) -> u64 {
+        self.above(self.room.reserve_bytes / 16)
+    }
+
+    /// The room for writing stuck replicas' entries again. It comes back as soon as their old places are reclaimed.
+    pub fn for_carrying(&self) -> u64 {
+        let free = self.room.free_bytes.saturating_sub(self.debt());
+        free.saturating_sub(self.room.reserve_bytes / 8).max(free / 16)
+    }
+
+    /// Whether the log's unfinished segment, which may be all garbage, is too large a part of the headroom.
+    pub fn is_headroom_small(&self) -> bool {
+        self.headroom() < self.room.reserve_bytes / 2
+    }
+
+    /// The room for entries without which their shard cannot commit or delete. There is some while any is free.
+    pub fn for_needed_entries(&self) -> u64 {
+        // A stuck replica's entries do not count here, because it may take one more entry to have them applied.
+        let least = self.room.free_bytes.saturating_sub(self.debt()) / 16;
+        self.above(self.room.reserve_bytes / 2).max(least)
+    }
+
+    /// Whether a nearly full disk would still have its reserve, and room for a merge, if its segments held only `bytes`.
+    pub fn could_barely_hold(&self, bytes: u64) -> bool {
+        bytes.saturating_add(self.room.reserve_bytes + self.merge_bytes()) < self.capacity()
+    }
+
+    /// Whether the disk would have room to spare if its segments held only `bytes`.
+    pub fn could_hold(&self, bytes: u64) -> bool {
+        bytes.saturating_add(self.transfer_floor()) <= self.capacity()
+    }
+}

@@ -1,0 +1,650 @@
+//! A call's way in: it is checked, then becomes a command in the log, a query behind the log, or both.
+
+use std::hash::BuildHasher;
+
+use bytes::Bytes;
+use prost::Message;
+use runnel_cluster::control;
+use runnel_model::channel::Key;
+use runnel_model::command::{Action, Change, Command, EVERY_GROUP, Origin};
+use runnel_model::fingerprint::Fingerprint;
+use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
+use runnel_model::message::Stored;
+use runnel_model::storage::unread_key_bytes;
+use runnel_proto::limits::{self, MAX_AWAITED, MAX_HEADERS};
+use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, Topic, call, suspend};
+use runnel_proto::{Code, Error, ShardId, Token, name};
+
+use super::Leading;
+use super::asker::Asker;
+use super::budget::too_many_outcomes;
+use super::intake::Leave;
+use super::pages::{PageCall, PageKind};
+use super::pools::Scope;
+use super::queries::{Condition, Query, Wanted};
+use super::ration::{Caller, Need};
+use super::sessions::Bindings;
+use crate::context::Deadline;
+use crate::context::Load;
+use crate::state::{OUTCOME_BYTES, Recollection, Usage};
+
+/// How many messages a loan is for, unless its member says otherwise.
+const DEFAULT_TURN: u64 = 64;
+/// Without headroom, a call may leave its session with at most this many outcomes. A checkpoint writes them all.
+const OUTCOMES_WITHOUT_HEADROOM: usize = 64;
+
+/// What a call names, once it has been checked.
+#[derive(Clone, Copy)]
+pub(super) struct Target<'a> {
+    pub key: Key<'a>,
+    pub group: GroupId,
+}
+
+impl Leading<'_> {
+    /// A call on a connection for which the shard is not open is dropped: the client has been told,
+    /// and will send it again in its order.
+    pub fn call(&mut self, connection: ConnectionId, call: &Call) {
+        let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
+        let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
+        binding.received = binding.received.max(call.number);
+        if self.must_put_off_calls() || !self.leader.put_off.is_empty() {
+            return self.put_off(connection, generation, call);
+        }
+        let deadline = Deadline::new(self.cx.now, call.timeout);
+        let asker = Asker { connection, session, generation, number: call.number, deadline };
+        if call.number == 0 || call.awaited > MAX_AWAITED {
+            return self.refuse(
+                connection,
+                call.number,
+                Error::new(Code::BadRequest, "`number` or `awaited` is out of range"),
+            );
+        }
+        self.propose_topics_for(call);
+        // A new leader can get calls before its first tick, and the log must refuse what the leader does.
+        if self.leader.announced {
+            self.propose_disk_full();
+        }
+        let result = match &call.kind {
+            Some(kind) if is_retry && changes_something(kind) => {
+                self.repeat(asker, call, kind);
+                Ok(())
+            }
+            Some(kind) => self.permit(asker, call, kind).and_then(|()| self.admit(asker, call, kind)),
+            None => Err(Error::new(Code::BadRequest, "this node does not know that kind of call")),
+        };
+        if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
+            call.kind.as_ref().filter(|_| !is_retry)
+        {
+            self.leader.pools.answered((connection, loan.member));
+        }
+        if let Err(error) = result.or_else(|error| self.defer_doubtful_refusal(asker, call, error)) {
+            self.refuse(connection, call.number, error);
+        }
+    }
+
+    /// A leader without its lease may have been deposed, and have missed a change of topics that has been answered.
+    /// A refusal that rests on the topics then waits for a new entry. Any other is given back, to be told at once.
+    #[cold]
+    fn defer_doubtful_refusal(&mut self, asker: Asker, call: &Call, error: Error) -> Result<(), Error> {
+        let rests_on_topics = match error.code() {
+            Code::UnknownTopic | Code::UnknownGroup | Code::MessageTooLarge => true,
+            // An append's ttl is checked against its topic's idle.
+            Code::BadRequest => matches!(call.kind, Some(call::Kind::Append(_))),
+            _ => false,
+        };
+        if !rests_on_topics || self.has_lease() {
+            return Err(error);
+        }
+        self.check_room_to_wait(asker.connection)?;
+        self.check_load(asker, call)?;
+        self.leader.batches.hurry(self.cx.now);
+        self.wait(Query::Refusal(asker, error));
+        Ok(())
+    }
+
+    #[inline]
+    fn must_put_off_calls(&self) -> bool {
+        // After a pause the log's time is behind, and whatever was counted from it would end early.
+        !self.cx.view.clock.is_settled(self.cx.now) || self.leader.ration.makes_calls_wait()
+    }
+
+    fn put_off(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
+        let bytes = call.encoded_len() + size_of::<Call>();
+        self.leader.put_off_bytes += bytes as u64;
+        if self.leader.put_off_bytes > self.cx.view.config.backlog_bytes {
+            self.leader.put_off_bytes -= bytes as u64;
+            let why = Error::new(Code::Unavailable, "too many calls are waiting for this shard's leader");
+            self.unbind(connection);
+            return self.cx.local.clients.dismiss(connection, why);
+        }
+        self.spare_while_put_off(connection, call);
+        self.leader.put_off.push((connection, generation, call.clone()));
+    }
+
+    /// Takes the calls that have been put off, unless their clients have opened the shard again.
+    pub(super) fn take_put_off(&mut self) {
+        if !self.must_put_off_calls() {
+            self.leader.put_off_bytes = 0;
+            // A holder's return must count before any borrow that was put off ahead of it.
+            for (connection, _, call) in &self.leader.put_off {
+                if let Some((session, binding)) = self.leader.bindings.of(*connection)
+                    && (matches!(call.kind, Some(call::Kind::Reattach(_))) || call.number <= binding.proposed)
+                {
+                    self.leader.bindings.note_seen(session, self.cx.now);
+                }
+            }
+            for (connection, generation, call) in std::mem::take(&mut self.leader.put_off) {
+                if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
+                    self.call(connection, &call);
+                }
+            }
+            if self.leader.put_off.is_empty() {
+                self.leader.holds.loans.forget_put_off();
+            }
+        }
+    }
+
+    #[inline]
+    fn permit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+        if let Err(error) = self.check_rights(asker.connection, call, kind)
+            && !self.lets_go(asker, call, kind)
+        {
+            self.cx.local.clients.forbidden += 1;
+            return Err(error);
+        }
+        self.check_room(asker.connection, kind)
+    }
+
+    /// Whether it detaches a hold from the days of a wider access token, which pools would otherwise wait for.
+    /// No other detach gets by, since its refusal would tell whether the channel has a holder.
+    fn lets_go(&self, asker: Asker, call: &Call, kind: &call::Kind) -> bool {
+        let is_its_own = |target: Target| {
+            let slot = self.state.table.peek(target.key).filter(|&slot| self.state.table.is_loaded(slot));
+            slot.is_some_and(|slot| {
+                self.state.record(slot).held(target.group, Token(call.token), asker.session).is_ok()
+            })
+        };
+        matches!(kind, call::Kind::Detach(_)) && self.target(call, kind).is_ok_and(is_its_own)
+    }
+
+    fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+        let token = Token(call.token);
+        if token != Token(0) {
+            self.recall_if_late(asker.connection, call)?;
+        }
+        let reason;
+        let change = match kind {
+            call::Kind::Send(send) => return self.send(asker, call, send),
+            call::Kind::Append(append) => return self.append(asker, call, append),
+            call::Kind::Commit(position) => Change::Commit(*position),
+            call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
+            call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
+                Change::Borrow { turn: if loan.turn == 0 { DEFAULT_TURN } else { loan.turn.into() } }
+            }
+            call::Kind::Lease(span) => Change::Lease {
+                span: if *span == 0 { limits::DEFAULT_LEASE } else { limits::MAX_LEASE.min(*span) },
+                condition: call.lease_condition.as_deref().copied().unwrap_or_default(),
+            },
+            call::Kind::Detach(_) => Change::Detach { untaken: call.untaken },
+            call::Kind::Suspend(suspend) => self.suspension(suspend, token)?,
+            call::Kind::Resume(_) => Change::Resume,
+            call::Kind::Fail(fail) => {
+                reason = String::from_utf8_lossy(&fail.reason);
+                Change::Fail {
+                    reason: limits::kept_reason(&reason),
+                    round: fail.round.filter(|&it| it < u64::MAX),
+                }
+            }
+            call::Kind::Skip(message) => Change::Skip(*message),
+            call::Kind::Delete(delete) => Change::Delete { force: delete.force },
+            call::Kind::Release(_) => return self.log(asker, call, Action::Release),
+            call::Kind::Admin(admin) => {
+                self.check_control()?;
+                control::check(&self.cx.view.cluster, admin)?;
+                if self.leader.ration.is_disk_full() && control::adds_state(admin) {
+                    return self.shed(Code::DiskFull);
+                }
+                self.check_room_for_eras(admin)?;
+                let for_topics = self.check_room_for_topics(admin)?;
+                self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
+                if let Some((bytes, last)) = for_topics {
+                    self.leader.topics_ration.charge(bytes, last, self.cx.now);
+                }
+                self.await_outcome(asker, call, Condition::of_admin(admin, &self.cx.view.cluster), None);
+                return Ok(());
+            }
+            _ => return self.ask(asker, call, kind),
+        };
+        let target = self.target(call, kind)?;
+        let is_loan = matches!(change, Change::Borrow { .. });
+        if is_loan && (self.has_holder(target) || self.expects_holder(target.key, target.group, token)) {
+            return Err(Code::NotAvailable.into());
+        }
+        self.log(asker, call, Action::Change(target.key, target.group, token, change))?;
+        if is_loan {
+            self.leader.pools.take(target.key, target.group);
+        }
+        if matches!(change, Change::Commit(_)) {
+            self.renew_for_commit(asker, target.key, target.group, token);
+        } else if change.stops_deliveries() {
+            let wanted = attaches(kind).then(|| self.want(target, kind));
+            self.await_outcome(asker, call, Condition::Fence, wanted);
+        }
+        Ok(())
+    }
+
+    /// The log knows tokens, but not whether the holder that was absent has come back since the offer.
+    fn has_holder(&self, target: Target) -> bool {
+        let slot = self.state.table.peek(target.key);
+        slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, target.group).is_some())
+    }
+
+    fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change<'static>, Error> {
+        let (end, is_time) = match suspend.end {
+            Some(suspend::End::Until(time)) => (time, true),
+            Some(suspend::End::Duration(duration)) => {
+                // Counted from the latest that it can be now, and not from the log's time.
+                let doubt = self.cx.view.clock.latest(self.cx.now).saturating_sub(self.time());
+                (duration.saturating_add(doubt), false)
+            }
+            None => return Err(Error::new(Code::BadRequest, "a suspension needs a time or a duration")),
+        };
+        match suspend.commit {
+            Some(_) if token == Token(0) => Err(Error::new(Code::BadRequest, "only a holder can commit")),
+            Some(position) => Ok(Change::CommitAndSuspend { position, end, is_time }),
+            None if is_time => Ok(Change::SuspendUntil(end)),
+            None => Ok(Change::SuspendFor(end)),
+        }
+    }
+
+    fn send(&mut self, asker: Asker, call: &Call, send: &Send) -> Result<(), Error> {
+        let topic = self.topic_of_channel(call)?;
+        let (id, limit, bytes) =
+            (TopicId(topic.id), topic.max_message_bytes, limits::message_bytes(&send.body, &send.headers));
+        if bytes > limit as usize || send.headers.len() > MAX_HEADERS {
+            let headers = send.headers.len();
+            let message = format!(
+                "the topic takes messages of up to {limit} bytes and {MAX_HEADERS} headers, and this one has {bytes} and {headers}"
+            );
+            return Err(Error::new(Code::MessageTooLarge, message));
+        }
+        self.check_intake()?;
+        let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
+        Stored::encode(&mut message, id, &call.channel, self.time(), send);
+        self.log(asker, call, Action::Send(&message))
+    }
+
+    /// Whether the shard takes more messages now.
+    #[inline]
+    pub(super) fn check_intake(&mut self) -> Result<(), Error> {
+        if self.leader.ration.is_disk_full() {
+            return self.shed(Code::DiskFull);
+        }
+        if self.leader.is_overloaded(self.state, self.cx.read()) {
+            self.leader.evidence.send_shed(self.cx.now);
+            return self.shed(Code::Overloaded);
+        }
+        Ok(())
+    }
+
+    /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
+    #[inline]
+    fn check_load(&mut self, asker: Asker, call: &Call) -> Result<(), Error> {
+        use call::Kind::{Admin, Delete, Describe, Extend, Follow, Inspect, Join, List, Read, Release};
+        let (need, writes_record) = match &call.kind {
+            Some(Delete(_)) => (Need::MakesRoom, true),
+            Some(Admin(_)) => (Need::MakesRoom, false),
+            Some(Describe(_) | Extend(_) | Inspect(_) | Join(_) | List(_) | Read(_) | Release(_)) => {
+                (Need::Reads, false)
+            }
+            // A reader's follow writes only to renew a ttl, and does not try that without headroom.
+            Some(Follow(follow)) if call.token == 0 && (follow.goes_on || self.lacks_headroom()) => {
+                (Need::Reads, false)
+            }
+            _ => (Need::TakesRoom, true),
+        };
+        if need == Need::TakesRoom {
+            if self.lacks_headroom() {
+                return Err(self.refuse_without_headroom());
+            }
+            // The call may give its session a hold, which must not end early.
+            self.leader.bindings.latecomers.clear();
+        }
+        let topic = if writes_record { self.topic_named(&call.topic) } else { None };
+        let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
+        if self.is_log_overloaded() {
+            return self.shed(Code::Overloaded);
+        }
+        if self.leader.ration.is_in_force() {
+            self.draw_ration(asker, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
+        }
+        self.promise(for_index);
+        Ok(())
+    }
+
+    /// Charges a call for the log, and for all that the next checkpoint must write because of it: its session, and the
+    /// record and the unread keys of its channel in `topic`.
+    #[cold]
+    fn draw_ration(
+        &mut self,
+        asker: Asker,
+        call: &Call,
+        need: Need,
+        topic: Option<TopicId>,
+        for_unread_keys: u64,
+    ) -> Result<(), Error> {
+        let (binding, sessions) = (&self.leader.bindings.by_session[&asker.session], &self.state.sessions);
+        let what = (&call.topic, &call.channel, &call.group, call.kind.as_ref().map(std::mem::discriminant));
+        let hash = foldhash::fast::FixedState::default().hash_one(what);
+        let caller = Caller {
+            connection: asker.connection,
+            subject: binding.subject,
+            call: Some(hash),
+            makes_room: false,
+        };
+        let oldest_awaited = call.number.saturating_sub(call.awaited.into());
+        let outcomes = match call.kind.as_ref().is_some_and(changes_something) {
+            true => sessions.outcomes_from(asker.session, oldest_awaited) + binding.unapplied,
+            false => 0,
+        };
+        if outcomes >= OUTCOMES_WITHOUT_HEADROOM && self.lacks_headroom() {
+            return Err(self.refuse_without_headroom());
+        }
+        let is_saved = binding.unapplied == 0 && !sessions.is_dirty(asker.session);
+        let for_session = if is_saved { outcomes as u64 * OUTCOME_BYTES } else { 0 };
+        let for_record = topic.map_or(0, |topic| self.record_bytes(Key { topic, name: &call.channel }));
+        let bytes = call.encoded_len() as u64 + for_session + for_record + for_unread_keys;
+        if self.leader.ration.admit(caller, need, bytes) { Ok(()) } else { self.shed(Code::Overloaded) }
+    }
+
+    /// The size of a channel's record, if that is in memory. Any other becomes a debt when it is written.
+    fn record_bytes(&self, key: Key) -> u64 {
+        let slot = self.state.table.peek(key).filter(|&slot| self.state.table.is_loaded(slot));
+        slot.map_or(0, |slot| self.state.table.get(slot).1.len() as u64)
+    }
+
+    /// Whether the leader may log one more command of its own that writes a record. If not, that must wait.
+    pub(super) fn has_room_for_upkeep(&self) -> bool {
+        !self.lacks_headroom() && self.leader.ration.allows_upkeep()
+    }
+
+    /// Counts a command of the leader's own against the room. Take `bytes` from [`Leading::upkeep_bytes`].
+    pub(super) fn charge_upkeep(&mut self, bytes: u64) {
+        self.leader.ration.charge_upkeep(bytes);
+        self.promise(bytes);
+    }
+
+    /// What a checkpoint must write if a channel's record changes.
+    pub(super) fn upkeep_bytes(&self, key: Key) -> u64 {
+        self.record_bytes(key) + unread_key_bytes(key.name, self.state.summary.group_count(key.topic))
+    }
+
+    /// Whether the disks have room only for deletes.
+    #[inline]
+    pub(super) fn lacks_headroom(&self) -> bool {
+        // The ration follows the room only by the heartbeat, and far more than the room can be accepted in one.
+        self.leader.ration.is_for_deletes() || self.cx.quotas.room.headroom() == 0
+    }
+
+    pub(super) fn refuse_without_headroom(&mut self) -> Error {
+        self.cx.local.counters.shed += 1;
+        let why = "the disks have room only for deletes; if this lasts, delete channels or topics, or grow the disks";
+        Error::new(Code::Overloaded, why)
+    }
+
+    /// Counts what a command that is about to be logged can add to the index against the node's room.
+    #[inline]
+    pub(super) fn promise(&mut self, bytes: u64) {
+        self.leader.promised.0 += bytes;
+        self.cx.quotas.room.promise(bytes);
+    }
+
+    /// Whether the node is too far behind to add any call or session to this shard's log.
+    ///
+    /// The control group is refused only if its own backlog is large too. An operator needs it most when messages
+    /// overload a node, for example to drain that node or to limit a topic.
+    #[inline]
+    pub(super) fn is_log_overloaded(&self) -> bool {
+        self.cx.view.load == Load::Extreme
+            && (self.leader.shard != ShardId::CONTROL
+                || self.leader.has_large_backlog(self.state, self.cx.read()))
+    }
+
+    pub(super) fn shed(&mut self, code: Code) -> Result<(), Error> {
+        self.cx.local.counters.shed += 1;
+        Err(code.into())
+    }
+
+    #[inline]
+    pub(super) fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
+        self.check_load(asker, call)?;
+        let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
+        let previous = if has_messages { call.previous } else { 0 };
+        // The previous send is not in the log, so this one would be written only to be refused when it is applied.
+        if previous != 0 && previous > self.leader.bindings.by_session[&asker.session].proposed {
+            return Err(Code::EarlierSendRefused.into());
+        }
+        let leave = self.take_share(asker.connection, call, action)?;
+        self.reserve_outcome(asker.session, call)?;
+        let now = self.cx.now;
+        let due = match action {
+            Action::Change(.., Change::Commit(_) | Change::Detach { .. }) | Action::Release
+                if self.cx.view.is_busy =>
+            {
+                now + self.cx.view.config.commit_delay
+            }
+            _ => now,
+        };
+        self.leader.bindings.by_session.get_mut(&asker.session).expect("it is bound").proposed = asker.number;
+        let Asker { session, number, .. } = asker;
+        let origin =
+            Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
+        match leave {
+            Leave::ToStore => self.leader.batches.push(Command::Call(origin, action), due),
+            Leave::ToStoreNothingNew => self.push_as_if_full(origin, action, due),
+        }
+        if has_messages {
+            let time = self.time();
+            self.leader.batches.note_doubt(self.cx.view.clock.doubt(time, now));
+        }
+        self.leader.active_at = now;
+        Ok(())
+    }
+
+    /// Counts a call's outcome against its subject's budget, until the call is applied. A call that takes the place
+    /// of outcomes that its own session no longer needs is always admitted, so no session is ever stuck.
+    #[inline]
+    fn reserve_outcome(&mut self, session: SessionId, call: &Call) -> Result<(), Error> {
+        let (Bindings { by_session, budget, .. }, sessions) =
+            (&mut self.leader.bindings, &self.state.sessions);
+        let binding = by_session.get_mut(&session).expect("it is bound");
+        let oldest_awaited = call.number.saturating_sub(call.awaited.into());
+        if !budget.admits_outcome(sessions.ledger(), binding.subject)
+            && binding.unapplied >= sessions.room_in(session, oldest_awaited)
+        {
+            self.cx.local.counters.shed += 1;
+            return Err(too_many_outcomes());
+        }
+        binding.unapplied += 1;
+        budget.proposed.add(binding.subject, Usage::OUTCOME);
+        Ok(())
+    }
+
+    /// A retry writes nothing. It is answered from its session, once all before it has been applied.
+    fn repeat(&mut self, asker: Asker, call: &Call, kind: &call::Kind) {
+        // A client never sends a call that it has given up, so another copy of the client gave this one up.
+        let known = self.state.sessions.recall(asker.session, asker.number, Fingerprint::of(call));
+        if matches!(known, Recollection::OtherCall | Recollection::GivenUp) {
+            return self.dismiss_copy(asker.connection);
+        }
+        self.cx.local.counters.repeats += 1;
+        let condition = match kind {
+            _ if attaches(kind) => Condition::Fence,
+            call::Kind::Suspend(_) | call::Kind::Fail(_) | call::Kind::Skip(_) | call::Kind::Delete(_) => {
+                Condition::Fence
+            }
+            call::Kind::Admin(admin) => Condition::of_admin(admin, &self.cx.view.cluster),
+            _ => Condition::None,
+        };
+        let is_forbidden = attaches(kind) && self.check_rights(asker.connection, call, kind).is_err();
+        let target = self.target(call, kind).ok().filter(|_| attaches(kind));
+        let wanted = target.map(|target| Wanted { is_forbidden, ..self.want(target, kind) });
+        self.await_outcome(asker, call, condition, wanted);
+    }
+
+    fn await_outcome(&mut self, asker: Asker, call: &Call, condition: Condition, wanted: Option<Wanted>) {
+        self.wait(Query::Outcome { asker, fingerprint: Fingerprint::of(call), condition, wanted });
+    }
+
+    fn want(&mut self, target: Target, kind: &call::Kind) -> Wanted {
+        let (window, deadline) = match kind {
+            call::Kind::Attach(attach) => (attach.window, attach.loan.map(|loan| loan.deadline)),
+            call::Kind::Reattach(reattach) => (reattach.window, Some(reattach.deadline)),
+            call::Kind::Extend(deadline) => (0, Some(*deadline)),
+            call::Kind::Lease(_) => (0, None),
+            _ => unreachable!("the call is about a hold"),
+        };
+        let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };
+        let is_lease = matches!(kind, call::Kind::Lease(_));
+        let slot = self.state.table.pin(target.key);
+        Wanted { slot, group: target.group, window, deadline, is_lease, is_forbidden: false }
+    }
+
+    fn ask_to_join(
+        &mut self,
+        asker: Asker,
+        call: &Call,
+        &Join { member, ref prefix, room, keeps_alive }: &Join,
+    ) -> Result<(), Error> {
+        if prefix.len() > limits::MAX_NAME_BYTES {
+            return Err(Code::BadName.into());
+        }
+        if self.leader.shard == ShardId::CONTROL {
+            return Err(Error::new(Code::WrongShard, "shard 0 has no channels"));
+        }
+        let topic = self.topic(call)?;
+        let group = GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id);
+        let scope = Scope { topic: TopicId(topic.id), group, prefix: Bytes::copy_from_slice(prefix) };
+        // A new pool waits for the log, which may not have brought its group yet.
+        if self.leader.pools.has(&scope) {
+            self.join(asker, scope, member, room, keeps_alive);
+        } else {
+            self.cx.charge(asker.connection, 1)?;
+            self.wait(Query::Join { asker, scope, member, room, keeps_alive });
+        }
+        Ok(())
+    }
+
+    /// The calls that change nothing.
+    fn ask(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+        if let call::Kind::Reattach(reattach) = kind {
+            let target =
+                self.target(call, kind).map_err(|error| Error::new(Code::HoldLost, error.message))?;
+            let (wanted, taken) = (self.want(target, kind), reattach.taken.unwrap_or_default());
+            let query =
+                Query::Reattach { asker, wanted, token: Token(call.token), round: reattach.round, taken };
+            self.leader.holds.loans.claim(asker.session, Token(call.token), reattach.elapsed);
+            // Without its lease this node may have been deposed, and its successor may have answered a newer attach.
+            if !self.has_lease() {
+                self.leader.batches.hurry(self.cx.now);
+            }
+            self.wait(query);
+            return Ok(());
+        }
+        self.check_load(asker, call)?;
+        let query = match kind {
+            call::Kind::Join(join) => return self.ask_to_join(asker, call, join),
+            call::Kind::Follow(follow) => {
+                let Target { key, group } = self.target(call, kind)?;
+                return self.follow(
+                    asker,
+                    key,
+                    (call.token != 0).then_some((group, Token(call.token))),
+                    *follow,
+                );
+            }
+            call::Kind::Extend(_) => {
+                let (wanted, token) = (self.want(self.target(call, kind)?, kind), Token(call.token));
+                self.expect_extension(asker, wanted, token);
+                Query::Extend { asker, wanted, token }
+            }
+            call::Kind::Describe(_) => {
+                self.check_control()?;
+                self.cx.charge(asker.connection, 1)?;
+                Query::Describe(asker)
+            }
+            call::Kind::List(list) => {
+                let topic = self.topic(call)?;
+                let group =
+                    || topic.group(&call.group).map(|group| GroupId(group.id)).ok_or(Code::UnknownGroup);
+                let unread_by = list.unread.then(group).transpose()?;
+                Query::Page(PageCall { asker, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
+            }
+            call::Kind::Read(read) => {
+                let slot = self.state.table.pin(self.target(call, kind)?.key);
+                Query::Page(PageCall { asker, kind: PageKind::Read(slot, *read) })
+            }
+            _ => Query::Inspect(asker, self.state.table.pin(self.target(call, kind)?.key)),
+        };
+        // Only an entry that is proposed after the call came, and is committed, shows that this is
+        // still the leader. It brings the log's time up to date as well.
+        self.leader.batches.hurry(self.cx.now);
+        self.wait(query);
+        Ok(())
+    }
+
+    fn check_control(&self) -> Result<(), Error> {
+        match self.leader.shard {
+            ShardId::CONTROL => Ok(()),
+            _ => Err(Error::new(Code::WrongShard, "this call goes to shard 0")),
+        }
+    }
+
+    #[inline]
+    fn topic(&self, call: &Call) -> Result<&Topic, Error> {
+        self.topic_named(&call.topic).ok_or_else(|| {
+            let topic = name::or_default(&call.topic);
+            let unknown = format!(
+                "there is no topic `{}`; create it with `runnel topic create`",
+                String::from_utf8_lossy(topic)
+            );
+            name::check_label("topic", topic).err().unwrap_or(Error::new(Code::UnknownTopic, unknown))
+        })
+    }
+
+    #[inline]
+    pub(super) fn topic_of_channel(&self, call: &Call) -> Result<&Topic, Error> {
+        name::check_channel(&call.channel)?;
+        let topic = self.topic(call)?;
+        match self.cx.view.cluster.shard_of(&call.topic, &call.channel) {
+            Some(shard) if shard == self.leader.shard => Ok(topic),
+            _ => Err(Code::WrongShard.into()),
+        }
+    }
+
+    #[inline]
+    pub(super) fn target<'c>(&self, call: &'c Call, kind: &call::Kind) -> Result<Target<'c>, Error> {
+        let topic = self.topic_of_channel(call)?;
+        let group = match kind {
+            call::Kind::Read(_) | call::Kind::Inspect(_) | call::Kind::Delete(_) => EVERY_GROUP,
+            call::Kind::Follow(_) if call.token == 0 => EVERY_GROUP,
+            call::Kind::Suspend(_) | call::Kind::Resume(_) if call.token == 0 && call.group.is_empty() => {
+                EVERY_GROUP
+            }
+            _ => GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id),
+        };
+        Ok(Target { key: Key { topic: TopicId(topic.id), name: &call.channel }, group })
+    }
+}
+
+fn attaches(kind: &call::Kind) -> bool {
+    matches!(kind, call::Kind::Attach(_) | call::Kind::Lease(_))
+}
+
+fn changes_something(kind: &call::Kind) -> bool {
+    use call::Kind::{Describe, Extend, Follow, Inspect, Join, List, Read, Reattach};
+    !matches!(
+        kind,
+        Reattach(_) | Extend(_) | Join(_) | Read(_) | Follow(_) | Inspect(_) | List(_) | Describe(_)
+    )
+}

@@ -1,0 +1,277 @@
+//! Deciding that a pool worker has died.
+//!
+//! The leader takes a worker for dead when the worker's end of a connection closes, and the worker does not open
+//! the shard again within `reconnect_grace`. It then logs the end of each loan, which counts as an attempt.
+//! If the worker opens the shard after all, it was only slow, and those attempts are taken back. The verdicts
+//! are in the shard's summary, so a later leader can do that too.
+//!
+//! A worker that freezes closes nothing. If it has promised to keep its loans alive, an overrun in silence counts as its death.
+//! So does any worker's overrun if its machine has vanished. A cut looks like that, so such a verdict is doubtful, as is one
+//! on a freeze behind a relay. A cut shows itself later: the worker opens the shard again, or its delayed requests arrive.
+//! A worker that wakes from a freeze may have to open the shard too, and then says which loans it lost in that way.
+//!
+//! The broker's own failures must never count. So there is no verdict on a connection that this node or a relay has
+//! closed, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
+//! seen no connection close. In those cases the loans are lent again after the longer `absence`, with no attempt counted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use runnel_model::channel::{Evidence, Key};
+use runnel_model::command::Command;
+use runnel_model::config::Instant;
+use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
+use runnel_model::summary::Verdict;
+use runnel_proto::Token;
+
+use super::Leading;
+use crate::state::HoldId;
+use crate::timer::Due;
+
+#[derive(Default)]
+pub struct Departures {
+    /// The sessions whose connections have closed, and whose grace has not run out.
+    awaited: BTreeMap<SessionId, Departure>,
+    /// The session and fencing token of each verdict that this leader has not been asked to take back. It is built when
+    /// first needed. Without it, each of a flood of requests would search all verdicts, and log the same acquittals.
+    unanswered: Option<BTreeSet<(u64, u64)>>,
+    /// By the lost loan's fencing token, the verdicts that will be taken back once the disks have room for that.
+    acquittals: BTreeMap<u64, Verdict>,
+    /// The connections whose machines seemed to have vanished, each with the time of its latest verdict and the fencing
+    /// tokens of its lost loans. Anything that arrives later takes those verdicts back.
+    vanished: BTreeMap<ConnectionId, (Instant, Vec<u64>)>,
+}
+
+struct Departure {
+    dead_at: Instant,
+    evidence: Evidence,
+    loans: Vec<LostLoan>,
+}
+
+struct LostLoan {
+    topic: TopicId,
+    channel: Box<[u8]>,
+    group: GroupId,
+    token: Token,
+    /// False if the loan began after the connection had closed, so that its message cannot have killed the worker.
+    was_granted: bool,
+}
+
+impl LostLoan {
+    fn new(key: Key, group: GroupId, token: Token, was_granted: bool) -> LostLoan {
+        LostLoan { topic: key.topic, channel: key.name.into(), group, token, was_granted }
+    }
+}
+
+impl Departures {
+    /// When to look whether the grace of a worker that has left has run out.
+    pub fn deaths_due(&self) -> Due {
+        Due::urgent_if(!self.awaited.is_empty())
+    }
+
+    /// When to look whether a machine that seemed to have vanished has been heard again.
+    pub fn returns_due(&self) -> Due {
+        Due::lazy_if(!self.vanished.is_empty())
+    }
+
+    pub fn acquittals_due(&self) -> Due {
+        Due::urgent_if(!self.acquittals.is_empty())
+    }
+
+    /// Call when a verdict has been added to the end of these.
+    pub fn note_verdict(&mut self, verdicts: &[Verdict]) {
+        let Some(unanswered) = &mut self.unanswered else { return };
+        unanswered.extend(verdicts.last().map(id_of));
+        // Verdicts also go without an acquittal, as when their session is forgotten.
+        if unanswered.len() > 2 * verdicts.len() {
+            *unanswered = verdicts.iter().map(id_of).filter(|id| unanswered.contains(id)).collect();
+        }
+    }
+
+    /// Call when a borrow is applied. If its worker has left meanwhile, the loan will end with that worker's others.
+    pub fn add_unseen_loan(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
+        if let Some(departure) = self.awaited.get_mut(&session) {
+            departure.loans.push(LostLoan::new(key, group, token, false));
+        }
+    }
+}
+
+/// Ends a loan, and counts an attempt if there is evidence of its worker's death.
+pub(super) fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<Evidence>) -> Command {
+    match death {
+        Some(evidence) => Command::Abandon(key, group, token, evidence),
+        None => Command::Recall(key, group, token),
+    }
+}
+
+fn id_of(verdict: &Verdict) -> (u64, u64) {
+    (verdict.session, verdict.token)
+}
+
+impl Leading<'_> {
+    /// Starts the grace of a client that has closed its connection, or has vanished. Call this before the connection is unbound.
+    pub fn note_departure(&mut self, connection: ConnectionId, evidence: Evidence) {
+        let is_node_at_fault = self.may_be_at_fault();
+        let Some((session, binding)) = self.leader.bindings.of(connection).filter(|_| !is_node_at_fault)
+        else {
+            return;
+        };
+        if binding.is_back(&self.cx.local.clients) {
+            return;
+        }
+        let holds = &self.leader.holds;
+        let loans = binding.holds.iter().filter(|&&id| holds.loans.contains(id)).map(|&id| &holds[id]);
+        let loans: Vec<LostLoan> = loans
+            .map(|hold| LostLoan::new(self.state.table.get(hold.slot).0, hold.group, hold.token, true))
+            .collect();
+        if !loans.is_empty() || !binding.members.is_empty() {
+            let dead_at = self.cx.now + self.cx.view.config.reconnect_grace;
+            self.leader.departures.awaited.insert(session, Departure { dead_at, evidence, loans });
+        }
+    }
+
+    /// Call as soon as an `Open` is read. Binding it waits for the log, and a slow log must not use up the grace.
+    /// Gives the client's session, if it has one.
+    pub(super) fn note_return(&mut self, connection: ConnectionId) -> Option<SessionId> {
+        let client = self.cx.local.clients.all.get(&connection).and_then(|connection| connection.client);
+        let session = self.state.sessions.of_client(&client?)?;
+        self.leader.departures.awaited.remove(&session);
+        if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
+            binding.opener = Some(connection);
+        }
+        Some(session)
+    }
+
+    /// Takes back the attempts that a session's death has cost its loans with fencing tokens from `first` to `last`.
+    pub(super) fn acquit(&mut self, SessionId(session): SessionId, first: Bound<u64>, last: u64) {
+        let verdicts = &self.state.summary.verdicts;
+        let unanswered =
+            self.leader.departures.unanswered.get_or_insert_with(|| verdicts.iter().map(id_of).collect());
+        let range = (first.map(|token| (session, token)), Bound::Included((session, last)));
+        let due: BTreeSet<_> = unanswered.extract_if(range, |_| true).collect();
+        for verdict in verdicts.iter().filter(|verdict| due.contains(&id_of(verdict))).take(due.len()) {
+            self.leader.departures.acquittals.insert(verdict.token, verdict.clone());
+        }
+        self.log_acquittals();
+    }
+
+    pub(super) fn log_acquittals(&mut self) {
+        while self.has_room_for_upkeep()
+            && let Some((token, verdict)) = self.leader.departures.acquittals.pop_first()
+        {
+            let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
+            let command = Command::Acquit(key, GroupId(verdict.group), verdict.message, Token(token));
+            self.charge_upkeep(self.upkeep_bytes(key));
+            self.leader.batches.push(command, self.cx.now);
+        }
+    }
+
+    /// Whether a loan's worker has promised to extend it.
+    pub(super) fn is_kept_alive(&self, id: HoldId) -> bool {
+        let (hold, bindings) = (&self.leader.holds[id], &self.leader.bindings);
+        let key = self.state.table.get(hold.slot).0;
+        bindings.by_connection.get(&hold.connection).is_some_and(|session| {
+            self.leader.pools.keeps_alive(
+                hold.connection,
+                &bindings.by_session[session].members,
+                key,
+                hold.group,
+            )
+        })
+    }
+
+    /// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.
+    pub(super) fn judge_overrun(&self, id: HoldId, session: SessionId, length: Duration) -> Option<Evidence> {
+        let (hold, binding) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session]);
+        let (client, now) = (self.cx.local.clients.all.get(&hold.connection)?, self.cx.now);
+        if client.closing
+            || binding.is_back(&self.cx.local.clients)
+            || self.may_be_at_fault()
+            || self.cx.view.is_behind
+        {
+            return None;
+        }
+        if !self.is_kept_alive(id) {
+            return self.cx.read().has_vanished(hold.connection).then_some(Evidence::Doubtful);
+        }
+        // Silence during this node's own pause proves nothing.
+        let is_silent = client.heard_at.max(self.cx.view.dazed_until) + length / 2 <= now;
+        let has_answered =
+            client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
+        let may_have_lost_relay = client.is_relayed && !has_answered;
+        // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
+        let has_had_time =
+            client.reachable_since + client.reachable_since.saturating_sub(client.heard_at) <= now;
+        let is_certain = has_answered && has_had_time && !client.is_relayed;
+        (is_silent && !may_have_lost_relay).then_some(if is_certain {
+            Evidence::Certain
+        } else {
+            Evidence::Doubtful
+        })
+    }
+
+    /// Call when a verdict has been applied. A worker that does not keep its loans alive sends no late `extend`, and
+    /// after a short cut no `Open` either.
+    pub(super) fn watch_for_return(&mut self) {
+        let Some(verdict) = self.state.summary.verdicts.last().filter(|it| it.is_doubtful) else { return };
+        let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
+        if let Some(binding) = self.leader.bindings.by_session.get(&SessionId(verdict.session))
+            && let Some(connection) = binding.connection
+            && !self.leader.pools.keeps_alive(connection, &binding.members, key, GroupId(verdict.group))
+        {
+            let (since, tokens) = self.leader.departures.vanished.entry(connection).or_default();
+            *since = self.cx.now;
+            tokens.push(verdict.token);
+        }
+    }
+
+    pub(super) fn acquit_those_heard_again(&mut self) {
+        let clients = &self.cx.local.clients.all;
+        let has_news =
+            |id: &_, (since, _): &mut (Instant, _)| clients.get(id).is_none_or(|it| it.heard_at > *since);
+        for (connection, (_, tokens)) in
+            Vec::from_iter(self.leader.departures.vanished.extract_if(.., has_news))
+        {
+            if let Some((session, _)) = self.leader.bindings.of(connection) {
+                tokens.into_iter().for_each(|token| self.acquit(session, Bound::Included(token), token));
+            }
+        }
+    }
+
+    /// Whether a client may have given up on this node, or may have made calls that were not accepted.
+    fn may_be_at_fault(&self) -> bool {
+        self.cx.now < self.cx.view.dazed_until || self.is_log_overloaded() || !self.leader.put_off.is_empty()
+    }
+
+    pub(super) fn abandon_loans_of_dead_workers(&mut self) {
+        let now = self.cx.now;
+        if now < self.cx.view.dazed_until {
+            // The node has been paused, so a worker that tried to reconnect in time got no answer.
+            self.leader.departures.awaited.clear();
+        }
+        if self.cx.view.is_behind {
+            // A worker's `Open` may be waiting to be read.
+            return;
+        }
+        let dead = self.leader.departures.awaited.extract_if(.., |_, departure| departure.dead_at <= now);
+        for (session, Departure { dead_at, evidence, loans }) in dead.collect::<Vec<_>>() {
+            let mut loans = loans.into_iter();
+            while self.has_room_for_upkeep()
+                && let Some(LostLoan { topic, channel, group, token, was_granted }) = loans.next()
+            {
+                let key = Key { topic, name: &channel };
+                self.charge_upkeep(self.upkeep_bytes(key));
+                self.leader
+                    .batches
+                    .push(end_of_loan(key, group, token, was_granted.then_some(evidence)), now);
+            }
+            if loans.len() > 0 {
+                self.leader
+                    .departures
+                    .awaited
+                    .insert(session, Departure { dead_at, evidence, loans: loans.collect() });
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A pool's members in one shard, and whose turn it is.
+//!
+//! A member's room is its own to count, since it borrows from every shard. It answers each offer by
+//! taking it or by saying that it is full. Those with the fewest offers unanswered come first, so one
+//! that has frozen soon gets no more.
+
+use std::collections::BTreeSet;
+
+use runnel_model::config::Instant;
+use runnel_model::ids::{ConnectionId, Map};
+
+use super::waiting::Isolation;
+
+/// The most offers that one member can have unanswered in one shard.
+const MAX_OFFERS: u32 = 8;
+
+/// A connection, and the number that its client has given to the member.
+pub type MemberId = (ConnectionId, u64);
+
+#[derive(Clone, Copy, Default)]
+struct Member {
+    room: u32,
+    unanswered: u32,
+    /// For each kind of [`Isolation`]: it has declined such a channel to keep loans apart, and is offered no other until then.
+    declines_until: [Instant; Isolation::ALL.len()],
+    keeps_alive: bool,
+    /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
+    turn: u64,
+}
+
+#[derive(Default)]
+pub struct Members {
+    all: Map<MemberId, Member>,
+    with_room: BTreeSet<(u32, u64, MemberId)>,
+    turns: u64,
+}
+
+impl Members {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn contains(&self, id: MemberId) -> bool {
+        self.all.contains_key(&id)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.all.keys().copied()
+    }
+
+    /// The members that have room for an offer. The first is the one whose turn it is.
+    pub fn in_turn(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.with_room.iter().map(|&(_, _, id)| id)
+    }
+
+    pub fn takes(&self, id: MemberId, kind: Isolation, now: Instant) -> bool {
+        self.all[&id].declines_until[kind as usize] <= now
+    }
+
+    pub fn declines(&mut self, id: MemberId, kind: Isolation, until: Instant) {
+        self.change(id, |member| member.declines_until[kind as usize] = until);
+    }
+
+    pub fn keeps_alive(&self, id: MemberId) -> bool {
+        self.all.get(&id).is_some_and(|member| member.keeps_alive)
+    }
+
+    /// Adds a member, or takes its word that it has room again.
+    ///
+    /// A new member gets a `random` place among those that have had no offer yet. Members join all shards in the
+    /// same order, so in that order a light load would go to the first few of them.
+    pub fn join(&mut self, id: MemberId, room: u32, keeps_alive: bool, random: u32) {
+        let room = room.clamp(1, MAX_OFFERS);
+        if self.contains(id) {
+            return self.change(id, |member| member.room = room);
+        }
+        let member = Member { room, keeps_alive, turn: random.into(), ..Member::default() };
+        self.all.insert(id, member);
+        self.with_room.insert((0, member.turn, id));
+    }
+
+    pub fn offered(&mut self, id: MemberId) {
+        self.change(id, |member| member.unanswered += 1);
+    }
+
+    pub fn answered(&mut self, id: MemberId, is_full: bool) {
+        self.change(id, |member| {
+            member.unanswered = member.unanswered.saturating_sub(1);
+            member.room *= u32::from(!is_full);
+        });
+    }
+
+    pub fn remove(&mut self, id: MemberId) {
+        if let Some(member) = self.all.remove(&id) {
+            self.with_room.remove(&(member.unanswered, member.turn, id));
+        }
+    }
+
+    fn change(&mut self, id: MemberId, change: impl FnOnce(&mut Member)) {
+        let Some(member) = self.all.get_mut(&id) else { return };
+        self.with_room.remove(&(member.unanswered, member.turn, id));
+        change(member);
+        self.turns += 1;
+        member.turn = u64::from(u32::MAX) + self.turns;
+        if member.unanswered < member.room {
+            self.with_room.insert((member.unanswered, member.turn, id));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_members_are_served_in_their_random_order_and_then_in_rotation() {
+        let mut members = Members::default();
+        for (number, random) in [(1, 30), (2, 10), (3, 20), (4, 20)] {
+            members.join((ConnectionId(number), 0), 8, false, random);
+        }
+        let mut lend = || {
+            let id = members.in_turn().next().unwrap();
+            members.offered(id);
+            members.answered(id, false);
+            id.0.0
+        };
+        assert_eq!([(); 8].map(|()| lend()), [2, 3, 4, 1, 2, 3, 4, 1]);
+    }
+}

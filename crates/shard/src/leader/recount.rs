@@ -1,0 +1,124 @@
+//! Writing a topic's records again after its `idle`, `history` or groups have changed.
+//!
+//! New settings take effect without that. But the census, and the index's list of what each group has to
+//! read, follow only records that are written. So the leader goes through the topic once, at its leisure.
+//! That can make the index many times larger, so it waits while the disks are nearly full. Until it ends, a new
+//! group's listings and pools go through all of the topic's records.
+//!
+//! Afterwards no living channel is in an era from before the recount, so a topic that has many can forget those.
+//! If changes outrun the recounts all the same, the control group refuses those that would leave more eras.
+
+use bytes::Bytes;
+use runnel_model::channel::{Eras, Key};
+use runnel_model::command::{Command, EVERY_GROUP};
+use runnel_model::ids::TopicId;
+use runnel_model::storage::{JobId, Records, unread_key_bytes};
+use runnel_proto::Token;
+use runnel_proto::limits::MAX_NAME_BYTES;
+
+use super::Leading;
+use super::sweep::Sweep;
+use crate::context::Load;
+
+/// A node looks at 20,000 records a second at most.
+const PER_TICK: usize = 500;
+/// Taking a record through so many eras of its topic's settings costs about as much as writing it again.
+const ERAS_PER_RECORD: usize = 16;
+/// With more eras than this in some shard, a topic takes no change that would leave another until its recount has ended.
+const MAX_ERAS: usize = 128;
+
+pub struct Recount {
+    topic: TopicId,
+    /// Of the description that called for it.
+    version: u64,
+    /// The number of the era in which it began.
+    era: u32,
+    sweep: Sweep,
+    /// The names whose records the index lacked when the sweep began. They come first.
+    unsaved: Vec<Box<[u8]>>,
+}
+
+impl Leading<'_> {
+    pub(super) fn tick_recount(&mut self) {
+        // Only a recount ends the excess, so without one the next change must be let through to begin it.
+        let topics = self.state.summary.topics.iter();
+        let excess = topics.filter(|eras| eras.count() > MAX_ERAS && eras.census.recount != 0);
+        self.leader.topics_with_excess_eras = excess.map(|eras| eras.topic().id).collect();
+        let Some(topic) = self.choose_recount() else { return self.leader.recount = None };
+        let most_per_record =
+            unread_key_bytes(&[0; MAX_NAME_BYTES], self.state.summary.group_count(topic).max(1));
+        let fitting =
+            (self.cx.quotas.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
+        let eras = self.state.summary.eras(topic).map_or(1, Eras::count);
+        let count = fitting.div_ceil(self.cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
+        if let Some(Recount { sweep, unsaved, .. }) = &mut self.leader.recount
+            && !sweep.is_over()
+            && self.cx.view.load == Load::Normal
+            && !self.leader.ration.is_in_force()
+        {
+            if unsaved.is_empty() {
+                sweep.ask(count, self.leader.shard, self.state, &mut self.cx);
+            }
+            for name in unsaved.split_off(unsaved.len().saturating_sub(count)) {
+                self.rewrite(Key { topic, name: &name });
+            }
+        }
+    }
+
+    /// Goes on with the present recount or begins the next, and gives its topic. Topics take turns, so that one which
+    /// keeps changing holds up no other.
+    fn choose_recount(&mut self) -> Option<TopicId> {
+        let summary = &self.state.summary;
+        if let Some(Recount { topic, version, sweep, .. }) = &self.leader.recount
+            && let Some(eras) = summary.eras(*topic)
+            // To begin again with every change would never let the eras be forgotten.
+            && (eras.census.recount == *version || !sweep.is_over() && self.has_many_eras(*topic))
+        {
+            return Some(*topic);
+        }
+        let last = self.leader.recount.as_ref().map_or(0, |recount| recount.topic.0);
+        let due = summary.topics.iter().filter(|eras| eras.census.recount != 0);
+        let eras = due.min_by_key(|eras| eras.topic().id <= last)?;
+        let (topic, version, era) = (TopicId(eras.topic().id), eras.census.recount, eras.number());
+        let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, self.state);
+        let uncounted = records.iter().filter(|&(key, bytes)| self.is_uncounted(key, bytes));
+        let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();
+        self.leader.recount = Some(Recount { topic, version, era, sweep, unsaved });
+        Some(topic)
+    }
+
+    fn has_many_eras(&self, topic: TopicId) -> bool {
+        self.state.summary.eras(topic).is_some_and(|eras| eras.count() > self.cx.view.config.retained_eras)
+    }
+
+    /// Takes a page of a sweep, if it is for this.
+    pub(super) fn recount_page(&mut self, job: JobId, page: &Records) {
+        if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.leader.recount
+            && sweep.awaits(job)
+        {
+            let (page, _) = sweep.take(page, self.leader.shard, self.state, &mut self.cx);
+            let end = sweep.is_over().then_some((*topic, *version, *era));
+            for (key, record) in page.iter() {
+                if self.is_uncounted(key, record) {
+                    self.rewrite(key);
+                }
+            }
+            if let Some((topic, version, era)) = end {
+                self.cx.local.counters.recounts += 1;
+                self.leader.batches.push(Command::Swept(topic, version), self.cx.now);
+                if self.has_many_eras(topic) {
+                    self.leader.batches.push(Command::ForgetEras(topic, era), self.cx.now);
+                }
+            }
+        }
+    }
+
+    fn is_uncounted(&self, key: Key, record: &[u8]) -> bool {
+        self.state.summary.record(key.topic, record).is_ok_and(|record| record.is_uncounted)
+    }
+
+    fn rewrite(&mut self, key: Key) {
+        self.promise(unread_key_bytes(key.name, self.state.summary.group_count(key.topic)));
+        self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.cx.now);
+    }
+}

@@ -1,0 +1,361 @@
+//! Splitting a topic's stamps after its `history` has been changed.
+//!
+//! A stamp has only the newest time of messages that were sent within a quarter of the `history` of their day, so under
+//! a shorter one its oldest messages would stay too long. So they would under a longer one, if the stamp lies across two
+//! of the new periods and takes in the rest of the second. Only the messages themselves say when they were sent. So the
+//! leader goes through the topic once, looks those times up, and puts them in the log for every replica.
+//! The call that set the `history` is answered when every shard has done so.
+//!
+//! A pass always splits for the present `history`, and is not begun anew when that changes. Its end then answers the
+//! calls that came before its start, and another pass follows for the others.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use runnel_cluster::peer::TopicsInForce;
+use runnel_model::channel::{Extent, Key, Record};
+use runnel_model::command::Command;
+use runnel_model::ids::{LogTime, TopicId};
+use runnel_model::storage::{Job, JobId, Missing, Records};
+use runnel_model::summary::Summary;
+use runnel_proto::{Position, wire};
+
+use super::sweep::Sweep;
+use super::{Leader, Leading};
+use crate::context::{Load, Purpose};
+use crate::state::SlotId;
+
+/// A node looks at 20,000 records a second at most.
+const PER_TICK: usize = 500;
+/// So many records are loaded ahead of their turns.
+const MAX_PINNED: usize = 32;
+/// One job measures at most so many messages.
+const MEASURED_AT_ONCE: u32 = 8_192;
+/// A pass that has measured so many messages in its turn pauses, if another topic waits.
+const MEASURED_PER_TURN: u64 = 4 * MEASURED_AT_ONCE as u64;
+
+/// A topic whose stamps have yet to be split for its present `history`.
+pub struct Unsplit {
+    /// Every channel keeps to the `history` that the topic had in this version of the topics, or to a later one.
+    split_version: u64,
+    /// Its pass, while another topic has the turn.
+    waiting: Option<Restamp>,
+}
+
+pub struct Restamp {
+    topic: TopicId,
+    /// The version of the topics when the pass began.
+    version: u64,
+    /// The number of the era that called for it.
+    era: u32,
+    sweep: Sweep,
+    /// The channels that may have a stamp to split.
+    names: Vec<Box<[u8]>>,
+    /// The next of those. The first is being worked on, and is done up to the time `from`.
+    pinned: VecDeque<SlotId>,
+    from: LogTime,
+    /// The message of the latest split, which the record may not show yet.
+    split_at: Option<Position>,
+    /// The search that is with the disk.
+    search: Option<(JobId, Search)>,
+    /// Whether it has asked for a page since it got the turn.
+    has_had_page: bool,
+    /// The messages that it has measured since it got the turn.
+    measured_in_turn: u64,
+    /// The first channel's split, if its measuring goes on in the next turn.
+    paused: Option<Split>,
+    has_ended: bool,
+}
+
+impl Restamp {
+    /// Whether it has finished a page and has more to go, so that another pass can take over.
+    fn is_between_pages(&self) -> bool {
+        self.has_had_page && self.names.is_empty() && self.pinned.is_empty() && self.sweep.can_ask()
+    }
+
+    /// Whether it has paused a split, and has not had a new turn since.
+    fn is_paused(&self) -> bool {
+        self.paused.is_some() && self.measured_in_turn > 0
+    }
+
+    /// Whether another pass can take over. Only the pass that has the turn is given the results of jobs.
+    fn can_yield(&self) -> bool {
+        self.is_between_pages() || self.is_paused() && (self.sweep.can_ask() || self.sweep.is_over())
+    }
+}
+
+/// The reads that one split takes.
+enum Search {
+    /// For the first message, from `first` on, that may have been sent at or after `boundary`. Its own time is at least
+    /// `since`, which is earlier by the doubt that there was about the time.
+    Boundary { boundary: LogTime, since: LogTime, first: Position },
+    /// For the time of the message ahead of that one, which is known to be before `before`. The new stamp needs the
+    /// exact time, because once it has aged, it decides whether a read since a time would miss anything.
+    Time { message: Position, before: LogTime },
+    /// For the size of the part that is split off. Any topic may get a limit that counts it.
+    Size(Split),
+}
+
+/// A split that has yet to be logged.
+struct Split {
+    /// The last message of the earlier part, and the time by which it was sent.
+    message: Position,
+    sent_by: LogTime,
+    /// The next message to measure, and the size of those before it.
+    next: u64,
+    measured: Extent,
+}
+
+impl Leader {
+    /// What the control group is told of a shard that has this version of the topics. While passes are due, a second
+    /// report names the newest version that needs none, so that an answer need not wait for later changes.
+    pub fn topics_in_force(&self, version: u64) -> impl Iterator<Item = TopicsInForce> {
+        let (shard, unsplit) = (self.shard.0, self.unsplit_topics.keys().map(|topic| topic.0).collect());
+        let split_version = self.unsplit_topics.values().map(|it| it.split_version).min();
+        let earlier = split_version.map(|version| TopicsInForce { shard, version, unsplit: Vec::new() });
+        std::iter::once(TopicsInForce { shard, version, unsplit }).chain(earlier)
+    }
+}
+
+impl Leading<'_> {
+    /// Brings up to date what the control group is told of the passes.
+    pub(super) fn note_unsplit_topics(&mut self) {
+        let (leader, summary) = (&mut *self.leader, &self.state.summary);
+        let split_version = std::mem::replace(&mut leader.noted_topics_version, summary.topics_version);
+        let mut known = std::mem::take(&mut leader.unsplit_topics);
+        for eras in summary.topics.iter().filter(|eras| eras.periods_changed_in != 0) {
+            let topic = TopicId(eras.topic().id);
+            let unsplit = known.remove(&topic).unwrap_or(Unsplit { split_version, waiting: None });
+            leader.unsplit_topics.insert(topic, unsplit);
+        }
+    }
+
+    /// Call when the end of a pass has been applied, and with it all of its splits.
+    pub(super) fn restamped(&mut self, topic: TopicId, era: u32) {
+        if let Some(pass) =
+            self.leader.restamp.take_if(|it| it.has_ended && (it.topic, it.era) == (topic, era))
+            && let Some(unsplit) = self.leader.unsplit_topics.get_mut(&topic)
+        {
+            unsplit.split_version = pass.version;
+        }
+        self.note_unsplit_topics();
+        self.report_topics();
+    }
+
+    pub(super) fn tick_restamp(&mut self) {
+        self.choose_restamp();
+        let is_alone = self.leader.unsplit_topics.len() == 1;
+        if let Some(Restamp { sweep, names, has_had_page, .. }) = &mut self.leader.restamp
+            && names.is_empty()
+            && sweep.can_ask()
+            && (is_alone || !*has_had_page)
+            && self.cx.view.load == Load::Normal
+        {
+            *has_had_page = true;
+            sweep.ask(
+                PER_TICK.div_ceil(self.cx.view.leaders.max(1)),
+                self.leader.shard,
+                self.state,
+                &mut self.cx,
+            );
+        }
+        self.continue_restamp();
+    }
+
+    /// Goes on with the present pass or another. Topics take turns by the page, or sooner if there is much to measure,
+    /// so a small one waits for no large one.
+    fn choose_restamp(&mut self) {
+        let Leader { restamp, unsplit_topics, last_restamped, .. } = &mut *self.leader;
+        if let Some(present) = restamp
+            && let Some(unsplit) = unsplit_topics.get_mut(&present.topic)
+        {
+            if !present.can_yield() {
+                return;
+            }
+            present.has_had_page = false;
+            present.measured_in_turn = 0;
+            // A waiting pass pins nothing. Names are taken from the back, so the first channel will be the first again.
+            for slot in present.pinned.drain(..).rev() {
+                present.names.push(self.state.table.get(slot).0.name.into());
+                self.state.table.unpin(slot);
+            }
+            unsplit.waiting = restamp.take();
+        }
+        let next = unsplit_topics.keys().copied().min_by_key(|&topic| Some(topic) <= *last_restamped);
+        let waiting = next.and_then(|topic| unsplit_topics.get_mut(&topic)?.waiting.take());
+        *last_restamped = next;
+        self.drop_restamp();
+        self.leader.restamp = waiting.or_else(|| self.begin_restamp(next?));
+    }
+
+    fn begin_restamp(&self, topic: TopicId) -> Option<Restamp> {
+        let era = self.state.summary.eras(topic)?.periods_changed_in;
+        let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);
+        Some(Restamp {
+            topic,
+            version: self.state.summary.topics_version,
+            era,
+            sweep,
+            names: self.names_to_restamp(&unsaved),
+            pinned: VecDeque::new(),
+            from: 0,
+            split_at: None,
+            search: None,
+            has_had_page: false,
+            measured_in_turn: 0,
+            paused: None,
+            has_ended: false,
+        })
+    }
+
+    pub(super) fn drop_restamp(&mut self) {
+        for slot in self.leader.restamp.take().into_iter().flat_map(|restamp| restamp.pinned) {
+            self.state.table.unpin(slot);
+        }
+    }
+
+    /// Takes a page of a sweep, if it is for this.
+    pub(super) fn restamp_page(&mut self, job: JobId, page: &Records) {
+        if let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.sweep.awaits(job)) {
+            let (page, _) = restamp.sweep.take(page, self.leader.shard, self.state, &mut self.cx);
+            let names = self.names_to_restamp(&page);
+            self.leader.restamp.as_mut().expect("it took the page").names.extend(names);
+            self.continue_restamp();
+        }
+    }
+
+    fn names_to_restamp(&self, records: &Records) -> Vec<Box<[u8]>> {
+        let (summary, table) = (&self.state.summary, &self.state.table);
+        let may_split = |&(key, stored): &(Key, &[u8])| {
+            let record = summary.record(key.topic, table.peek(key).map_or(stored, |slot| table.get(slot).1));
+            record.is_ok_and(|record| next_split(&record, summary, key.topic, 0).is_some())
+        };
+        records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()
+    }
+
+    /// Begins the next search, or logs that the pass is over. A shard has one search at a time.
+    fn continue_restamp(&mut self) {
+        if self.cx.view.load != Load::Normal || !self.has_room_for_upkeep() {
+            return;
+        }
+        while let Some(restamp) =
+            self.leader.restamp.as_mut().filter(|it| it.search.is_none() && !it.is_paused())
+        {
+            let topic = restamp.topic;
+            while restamp.pinned.len() < MAX_PINNED
+                && let Some(name) = restamp.names.pop()
+            {
+                restamp.pinned.push_back(self.state.table.pin(Key { topic, name: &name }));
+            }
+            let Some(&slot) = restamp.pinned.front() else {
+                if restamp.sweep.is_over() && !std::mem::replace(&mut restamp.has_ended, true) {
+                    self.leader.batches.push(Command::Restamped(topic, restamp.era), self.cx.now);
+                }
+                return;
+            };
+            if !self.state.table.is_loaded(slot) {
+                return;
+            }
+            if let Some(split) = restamp.paused.take() {
+                self.measure_or_log(slot, split);
+                continue;
+            }
+            let (record, summary) = (self.state.record(slot), &self.state.summary);
+            let Some((first, boundary)) = next_split(&record, summary, topic, restamp.from) else {
+                restamp.pinned.pop_front();
+                restamp.from = 0;
+                self.state.table.unpin(slot);
+                continue;
+            };
+            let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
+            let since = summary.earliest_for(boundary);
+            restamp.search = Some((job, Search::Boundary { boundary, since, first: record.position(first) }));
+            self.push_read(job, self.plan_read(slot, &record, first, 1, since));
+        }
+    }
+
+    /// Takes the result of a read, if it is for this.
+    pub(super) fn restamp_read(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) {
+        let Some(restamp) = &mut self.leader.restamp else { return };
+        let Some((_, search)) = restamp.search.take_if(|(awaited, _)| *awaited == job) else { return };
+        let slot = restamp.pinned[0];
+        let (record, summary) = (self.state.record(slot), &self.state.summary);
+        let found =
+            result.as_deref().map(|messages| messages.first().and_then(|it| Some((it.position?, it.time))));
+        match (search, found) {
+            (Search::Boundary { boundary, since, .. }, Ok(Some((found, sent_at)))) => {
+                restamp.from = summary.latest_for(sent_at).max(boundary) + 1;
+                let message = Position::new(found.life, found.seq - 1);
+                if record.stamp_to_split(message, 0).is_some() {
+                    let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
+                    restamp.search = Some((job, Search::Time { message, before: since }));
+                    self.push_read(job, self.plan_read(slot, &record, message.seq, 1, 0));
+                }
+            }
+            // Messages have left the history during the search, so it is made again.
+            (Search::Boundary { first, .. }, Err(Missing::Gone)) if !record.holds(first) => {}
+            // No message is that late, or the channel is damaged. Its stamps then stay as they are.
+            (Search::Boundary { .. }, _) => restamp.from = LogTime::MAX,
+            (Search::Time { message, before }, found) => {
+                let sent_at = found.ok().flatten().map_or(before.saturating_sub(1), |(_, sent_at)| sent_at);
+                let sent_by = summary.latest_for(sent_at);
+                if let Some(at) = record.stamp_to_split(message, sent_by) {
+                    // A pass may meet a channel twice, and the second time under another `history`.
+                    let is_earlier = |it: &Position| it.life == message.life && it.seq < message.seq;
+                    let earlier = restamp.split_at.replace(message).filter(is_earlier);
+                    let next = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
+                    self.measure_or_log(slot, Split { message, sent_by, next, measured: Extent::default() });
+                }
+            }
+            (Search::Size(_), _) => unreachable!("measuring reads no message"),
+        }
+        self.continue_restamp();
+    }
+
+    /// Takes the size of the next messages of a split's earlier part.
+    pub fn measured(&mut self, job: JobId, extent: Extent) {
+        let Some(restamp) = &mut self.leader.restamp else { return };
+        let Some((_, Search::Size(mut split))) = restamp.search.take_if(|(awaited, _)| *awaited == job)
+        else {
+            return;
+        };
+        if extent.messages == 0 {
+            // The messages have gone meanwhile, or the index is damaged. Any bytes stay with the later part.
+            (split.next, split.measured) = (split.message.seq + 1, Extent::default());
+        }
+        split.next += extent.messages;
+        split.measured.messages += extent.messages;
+        split.measured.bytes += extent.bytes;
+        restamp.measured_in_turn += extent.messages;
+        if restamp.measured_in_turn >= MEASURED_PER_TURN && self.leader.unsplit_topics.len() > 1 {
+            restamp.paused = Some(split);
+            return;
+        }
+        let slot = restamp.pinned[0];
+        self.measure_or_log(slot, split);
+        self.continue_restamp();
+    }
+
+    /// Measures the next messages of a split's earlier part, or logs the split if none is left.
+    fn measure_or_log(&mut self, slot: SlotId, split: Split) {
+        let (record, Split { message, sent_by, next, measured }) = (self.state.record(slot), &split);
+        if record.stamp_to_split(*message, *sent_by).is_none() {
+            return;
+        }
+        if *next > message.seq {
+            self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
+            let command = Command::Restamp(self.state.table.get(slot).0, *message, *sent_by, *measured);
+            self.leader.batches.push(command, self.cx.now);
+            return;
+        }
+        let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
+        let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
+        self.cx.local.jobs.push(Job::Measure(job, self.plan_read(slot, &record, *next, limit, 0)));
+        self.leader.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
+    }
+}
+
+fn next_split(record: &Record, summary: &Summary, topic: TopicId, from: LogTime) -> Option<(u64, LogTime)> {
+    let eras = summary.eras(topic)?;
+    record.next_split(eras, summary.time, from, summary.latest_for(eras.present().from))
+}

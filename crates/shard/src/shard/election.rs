@@ -1,0 +1,353 @@
+//! When a follower gives up on its leader.
+//!
+//! A broken connection, or a beat in which the leader no longer claims the shard, is acted on at
+//! once. Silence is given longer, since a busy machine is silent too. How much longer depends on how late
+//! the leader's heartbeats, and this node's own timers, have recently been. Either way a campaign begins
+//! with pre-votes, which the other follower grants only once it has given up as well.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::Message;
+use runnel_cluster::peer::{Lead, Report};
+use runnel_model::config::{BEAT, Instant, SILENCE, TICK};
+use runnel_model::ids::ReplicaId;
+use runnel_model::summary::LogEnd;
+use runnel_proto::NodeId;
+
+use super::Shard;
+use crate::context::{Context, NodeEvent, Peer, ReadContext};
+
+/// Each replica further down the shard's list of nodes waits this much longer, so that votes don't split.
+const STAGGER: Duration = Duration::from_millis(50);
+/// How long an election is given, at first. It needs two syncs in a row.
+const ELECTION: Duration = Duration::from_millis(250);
+/// That doubles with each election that fails, up to this much, and up to half as much again at random. The fault may
+/// end at any moment, and promise 11 then leaves 10 s.
+const LONGEST_ELECTION: Duration = Duration::from_secs(4);
+
+/// What an election is given besides, if it needs a node whose disk or witnesses are slow.
+const SLOW_VOTE: Duration = Duration::from_secs(3);
+
+/// How long a request for a pre-vote waits for this replica to give up on its leader too.
+const PRE_VOTE_LIFETIME: Duration = BEAT.saturating_mul(2);
+
+/// A request for a pre-vote that has not been answered.
+pub struct PreVoteRequest {
+    message: Message,
+    arrived_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Vigil {
+    leader_heard_at: Option<Instant>,
+    campaign_at: Instant,
+    /// Pre-votes asked for, and elections begun, since there last was a leader.
+    campaigns: u32,
+    elections: u32,
+    /// It has put off its own campaign for another's. It does so once for each election, since the other may be unable to win.
+    has_yielded: bool,
+    handed_over: bool,
+    /// The node whose election this replica waits for.
+    candidate: Option<NodeId>,
+    /// The others that stand in this replica's own election, and whether one has a better log or else a lower id.
+    rivals: Vec<ReplicaId>,
+    has_better_rival: bool,
+}
+
+impl Vigil {
+    pub fn has_leader(&self) -> bool {
+        self.leader_heard_at.is_some()
+    }
+
+    /// When the next campaign begins, unless there is a leader.
+    pub fn campaign_due(&self) -> Option<Instant> {
+        (!self.has_leader()).then_some(self.campaign_at)
+    }
+
+    pub fn heard_leader(&mut self, now: Instant) {
+        *self = Vigil { leader_heard_at: Some(now), ..Vigil::default() };
+    }
+
+    /// An election is under way, and must be given time to end.
+    pub fn await_election(&mut self, handed_over: bool, round_trip: Duration, cx: &mut Context) {
+        let patience = LONGEST_ELECTION.min((ELECTION + round_trip) * (1 << self.elections.min(4)));
+        self.campaign_at = cx.now + patience + jitter(patience.min(LONGEST_ELECTION / 2), cx);
+        self.elections += 1;
+        (self.leader_heard_at, self.handed_over, self.has_yielded) = (None, handed_over, false);
+        (self.candidate, self.rivals, self.has_better_rival) = (None, Vec::new(), false);
+    }
+
+    /// The election that is under way cannot be won.
+    fn campaign_now(&mut self, now: Instant) {
+        (self.leader_heard_at, self.campaign_at, self.handed_over) = (None, now, false);
+    }
+
+    /// This replica leads. Says whether it was asked to.
+    pub fn won(&mut self) -> bool {
+        std::mem::take(self).handed_over
+    }
+}
+
+fn jitter(span: Duration, cx: &mut Context) -> Duration {
+    Duration::from_micros(cx.local.random() % span.as_micros() as u64)
+}
+
+/// Whether a node is this one, or has been heard from within the longest election timeout.
+fn is_there(node: NodeId, cx: ReadContext) -> bool {
+    let is_heard = |peer: &Peer| peer.heard_within(cx.now, SILENCE + peer.round_trips.slow_link_allowance());
+    node == cx.view.node || cx.view.peers.all.get(&node).is_some_and(is_heard)
+}
+
+impl Shard {
+    pub(super) fn lose_leader(&mut self, cx: ReadContext) {
+        self.await_turn(self.consensus.leader().map(ReplicaId::node), cx);
+    }
+
+    /// Has this replica campaign when its turn comes among the shard's nodes, apart from the one that is `lost`.
+    fn await_turn(&mut self, lost: Option<NodeId>, cx: ReadContext) {
+        let nodes = cx.view.cluster.shard(self.shard).into_iter().flat_map(|shard| shard.node_ids());
+        let rank =
+            nodes.filter(|&node| Some(node) != lost).position(|node| node == cx.view.node).unwrap_or(3);
+        self.vigil = Vigil { campaign_at: cx.now + self.stagger(cx) * rank as u32, ..Vigil::default() };
+    }
+
+    fn stagger(&self, cx: ReadContext) -> Duration {
+        STAGGER + 2 * self.prompt_link_delay(cx).unwrap_or_else(|| self.link_delay(cx))
+    }
+
+    /// What slow links and slow disks add to an election.
+    pub(super) fn election_delay(&self, cx: ReadContext) -> Duration {
+        match self.prompt_link_delay(cx) {
+            Some(delay) if !cx.view.health.reluctant => delay,
+            _ => self.link_delay(cx) + SLOW_VOTE,
+        }
+    }
+
+    /// Whether the voters that this replica hears from, itself included, are a majority without `absent`.
+    fn has_majority_without(&self, absent: &[ReplicaId], cx: ReadContext) -> bool {
+        let counts = |id: &ReplicaId| !absent.contains(id) && is_there(id.node(), cx);
+        self.is_majority(&self.voters().filter(counts).collect::<Vec<_>>(), None)
+    }
+
+    /// Call when a request for a vote has changed this replica's term or vote.
+    pub(super) fn vote_requested(&mut self, candidate: ReplicaId, cx: &mut Context) {
+        let is_granted = self.consensus.vote().for_replica == candidate.0;
+        if is_granted || self.has_majority_without(&[self.id()], cx.read()) {
+            self.vigil.await_election(false, self.election_delay(cx.read()), cx);
+            self.vigil.candidate = Some(candidate.node());
+        } else {
+            // The candidate cannot win without this vote, and this replica has the better log.
+            self.vigil.campaign_now(cx.now);
+        }
+    }
+
+    /// Another replica stands in the same term as this one. Once that leaves no majority, the best of the candidates
+    /// begins the next election at once, and the others go on waiting.
+    pub(super) fn rival_stands(&mut self, rival: ReplicaId, their_log: LogEnd, cx: ReadContext) {
+        if self.vigil.has_leader() || self.consensus.leads() || self.vigil.rivals.contains(&rival) {
+            return;
+        }
+        let own_log = LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() };
+        self.vigil.rivals.push(rival);
+        self.vigil.has_better_rival |= (their_log, self.id()) > (own_log, rival);
+        if !self.vigil.has_better_rival && !self.has_majority_without(&self.vigil.rivals, cx) {
+            self.vigil.campaign_now(cx.now);
+        }
+    }
+
+    /// The node has just begun to serve. The beats that it has had say whether there is a leader.
+    pub fn begin(&mut self, cx: &mut Context) {
+        self.lose_leader(cx.read());
+        // Nodes that start together begin to serve a moment apart, and one that is not serving yet drops a request.
+        self.vigil.campaign_at += TICK + (self.vigil.campaign_at - cx.now);
+    }
+
+    /// When it gives up on its leader, unless it hears from it.
+    pub fn gives_up_at(&self, cx: ReadContext) -> Option<Instant> {
+        let heard_at = self.vigil.leader_heard_at?;
+        let latest = heard_at + SILENCE;
+        let Some((node, peer)) =
+            self.consensus.leader().and_then(|it| cx.view.peers.all.get_key_value(&it.node()))
+        else {
+            return Some(latest);
+        };
+        // Other shards' traffic shows that the leader's node is alive, though not that it still leads this shard.
+        let alive_at = heard_at.max(cx.local.replicated_at.get(node).copied().unwrap_or_default());
+        let timeout = peer.lateness.timeout().max(cx.view.lateness.timeout());
+        let on_a_quick_link = latest.min(alive_at + timeout.max(cx.view.timeout_floor.timeout(cx.now)));
+        Some(on_a_quick_link + peer.round_trips.slow_link_allowance())
+    }
+
+    /// Two followers never notice a failure at quite the same moment, so the later one keeps the other's request.
+    pub(super) fn pre_vote_requested(&mut self, message: Message, cx: &mut Context) {
+        if !self.consensus.leads() {
+            self.pre_vote_request = Some(PreVoteRequest { message, arrived_at: cx.now });
+            self.watch_leader(cx);
+        }
+    }
+
+    /// Answers the request for a pre-vote, if there is one, and lets the replica with the better log campaign first.
+    fn answer_pre_vote_request(&mut self, cx: ReadContext) {
+        let Some(PreVoteRequest { message, arrived_at }) = self.pre_vote_request.take() else { return };
+        // A node whose disk hangs could not follow a pre-vote with its vote, and would only spoil a running election.
+        let would_spoil = cx.view.hung_sync.is_some() && self.vigil.elections > 0;
+        if cx.now >= arrived_at + PRE_VOTE_LIFETIME || would_spoil {
+            return;
+        }
+        let (own_log, their_log) =
+            ((self.consensus.last_term(), self.consensus.last_index()), (message.log_term, message.index));
+        let goes_first = own_log == their_log && self.id().0 < message.from;
+        let is_late = message.term <= self.consensus.term();
+        self.consensus.step(message);
+        if own_log > their_log {
+            if self.vigil.elections == 0 {
+                self.vigil.campaign_at = cx.now;
+            }
+            return;
+        }
+        // Two that ask at the same time grant each other's requests, and would split the vote unless one withdrew.
+        // A late request from the last election must not use up the one time that this replica does so.
+        let is_asking = self.consensus.role() == StateRole::PreCandidate;
+        if is_late || is_asking && goes_first || std::mem::replace(&mut self.vigil.has_yielded, true) {
+            return;
+        }
+        let mut pause = self.stagger(cx);
+        if is_asking {
+            self.consensus.step_down(0);
+            // The answers to its own request must pass unused, and the link may be slower than it was last measured.
+            pause = pause.max(SILENCE);
+        }
+        self.vigil.campaign_at = self.vigil.campaign_at.max(cx.now + pause);
+    }
+
+    pub(super) fn watch_leader(&mut self, cx: &mut Context) {
+        let is_dazed = cx.now < cx.view.dazed_until;
+        if !is_dazed && self.gives_up_at(cx.read()).is_some_and(|at| cx.now >= at) {
+            let silence = self.vigil.leader_heard_at.map(|at| cx.now - at).unwrap_or_default();
+            tracing::info!(shard = self.shard.0, ?silence, "the leader has fallen silent");
+            if let Some(leader) = self.consensus.leader() {
+                cx.out.emit(NodeEvent::LeaderSuspected(leader.node()));
+            }
+            self.lose_leader(cx.read());
+        }
+        if self.vigil.has_leader() || self.is_repairing() {
+            return;
+        }
+        if let Some(candidate) = self.vigil.candidate.filter(|&node| !is_dazed && !is_there(node, cx.read()))
+        {
+            let patience_ends_at = self.vigil.campaign_at;
+            self.await_turn(Some(candidate), cx.read());
+            self.vigil.campaign_at = self.vigil.campaign_at.min(patience_ends_at);
+        }
+        self.answer_pre_vote_request(cx.read());
+        if is_dazed
+            || cx.now < self.vigil.campaign_at
+            // The sync that is under way has the replica advanced, and the campaign begins then.
+            || !self.consensus.is_log_durable()
+        {
+            return;
+        }
+        self.consensus.campaign();
+        let pause = TICK * (2 << self.vigil.campaigns.min(2));
+        // Not at the very moment at which the next in the list begins.
+        self.vigil.campaign_at = cx.now + TICK / 2 + pause + jitter(pause, cx);
+        self.vigil.campaigns += 1;
+    }
+
+    /// Call when Raft may have gone on from pre-votes to an election.
+    pub(super) fn note_candidacy(&mut self, before: StateRole, cx: &mut Context) {
+        if before == StateRole::PreCandidate && self.consensus.role() == StateRole::Candidate {
+            self.vigil.await_election(false, self.election_delay(cx.read()), cx);
+        }
+    }
+
+    /// A node's connection has broken, or its beat has no claim to this shard.
+    pub fn node_lost(&mut self, node: NodeId, cx: &mut Context) {
+        if !self.consensus.leads()
+            && self.vigil.has_leader()
+            && self.consensus.leader().is_some_and(|leader| leader.node() == node)
+        {
+            self.lose_leader(cx.read());
+            self.watch_leader(cx);
+        }
+    }
+
+    /// Takes a node's report on its replica of this shard, made after `moment` if that is known.
+    pub fn reported(&mut self, from: NodeId, report: Report, moment: Option<Instant>, cx: &mut Context) {
+        let (replica, term) = (ReplicaId(report.replica), self.consensus.term());
+        match report.lead {
+            Some(lead) if report.term >= term && replica.node() == from => {
+                self.apply_lag.observe(&report, self.state.summary.index, cx.now);
+                let in_copy = if report.damaged_at.is_none() { lead.commit } else { 0 };
+                self.see_copy(replica, in_copy);
+                self.expect_log_only_after(Some(in_copy), cx.read());
+                self.led(replica, report.term, lead, cx)
+            }
+            // A member in a later term ignores this leader, and only an election brings it back.
+            _ if report.term > term
+                && self.consensus.leads()
+                && self.consensus.followers().any(|follower| follower.id == replica) =>
+            {
+                let is_handing_over = self.followers.is_handing_over(term);
+                self.consensus.step_down(report.term);
+                if is_handing_over {
+                    // This is the successor's election. Its beat has overtaken its request, which waits for a sync.
+                    self.vigil.await_election(false, self.election_delay(cx.read()), cx);
+                } else {
+                    self.lose_leader(cx.read());
+                }
+            }
+            // One from an earlier term may have been overtaken by the appends of its sender's new term.
+            None if report.term >= term || self.consensus.leader() != Some(replica) => {
+                self.node_lost(from, cx)
+            }
+            _ => {}
+        }
+        self.repair_reported(from, &report, cx);
+        self.track_role(cx);
+        if self.consensus.leads() {
+            self.follower_reported(from, report, moment, cx);
+        }
+    }
+
+    fn led(&mut self, leader: ReplicaId, term: u64, lead: Lead, cx: &mut Context) {
+        let is_member = lead.to == self.id().0;
+        if is_member && term == self.consensus.term() && lead.matched > self.last_confirmable() {
+            let why = format!("shard {}: the log lacks entries that this node has confirmed", self.shard);
+            return cx.out.emit(NodeEvent::Distrusted(why));
+        }
+        // What the leader has matched is in this log only if that was confirmed in the present term.
+        let commit =
+            if is_member && term == self.consensus.term() { lead.commit.min(lead.matched) } else { 0 };
+        self.consensus.follow(leader, term, if self.has_log() { commit } else { 0 });
+        if is_member {
+            self.demand.hear(lead.catch_up, cx.now);
+        }
+        self.vigil.heard_leader(cx.now);
+        self.leases.grant(term, lead.lease_until_micros, Duration::from_micros(lead.lease_micros), cx.now);
+        self.everywhere = lead.everywhere;
+        if is_member && lead.starts_after != 0 {
+            self.out_of_reach(leader.node(), lead.starts_after, cx);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Member;
+
+    use super::*;
+    use crate::context::Fixture;
+
+    #[test]
+    fn elections_that_fail_over_slow_links_leave_time_for_another_within_promise_11() {
+        let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 1);
+        let mut fixture = Fixture::new(NodeId(1), cluster, Instant::ZERO);
+        let mut vigil = Vigil::default();
+        for _ in 0..100 {
+            vigil.await_election(false, SILENCE, &mut fixture.context());
+            assert!(vigil.campaign_at <= Duration::from_secs(6), "{:?}", vigil.campaign_at);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Whether a follower applies its leader's entries promptly.
+//!
+//! A leader can see that a follower has stored its entries, but not that it has applied them. A node that has just
+//! restarted must first look up most records in its index, so it can have every entry and still be seconds behind.
+
+use std::time::Duration;
+
+use runnel_cluster::peer::Report;
+use runnel_model::config::{BEAT, Instant};
+
+/// An entry can take one heartbeat to reach the follower of a thrifty leader, and another to be known as committed.
+const ALLOWANCE: Duration = BEAT.saturating_mul(3);
+
+#[derive(Default)]
+pub struct ApplyLag {
+    /// The leader's last index in one of its heartbeats. It is replaced once the follower has applied that far.
+    target_index: u64,
+    target_due_at: Instant,
+    /// Whether the follower reached the previous target late.
+    was_late: bool,
+}
+
+impl ApplyLag {
+    /// Takes a heartbeat from the leader.
+    pub fn observe(&mut self, leader: &Report, applied_index: u64, now: Instant) {
+        // A new leader's log may be shorter than the old one's.
+        self.target_index = self.target_index.min(leader.last_index);
+        if applied_index >= self.target_index {
+            let round_trip = Duration::from_millis(leader.quorum_round_trip_millis.unwrap_or(0).into());
+            self.was_late =
+                self.target_index != 0 && applied_index < leader.last_index && now > self.target_due_at;
+            self.target_index = leader.last_index;
+            self.target_due_at = now + ALLOWANCE + 2 * round_trip;
+        }
+    }
+
+    /// Whether the follower is late for the present target, or was late for the one before.
+    pub fn is_behind(&self, applied_index: u64, now: Instant) -> bool {
+        applied_index < self.target_index && (self.was_late || now > self.target_due_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a follower is behind at each of twenty heartbeats, if it applies entries so many heartbeats late.
+    fn verdicts(late_by: u64) -> Vec<bool> {
+        let mut lag = ApplyLag::default();
+        let verdict = |beat: u64| {
+            let (now, applied_index) = (BEAT * beat as u32, 100 + beat - late_by);
+            lag.observe(&Report { last_index: 100 + beat, ..Report::default() }, applied_index, now);
+            lag.is_behind(applied_index, now)
+        };
+        (0..20).map(verdict).collect()
+    }
+
+    #[test]
+    fn a_follower_that_keeps_a_long_distance_is_behind_without_a_break() {
+        assert!(verdicts(2).iter().all(|is_behind| !is_behind));
+        assert!(verdicts(6)[4..].iter().all(|&is_behind| is_behind));
+    }
+}

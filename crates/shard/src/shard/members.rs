@@ -1,0 +1,153 @@
+//! How a leader brings a shard's members into line with the cluster's description.
+//!
+//! The control group only says on which nodes a shard should be. The leader brings that about one step
+//! at a time, from what the nodes report, so lost replicas are rebuilt without the control group, and
+//! nothing has to remember a plan. A move's new replica has caught up and votes before the old one is
+//! removed, so there are never fewer copies than before.
+
+use runnel_cluster::control::REPLICAS;
+use runnel_cluster::peer::Moved;
+use runnel_model::command::Membership;
+use runnel_model::ids::ReplicaId;
+use runnel_model::storage::Log;
+use runnel_proto::NodeId;
+use runnel_proto::wire;
+
+use super::Shard;
+use crate::context::{Context, ReadContext};
+
+impl Shard {
+    pub(super) fn voters(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.state.summary.voters.iter().copied().map(ReplicaId)
+    }
+
+    fn learners(&self) -> impl Iterator<Item = ReplicaId> + '_ {
+        self.state.summary.learners.iter().copied().map(ReplicaId)
+    }
+
+    pub(super) fn unwanted_voters(&self, placed: &wire::Shard) -> impl Iterator<Item = ReplicaId> {
+        self.voters().filter(|id| !placed.nodes.contains(&id.node().0))
+    }
+
+    /// Makes this replica the shard's only member, with all that it has, in `term` or a later one.
+    pub fn salvage(&mut self, term: u64, cx: &mut Context, log: &mut impl Log) {
+        // Any damage is found again, and then there is no other replica to repair it from.
+        (self.transfer, self.repair) = Default::default();
+        // The state learns of entries only when they are written.
+        self.write(cx, log);
+        self.consensus.salvage(term, self.state.redating_entries(self.consensus.committed()));
+        self.track_role(cx);
+        self.lose_leader(cx.read());
+        self.write(cx, log);
+    }
+
+    /// Leaves any term below `term`, and with it that term's leader.
+    pub fn raise_term(&mut self, term: u64, cx: &mut Context) {
+        if self.consensus.term() < term {
+            self.consensus.step_down(term);
+            self.track_role(cx);
+            self.lose_leader(cx.read());
+        }
+    }
+
+    /// Whether each of the nodes that should have a voter has one.
+    pub(super) fn has_all_voters(&self, placed: &wire::Shard) -> bool {
+        placed.node_ids().all(|node| self.voters().any(|voter| voter.node() == node))
+    }
+
+    pub(super) fn next_member_change(&self, cx: ReadContext) -> Option<Membership> {
+        let (summary, now) = (&self.state.summary, cx.now);
+        let reported = |node: NodeId| self.followers.replica_on(node, now);
+        let is_lost = |id: &ReplicaId| reported(id.node()).is_some_and(|replica| replica != *id);
+        if let Some(lost) = self.voters().find(is_lost).filter(|_| summary.is_exchanging()) {
+            return Some(self.end_for_loss(lost));
+        }
+        // A lost voter goes first. If its successor were promoted beside it and then lost as well, two
+        // of four would be left, for good. And with two voters left every write still has two copies.
+        let mut removable = self.learners().chain(self.voters().filter(|_| summary.voters.len() >= REPLICAS));
+        if let Some(lost) = removable.find(is_lost).filter(|_| !summary.is_exchanging()) {
+            return Some(Membership::Remove(lost));
+        }
+        // The log says which move is the latest, so that a leader with an old description can't take
+        // back a node that has been told to delete its replica.
+        let placed = cx
+            .view
+            .cluster
+            .shard(self.shard)
+            .filter(|placed| placed.moved_version >= summary.moved_version)?;
+        if placed.moved_version > summary.moved_version {
+            return Some(Membership::BeginMove(placed.moved_version));
+        }
+        if summary.is_exchanging() {
+            return self.end_of_exchange(placed, cx);
+        }
+        if let Some(spare) = self.learners().find(|id| !placed.nodes.contains(&id.node().0)) {
+            return Some(Membership::Remove(spare));
+        }
+        if let Some(change) = self.next_voter_change(placed, cx) {
+            return Some(change);
+        }
+        // Until a node knows of the move, it may report a replica that it is about to delete.
+        let knows = |node: &NodeId| {
+            cx.view.peers.all.get(node).is_some_and(|peer| peer.cluster_version >= placed.moved_version)
+        };
+        let missing = placed.node_ids().filter(|&node| !self.member_nodes().any(|member| member == node));
+        missing.filter(knows).find_map(reported).map(Membership::AddLearner)
+    }
+
+    /// A move never makes an even number of voters out of three or five, since half of them may be in one zone.
+    fn next_voter_change(&self, placed: &wire::Shard, cx: ReadContext) -> Option<Membership> {
+        let (has, wants) = (self.state.summary.voters.len(), placed.nodes.len());
+        let goes_by_two = has >= REPLICAS && has % 2 == 1 && has.abs_diff(wants) >= 2;
+        let wanted = self.learners().filter(|id| placed.nodes.contains(&id.node().0));
+        let mut ready = wanted.filter(|&id| self.followers.keeps_up(id, cx.now));
+        let fewer = match goes_by_two {
+            _ if has <= wants => None,
+            true => self.reduction(placed, cx),
+            false => self.spare_voter(placed, cx).map(Membership::Remove),
+        };
+        fewer.or_else(|| {
+            let learner = ready.next()?;
+            match goes_by_two {
+                _ if has >= wants => self.replacement(learner, placed, cx),
+                true => {
+                    Some(Membership::Exchange { coming: vec![learner, ready.next()?], going: Vec::new() })
+                }
+                false => Some(Membership::Promote(learner)),
+            }
+        })
+    }
+
+    /// A voter that the shard is leaving and can do without. A leader hands over before it goes.
+    fn spare_voter(&self, placed: &wire::Shard, cx: ReadContext) -> Option<ReplicaId> {
+        let unwanted = || self.unwanted_voters(placed).filter(|&id| id != self.id());
+        let is_well = |id: ReplicaId| self.is_well(id, cx);
+        unwanted()
+            .find(|&id| !is_well(id))
+            .or_else(|| unwanted().next().filter(|_| self.voters().all(is_well)))
+    }
+
+    /// The shard's move, if this replica leads and the nodes that it has left are no longer needed as members.
+    ///
+    /// For that it is not enough that their removal is committed. Members change when an entry is
+    /// applied, so a voter that has not heard would still count on them in an election.
+    pub fn finished_move(&self, cx: ReadContext) -> Option<Moved> {
+        let placed =
+            cx.view.cluster.shard(self.shard).filter(|placed| placed.is_moving() && self.leader.is_some())?;
+        let summary = &self.state.summary;
+        let knows = |id: ReplicaId| {
+            let known =
+                if id == self.id() { self.members_known_at } else { self.followers.members_known_at(id) };
+            known >= summary.members_changed_at
+        };
+        let has_just_its_voters = summary.learners.is_empty()
+            && summary.voters.len() == placed.nodes.len()
+            && self.has_all_voters(placed);
+        let is_over = summary.moved_version == placed.moved_version
+            && !summary.is_exchanging()
+            && has_just_its_voters
+            && self.voters().all(knows);
+        let keeps_old_copies = placed.leaving.iter().any(|&node| self.may_have_last_copy(NodeId(node), cx));
+        is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version, keeps_old_copies })
+    }
+}

@@ -1,0 +1,620 @@
+//! One replica of one shard: its Raft member, its state and, while it leads, its leader.
+//!
+//! [`Shard::advance`] is a replica's turn, in the order that safety needs: propose,
+//! write, apply, send. What nobody waits for is left to a [`Chore`].
+
+mod election;
+mod exchange;
+mod followers;
+mod lag;
+mod lease;
+mod log_only;
+mod members;
+mod message_repair;
+mod recovery;
+mod repair;
+mod room;
+mod timers;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+use runnel_proto::wire::{Lag, ReplicaStatus, Route, replica_status::Role, replica_status::Service};
+use runnel_proto::{NodeId, ShardId};
+
+pub use message_repair::RepairProgress;
+pub use recovery::{Replay, StartError};
+
+use runnel_cluster::peer::{Kind, RaftMessage};
+use runnel_model::config::{Instant, TICK};
+use runnel_model::counters::Counters;
+use runnel_model::ids::{ReplicaId, SpaceId};
+use runnel_model::message::Address;
+use runnel_model::notes::{Identity, Note};
+use runnel_model::storage::{Job, Log};
+use runnel_model::summary::{LogEnd, Summary};
+
+use crate::consensus::Consensus;
+use crate::context::{Context, Load, NodeEvent, ReadContext};
+use crate::leader::{Lap, Leader, Leading, Progress, Watch};
+use crate::state::State;
+use election::{PreVoteRequest, Vigil};
+use followers::Followers;
+use lag::ApplyLag;
+use lease::Leases;
+use message_repair::MessageRepair;
+use repair::Repair;
+use room::Demand;
+use transfer::Transfer;
+
+/// How many entries' places are archived together. It is the number that stay in memory, within these bounds.
+const BLOCK_ENTRIES: (u64, u64) = (8, 4_096);
+/// The archive keeps one block for so many of the entries that stay in memory. While a member is catching up it
+/// keeps one for each, because a transfer is in vain if the log has moved on by the time that it ends.
+const ENTRIES_PER_KEPT_BLOCK: u64 = 4;
+
+/// How often a lone voter that is gaining a second looks whether it may propose again.
+const GROWING_PAUSE: Duration = Duration::from_millis(1);
+
+/// A follower on a busy node applies its entries when it has this many, or this many bytes, or after a tick.
+const APPLY_BATCH_ENTRIES: usize = 16;
+const APPLY_BATCH_BYTES: u64 = 32 << 10;
+
+/// This node's replica of one shard. It has no reference to its node or its worker, so any thread can run it.
+pub struct Shard {
+    pub shard: ShardId,
+    consensus: Consensus,
+    pub state: State,
+    leader: Option<Leader>,
+    /// What the log says of this replica, which is written again when it no longer holds.
+    noted: Identity,
+    repair: Repair,
+    message_repair: MessageRepair,
+    vigil: Vigil,
+    /// The last request for a pre-vote, if it came while this replica still trusted its leader.
+    pre_vote_request: Option<PreVoteRequest>,
+    leases: Leases,
+    apply_lag: ApplyLag,
+    followers: Followers,
+    transfer: Transfer,
+    pub demand: Demand,
+    /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
+    /// If the replica is log-only, this is the entry after which its new log begins.
+    discarded: Option<LogEnd>,
+    /// For other voters, the newest committed entry that this replica has seen in their copies, in any term.
+    seen_in_copies: BTreeMap<ReplicaId, u64>,
+    /// While another member's disk is full, the entry after which it would begin a log if it became log-only.
+    expected_log_only_base: Option<u64>,
+    /// Every member has the entries up to here.
+    everywhere: u64,
+    /// How many entries' places it may keep in memory, for members that lag.
+    retained: u64,
+    /// The last change of members that has been applied.
+    members_changed_at: u64,
+    /// The last that it would still know of after a restart.
+    members_known_at: u64,
+    /// It is a voter, and would still know so after a restart.
+    is_rebuilt: bool,
+    /// That has been so at some time since the start.
+    was_rebuilt: bool,
+    /// The last entry that was applied when a checkpoint last found the replica stuck.
+    stuck_at: Option<u64>,
+    /// When the replica last had a [`Chore`].
+    chore_at: Instant,
+    progress: Progress,
+}
+
+const _: () = runnel_model::assert_send::<Shard>();
+
+/// Work on one shard's state that touches nothing else, so that any thread may do it: looking up the
+/// records of new entries and, on a follower, applying the committed ones.
+pub struct Chore<'a> {
+    state: &'a mut State,
+    /// `None` for a replica that is being repaired, whose records must not be looked up either.
+    apply_to: Option<u64>,
+    pub counters: Counters,
+}
+
+impl Chore<'_> {
+    /// About how much there is to do, in bytes of entries.
+    pub fn bytes(&self) -> u64 {
+        self.state.pending_bytes()
+    }
+
+    /// Does the work.
+    pub fn run(&mut self) {
+        if let Some(apply_to) = self.apply_to {
+            self.state.prepare();
+            self.state.apply_unwatched(apply_to, &mut self.counters);
+        }
+    }
+}
+
+impl Shard {
+    fn new(shard: ShardId, consensus: Consensus, state: State, cx: &mut Context) -> Shard {
+        let mut replica = Shard {
+            shard,
+            consensus,
+            state,
+            leader: None,
+            noted: Identity::default(),
+            repair: Repair::default(),
+            message_repair: MessageRepair::default(),
+            vigil: Vigil::default(),
+            pre_vote_request: None,
+            leases: Leases::new(cx.now),
+            apply_lag: ApplyLag::default(),
+            followers: Followers::default(),
+            transfer: Transfer::default(),
+            demand: Demand::default(),
+            discarded: None,
+            seen_in_copies: BTreeMap::new(),
+            expected_log_only_base: None,
+            everywhere: 0,
+            retained: u64::MAX,
+            members_changed_at: 0,
+            members_known_at: 0,
+            is_rebuilt: false,
+            was_rebuilt: false,
+            stuck_at: None,
+            chore_at: Instant::ZERO,
+            progress: Progress::default(),
+        };
+        replica.is_rebuilt = replica.is_voter();
+        replica.lose_leader(cx.read());
+        replica
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.consensus.id()
+    }
+
+    fn is_voter(&self) -> bool {
+        self.state.summary.voters.contains(&self.id().0)
+    }
+
+    /// Whether the shard can now do without either of its other replicas. Until its promotion is known
+    /// durably here, perhaps only the leader knows of it, and without that nobody could be elected.
+    pub fn is_rebuilt(&self) -> bool {
+        self.is_rebuilt
+    }
+
+    /// Whether it has never had an entry or a transfer.
+    pub fn is_empty(&self) -> bool {
+        self.consensus.last_index() == 0 && self.discarded.is_none()
+    }
+
+    pub fn was_rebuilt(&self) -> bool {
+        self.was_rebuilt
+    }
+
+    /// The nodes of the shard's members, as far as this replica has applied.
+    pub fn member_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let summary = &self.state.summary;
+        summary.voters.iter().chain(&summary.learners).map(|&id| ReplicaId(id).node())
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        self.leader.as_ref()
+    }
+
+    #[inline]
+    pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
+        Some(Leading { leader: self.leader.as_mut()?, state: &mut self.state, cx: cx.reborrow() })
+    }
+
+    /// Where a client should go, as far as this replica knows.
+    pub fn route(&self) -> Route {
+        let leader = self.consensus.leader().filter(|_| self.leader.is_some() || self.vigil.has_leader());
+        Route {
+            shard: self.shard.0,
+            term: self.consensus.term(),
+            leader: leader.map_or(0, |leader| leader.node().0),
+        }
+    }
+
+    pub fn receive(&mut self, message: RaftMessage, cx: &mut Context) {
+        use MessageType::{
+            MsgAppend, MsgRequestPreVote, MsgRequestVote, MsgRequestVoteResponse, MsgTimeoutNow,
+        };
+        let lease = Duration::from_micros(message.lease_micros);
+        // A message for a replica that this node has lost must never reach its successor.
+        let Some(mut message) = message.into_raft().filter(|message| message.to == self.id().0) else {
+            return;
+        };
+        let (kind, term, from) = (message.msg_type, message.term, ReplicaId(message.from));
+        let is_stalled = self.state.pending_bytes() > cx.view.config.backlog_bytes
+            && self.state.summary.index < self.consensus.committed();
+        let candidate_end = LogEnd { term: message.log_term, index: message.index };
+        match kind {
+            MsgAppend if self.takes_no_entries() || !self.claim_room_for(&message, cx) => return,
+            MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if self.is_repairing() => return,
+            // The candidate may lack an entry that this replica confirmed before it discarded its log.
+            MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,
+            // The leader sends them again when this replica makes no progress.
+            MsgAppend if is_stalled || cx.view.disk_load == Load::Extreme => return,
+            MsgRequestPreVote => {
+                self.offer_log(&message, cx);
+                return self.pre_vote_requested(message, cx);
+            }
+            MsgAppend | MsgRequestVoteResponse if term >= self.consensus.term() => {
+                self.leases.hear_of(lease, cx.now)
+            }
+            _ => {}
+        }
+        if self.is_log_only() || self.is_repairing() {
+            // These entries may stay for hours, and each would keep the whole buffer that it arrived in.
+            for entry in message.entries.iter_mut() {
+                entry.data = Bytes::copy_from_slice(&entry.data);
+            }
+        }
+        let (vote, role) = (self.consensus.vote(), self.consensus.role());
+        self.consensus.step(message);
+        self.note_candidacy(role, cx);
+        match kind {
+            MsgAppend if term == self.consensus.term() => self.vigil.heard_leader(cx.now),
+            MessageType::MsgAppendResponse if term == self.consensus.term() && self.consensus.leads() => {
+                self.followers.answered(from, self.consensus.last_index(), cx.now);
+                // A follower that has paused still confirms the entries that it was syncing.
+                if self.followers.takes_no_entries(from) {
+                    self.consensus.stop_relying_on(from);
+                }
+            }
+            MsgRequestVote if term == vote.term && vote.for_replica == self.id().0 => {
+                self.rival_stands(from, candidate_end, cx.read())
+            }
+            MsgTimeoutNow | MsgRequestVote if vote != self.consensus.vote() => {
+                // Late answers to its own pre-vote would have it depose the candidate that it has just voted for.
+                if self.consensus.role() == StateRole::PreCandidate {
+                    self.consensus.step_down(0);
+                }
+                match kind {
+                    MsgTimeoutNow => self.vigil.await_election(true, self.election_delay(cx.read()), cx),
+                    _ => self.vote_requested(from, cx),
+                }
+            }
+            _ => {}
+        }
+        self.track_role(cx);
+    }
+
+    /// Makes or drops the leader's soft state to match what Raft says.
+    fn track_role(&mut self, cx: &mut Context) {
+        let leads = self.consensus.leads()
+            && !self.followers.is_handing_over(self.consensus.term())
+            && !self.is_repairing();
+        if self.leader.as_ref().is_some_and(|leader| !leads || leader.term() != self.consensus.term()) {
+            self.resign(cx);
+        }
+        if leads && self.leader.is_none() {
+            let term = self.consensus.term();
+            let fence = self.leases.others_end_at();
+            self.leader = Some(Leader::new(self.shard, term, self.consensus.last_index(), fence, cx.now));
+            if let Some(mut leading) = self.leading(cx) {
+                leading.count_deaths();
+            }
+            self.fit_lease(cx.read());
+            self.watch_disks(cx.read());
+            if self.followers.begin(term, cx.now) {
+                cx.local.counters.elections += u64::from(!self.vigil.won());
+                tracing::debug!(shard = self.shard.0, term, "leading");
+                // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
+                self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
+            }
+        }
+    }
+
+    pub fn resign(&mut self, cx: &mut Context) {
+        if let Some(mut leader) = self.leader.take() {
+            let successor = self.route();
+            Leading { leader: &mut leader, state: &mut self.state, cx: cx.reborrow() }.resign(successor);
+        }
+    }
+
+    /// Does everything that has become possible and that a message may be waiting for.
+    pub fn advance(&mut self, cx: &mut Context, log: &mut impl Log) {
+        if !self.consensus.leads() && !self.vigil.has_leader() {
+            self.watch_leader(cx);
+        }
+        self.track_role(cx);
+        let lease_until = self.leases.wanted_until(cx.now);
+        loop {
+            // Until a promotion is applied, a lone voter would commit what follows it with one copy.
+            let Summary { voters, learners, .. } = &self.state.summary;
+            let is_growing =
+                voters.len() == 1 && !learners.is_empty() && !self.consensus.members_are_settled();
+            if let Some(leader) = &mut self.leader {
+                match is_growing {
+                    true => leader.postpone(cx.now + GROWING_PAUSE),
+                    false => Leading { leader, state: &mut self.state, cx: cx.reborrow() }
+                        .propose(&mut self.consensus, lease_until),
+                }
+            }
+            self.write(cx, log);
+            if self.consensus.leads() {
+                self.apply(cx);
+            }
+            // What was applied may have let a query propose something.
+            if self.leader.as_ref().and_then(Leader::batch_due).is_none_or(|due| due > cx.now) {
+                break;
+            }
+        }
+        self.archive_entries(log);
+        if self.hedge_due().is_some_and(|due| due <= cx.now) {
+            self.send_deferred();
+        }
+        self.fetch_for_followers(cx);
+        self.pull(cx, log);
+        for message in self.consensus.take_messages() {
+            let to = ReplicaId(message.to).node();
+            let lease = match message.msg_type {
+                MessageType::MsgAppend => self.leases.wanted_until(cx.now) - cx.now,
+                MessageType::MsgRequestVoteResponse => self.leases.others_end_at().saturating_sub(cx.now),
+                _ => Duration::ZERO,
+            };
+            if let Some(message) =
+                RaftMessage::from_raft(self.shard.0, message, lease).filter(|_| to != cx.view.node)
+            {
+                cx.send(to, Kind::Raft(message));
+            }
+        }
+    }
+
+    /// Sends every follower the entries that a thrifty leader has kept from it.
+    pub fn send_deferred(&mut self) {
+        self.consensus.send_deferred();
+    }
+
+    /// Moves the places of the entries beyond those that it may keep in memory to the node's log.
+    fn archive_entries(&mut self, log: &mut impl Log) {
+        let excess = self.consensus.last_index().saturating_sub(self.retained).min(self.state.saved_index());
+        let block_entries = self.retained.clamp(BLOCK_ENTRIES.0, BLOCK_ENTRIES.1);
+        self.consensus.log_mut().archive_through(excess, block_entries, log);
+    }
+
+    /// Whether the replica should have a [`Chore`] in this turn. No client waits for a follower to apply entries, so
+    /// on a busy node it lets a few gather: their records can then be fetched from memory side by side.
+    pub fn begin_chore(&mut self, cx: ReadContext) -> bool {
+        let may_wait = cx.view.is_busy
+            && self.vigil.has_leader()
+            && !self.consensus.leads()
+            && self.shard != ShardId::CONTROL
+            && cx.now < self.chore_at + TICK
+            && self.state.pending_entries() < APPLY_BATCH_ENTRIES
+            && self.state.pending_bytes() < APPLY_BATCH_BYTES;
+        if !may_wait {
+            self.chore_at = cx.now;
+        }
+        !may_wait
+    }
+
+    /// The part of its turn that no message waits for.
+    pub fn chore(&mut self) -> Chore<'_> {
+        let apply_to = if self.consensus.leads() { 0 } else { self.consensus.committed() };
+        let apply_to = (!self.is_repairing()).then_some(apply_to);
+        Chore { state: &mut self.state, apply_to, counters: Counters::default() }
+    }
+
+    /// Ends its turn, after its chore.
+    pub fn finish(&mut self, cx: &mut Context) {
+        if !self.consensus.leads() {
+            self.apply(cx);
+        }
+        if let Some(wanted) = self.state.table.take_wanted() {
+            cx.local.counters.loads += wanted.len() as u64;
+            cx.local.jobs.push(Job::Load(self.state.space, wanted));
+        }
+    }
+
+    fn write(&mut self, cx: &mut Context, log: &mut impl Log) {
+        // A note that names a new space and the entries that move there are in one batch, so no crash parts them.
+        let identity = self.identity();
+        let before = std::mem::replace(&mut self.noted, identity);
+        let noted = (before != identity).then(|| {
+            let checkpoints =
+                Vec::from_iter((before.space != identity.space).then(|| self.checkpoint_note()));
+            Note { replicas: vec![identity], checkpoints, ..Note::default() }
+                .append(cx.quotas.next_space(), log)
+        });
+        let state = &mut self.state;
+        self.consensus.write(state.space, noted, log, |header, address, data| {
+            cx.local.counters.entries += 1;
+            cx.local.counters.entries_overwritten += state.append(header, address, data);
+        });
+    }
+
+    fn apply(&mut self, cx: &mut Context) {
+        if self.is_repairing() {
+            return;
+        }
+        let committed = self.consensus.committed();
+        if let Some(mut leading) = self.leading(cx) {
+            leading.committed(committed);
+        }
+        let mut lap = Lap::of(&cx.local.counters);
+        // A change of members may commit further entries.
+        while let Some(membership) = self.state.apply_next(
+            self.consensus.committed(),
+            &mut Watch { leader: self.leader.as_mut(), cx: cx.reborrow() },
+        ) {
+            if let Some(leader) = &mut self.leader {
+                leader.stopwatch.applied(self.state.summary.index, lap, cx);
+            }
+            lap = Lap::of(&cx.local.counters);
+            if let Some(change) = membership {
+                self.consensus.change_members(&change);
+                self.members_changed_at = self.members_changed_at.max(self.state.summary.index);
+                self.track_role(cx);
+            }
+        }
+        self.consensus.applied(self.state.summary.index, self.kept_for_log_only(cx.read()));
+        if let Some(cluster) = self.state.summary.cluster.as_ref().filter(|it| cx.view.would_adopt(it)) {
+            cx.out.emit(NodeEvent::ClusterCommitted(Box::new(cluster.clone())));
+        }
+        if let Some(leader) = &mut self.leader {
+            let unanimous = || self.consensus.followers().all(|follower| follower.matched > 0);
+            Leading { leader, state: &mut self.state, cx: cx.reborrow() }.applied(unanimous);
+        }
+    }
+
+    /// Every append below `end` is durable. Says whether more of this replica's are on their way.
+    pub fn synced(&mut self, end: Address) -> bool {
+        self.consensus.synced(end);
+        self.is_syncing()
+    }
+
+    pub fn has_unapplied(&self) -> bool {
+        self.state.summary.index < self.consensus.last_index()
+    }
+
+    /// Whether this replica is a voting follower that applies its leader's entries late.
+    pub fn is_lagging(&self, now: Instant) -> bool {
+        self.is_rebuilt && !self.consensus.leads() && self.apply_lag.is_behind(self.state.summary.index, now)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.consensus.is_syncing()
+    }
+
+    /// Notes how far the replica has got, by which a status tells a shard that is stuck.
+    fn sample_progress(&mut self, now: Instant) {
+        let wanted_index = self.consensus.last_index() + u64::from(self.has_batch());
+        self.progress.sample(self.state.summary.index, wanted_index, now);
+        self.progress.sample_commit(self.consensus.committed(), now);
+    }
+
+    fn has_batch(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.batch_due().is_some())
+    }
+
+    /// Notes what the replica would still know of its membership after a restart.
+    fn review_membership(&mut self) {
+        let is_noted = self.noted == self.identity() && !self.consensus.is_noting();
+        self.was_rebuilt |= self.is_rebuilt;
+        self.is_rebuilt = self.is_voter() && !self.is_repairing() && (self.is_rebuilt || is_noted);
+        if is_noted {
+            self.members_known_at = self.state.summary.members_changed_at;
+        }
+    }
+
+    /// Forgets the places of the entries that no member will need.
+    fn compact_log(&mut self, now: Instant) {
+        // A transfer starts from the last checkpoint, so the log must reach back to that.
+        self.consensus.log_mut().compact(self.everywhere.min(self.state.saved_index()));
+        let kept_blocks =
+            if self.is_feeding(now) { self.retained } else { self.retained / ENTRIES_PER_KEPT_BLOCK };
+        self.consensus.log_mut().limit_archive(kept_blocks as usize);
+    }
+
+    /// The spaces that the store must keep for this replica.
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> + use<> {
+        [self.state.space, self.transfer.space()].into_iter().filter(|space| space.0 != 0)
+    }
+
+    /// How much a checkpoint must write again so that this replica keeps none of the log before `stale`.
+    pub fn bytes_before(&self, stale: Address) -> u64 {
+        if self.state.first_pending_address().is_some_and(|it| it < stale) {
+            self.state.pending_bytes()
+        } else {
+            0
+        }
+    }
+
+    /// How much every checkpoint will have to write again, for as long as this replica applies nothing.
+    pub fn stuck_bytes(&self) -> u64 {
+        let is_stuck = self.stuck_at == Some(self.state.summary.index) && !self.is_log_only();
+        if is_stuck { self.state.pending_bytes() } else { 0 }
+    }
+
+    /// Says where the entries begin that are not applied. If that is before `stale`, the shard is stuck, and they are
+    /// written again, if they fit, so that it does not keep the whole log from being reclaimed. That helps only if
+    /// `all_fit`: those of the node's other stuck replicas too.
+    pub fn unapplied_from(
+        &mut self,
+        stale: Address,
+        all_fit: bool,
+        cx: &mut Context,
+        log: &mut impl Log,
+    ) -> Option<Address> {
+        if self.state.first_pending_address()? < stale {
+            self.stuck_at = Some(self.state.summary.index);
+            let bytes = self.state.pending_bytes();
+            if all_fit && bytes <= cx.quotas.room.for_carrying() {
+                cx.quotas.room.count_bytes(bytes);
+                cx.local.counters.entries_carried += 1;
+                self.rewrite_unapplied(log);
+            }
+        }
+        self.state.pending_mut().iter().map(|entry| entry.address).min()
+    }
+
+    fn rewrite_unapplied(&mut self, log: &mut impl Log) {
+        for entry in self.state.pending_mut() {
+            entry.address = log.append_entry(entry.header, &entry.data);
+            self.consensus.log_mut().relocate(entry.header.index, entry.address);
+        }
+    }
+
+    /// Has an idle shard that this replica leads show that it still works.
+    pub fn probe(&mut self, cx: &mut Context) {
+        if let Some(leader) = &mut self.leader {
+            Leading { leader, state: &mut self.state, cx: cx.reborrow() }.probe(&self.progress);
+        }
+    }
+
+    /// Whether this replica leads, and has long been unable to apply a committed entry, as when reads of the index hang.
+    pub fn awaits_stalled_index(&self, now: Instant) -> bool {
+        let (applied, committed) = (self.state.summary.index, self.consensus.committed());
+        self.consensus.leads() && self.progress.cannot_apply(applied, committed, now)
+    }
+
+    /// Whether the shard accepts and delivers messages, if this replica leads it.
+    pub fn service(&self, cx: ReadContext) -> Service {
+        let (applied, committed) = (self.state.summary.index, self.consensus.committed());
+        match (self.progress.stall(self.leader.as_ref(), applied, committed, cx.now), &self.leader) {
+            _ if !self.consensus.leads() => Service::Unreported,
+            (Some(stall), _) => stall,
+            (None, Some(leader)) => leader.service(&self.progress, &self.state, cx),
+            // It is handing over.
+            (None, None) => Service::Unproven,
+        }
+    }
+
+    pub fn status(&self) -> ReplicaStatus {
+        let role = match self.consensus.role() {
+            _ if !self.is_voter() => Role::Learner,
+            _ if self.is_repairing() => Role::Follower,
+            raft::StateRole::Leader => Role::Leader,
+            raft::StateRole::Follower => Role::Follower,
+            raft::StateRole::Candidate | raft::StateRole::PreCandidate => Role::Candidate,
+        };
+        let lags = self.consensus.followers().filter(|_| self.consensus.leads()).map(|follower| Lag {
+            node: follower.id.node().0,
+            entries: self.consensus.last_index().saturating_sub(follower.matched),
+        });
+        let nodes = |ids: &[u64]| ids.iter().map(|&id| ReplicaId(id).node().0).collect();
+        // A log-only replica has nothing that a salvage could go on from.
+        let of_copy = |value: u64| if self.has_copy() { value } else { 0 };
+        ReplicaStatus {
+            lags: lags.collect(),
+            shard: self.shard.0,
+            role: role.into(),
+            term: self.consensus.term(),
+            leader: self.route().leader,
+            last_index: of_copy(self.consensus.last_index()),
+            unread_topics: Vec::new(),
+            last_term: of_copy(self.consensus.last_term()),
+            applied_index: of_copy(self.state.summary.index),
+            voters: nodes(&self.state.summary.voters),
+            coming: nodes(&self.state.summary.coming),
+            going: nodes(&self.state.summary.going),
+            service: Service::Unreported.into(),
+            lacks_room: self.demand.waiting_since.is_some(),
+            repair: self.repair_status().into(),
+        }
+    }
+}

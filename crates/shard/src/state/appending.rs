@@ -1,0 +1,108 @@
+//! Adding messages to a channel: one by a send, or any number by an append.
+
+use runnel_model::append::{Append, Receipt};
+use runnel_model::census::with_loan_headroom;
+use runnel_model::channel::{Record, Run, is_accepted};
+use runnel_model::counters::Counters;
+use runnel_model::ids::{SessionId, TopicId};
+use runnel_model::message::{Address, Location};
+use runnel_model::storage::Placed;
+use runnel_proto::{Code, Position};
+
+use super::{Outcome, Pending, SlotId, State};
+
+/// An expected last position that is never met.
+const NO_CHANNEL_S_LAST: Position = Position::new(0, u64::MAX);
+
+impl Pending {
+    /// Where a part of its data lies.
+    #[inline]
+    pub(super) fn locate(&self, message: &[u8]) -> Location {
+        let offset = message.as_ptr() as u64 - self.data.as_ptr() as u64;
+        Location { address: Address(self.address.0 + offset), length: message.len() as u32 }
+    }
+}
+
+impl State {
+    #[inline]
+    pub(super) fn send(
+        &mut self,
+        slot: SlotId,
+        topic: TopicId,
+        record: &mut Record,
+        location: Location,
+    ) -> Result<Outcome, Code> {
+        let (time, mut lives) = (self.summary.time, self.summary.lives);
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        eras.census.admit(eras.topic(), !record.is_in_use(), true, time)?;
+        let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
+        self.summary.lives = lives;
+        self.place(slot, topic, record, location, run);
+        Ok(Outcome::Sent(record.position(record.last)))
+    }
+
+    /// Everything that can refuse comes before the first message is added.
+    #[inline(never)]
+    pub(super) fn apply_append(
+        &mut self,
+        session: SessionId,
+        slot: SlotId,
+        record: &mut Record,
+        bytes: &[u8],
+        entry: &Pending,
+        counters: &mut Counters,
+    ) -> Result<Outcome, Code> {
+        let mut append = Append::decode(bytes).expect("an entry is checked when it is prepared");
+        if let (Some(last), Some(generation)) = (&mut append.terms.expected_last, append.expected_generation)
+            && !self.summary.has_kept(record, *last, generation)
+        {
+            *last = NO_CHANNEL_S_LAST;
+        }
+        let (terms, topic) = (&append.terms, append.key.topic);
+        let (time, mut lives) = (self.summary.time, self.summary.lives);
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        let verdict = record.judge(terms)?;
+        if is_accepted(verdict) {
+            // The leader has checked the disks for an append with messages.
+            if self.summary.disk_full && terms.count == 0 && record.would_grow(terms) {
+                return Err(Code::DiskFull);
+            }
+            let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
+            if is_by_borrower {
+                let limits = with_loan_headroom(eras.topic(), record.borrowed(), terms.count);
+                eras.census.admit_borrower(eras.topic())?;
+                record.accept(terms, &limits, (time, self.latest), &mut lives)?;
+            } else {
+                eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
+                record.accept(terms, eras.topic(), (time, self.latest), &mut lives)?;
+            }
+            counters.bulk += terms.count.saturating_sub(1);
+            let history = eras.topic().history;
+            self.summary.lives = lives;
+            for location in append.messages().map(|message| entry.locate(message)) {
+                if is_by_borrower {
+                    record.count_borrowed(location.length);
+                }
+                let run = record.push(history, time, location);
+                self.place(slot, topic, record, location, run);
+            }
+        }
+        Ok(Outcome::Appended(Receipt::new(record.appended(terms, verdict), terms.count != 0)))
+    }
+
+    /// Notes for the next checkpoint where a record's last message lies, and the run that it completed.
+    #[inline(always)]
+    fn place(
+        &mut self,
+        slot: SlotId,
+        topic: TopicId,
+        record: &mut Record,
+        location: Location,
+        run: Option<Run>,
+    ) {
+        record.note_generation(self.summary.generation());
+        let (position, time) = (record.position(record.last), self.summary.time);
+        self.runs.extend(run.map(|run| (position, run)));
+        self.placed.push((slot, Placed { topic, position, location, time, unread: true }));
+    }
+}

@@ -1,0 +1,618 @@
+//! Applying a committed entry: the one place where a shard's state changes.
+
+use bytes::Bytes;
+use prost::Message;
+use runnel_cluster::control;
+use runnel_cluster::control::salvage::GENERATION_LEAP;
+use runnel_model::census::Entry;
+use runnel_model::channel::{Cursor, Eras, Evidence, NO_SESSION, Record, Requester};
+use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
+use runnel_model::counters::Counters;
+use runnel_model::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
+use runnel_model::storage::EntryHeader;
+use runnel_model::summary::{Doubt, Verdict};
+use runnel_proto::wire::{Admin, Cluster, Group, Paused};
+use runnel_proto::{Code, Token};
+
+use super::table::WARM_AT_ONCE;
+use super::{Outcome, Pending, SlotId, State};
+
+/// A call that has just been applied.
+pub struct Applied<'a> {
+    pub origin: Origin,
+    pub action: Action<'a>,
+    pub outcome: Outcome,
+    /// Absent for a call that names no channel.
+    pub subject: Option<Subject<'a>>,
+    /// Whether it began the channel's life.
+    pub is_birth: bool,
+    /// Whether the call's group awaited parking before it. Only then can a commit let deliveries go on.
+    pub awaited_parking: bool,
+    /// The session and the fencing token that had the channel before the call, if the call replaced them.
+    pub displaced: Option<(SessionId, Token)>,
+    /// The entry that `action` borrows from.
+    pub entry: &'a Bytes,
+}
+
+/// A channel as a call has left it.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    pub slot: SlotId,
+    pub record: &'a Record,
+}
+
+/// Watches entries being applied, as a leader does. It may pin slots, and changes nothing else.
+pub trait Observer {
+    fn counters(&mut self) -> &mut Counters;
+    /// The calls on these slots come next.
+    fn expect(&mut self, _: &State, _: &[SlotId]) {}
+    fn call_applied(&mut self, state: &mut State, applied: Applied);
+    fn recalled(&mut self, _: &mut State, _: Subject) {}
+    fn abandoned(&mut self, _: &mut State, _: Subject) {}
+    fn acquitted(&mut self, _: &mut State, _: Subject) {}
+    fn renewed(&mut self, _: &mut State, _: Subject) {}
+    fn restamped(&mut self, _: &mut State, _: TopicId, _era: u32) {}
+    fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
+}
+
+impl Observer for Counters {
+    fn counters(&mut self) -> &mut Counters {
+        self
+    }
+
+    fn call_applied(&mut self, _: &mut State, _: Applied) {}
+
+    fn groups_removed(&mut self, _: &mut State, _: &[GroupId]) {}
+}
+
+const CHECKED: &str = "an entry is checked when it is prepared";
+
+impl State {
+    /// Applies the next entry, if it is committed and its records have been loaded. Gives its change
+    /// of members, if it is one.
+    pub fn apply_next(&mut self, committed: u64, observer: &mut impl Observer) -> Option<Option<Membership>> {
+        if self.pending.front()?.header.index <= committed {
+            self.prepare();
+        }
+        if self.unreadable.is_some() || self.is_placeholder {
+            return None;
+        }
+        let ready = |entry: &mut Pending| {
+            entry.header.index <= committed && entry.slots.iter().all(|&slot| self.table.is_loaded(slot))
+        };
+        let entry = self.pending.pop_front_if(ready)?;
+        if entry.header.term >= self.summary.term + GENERATION_LEAP {
+            self.begin_generation(entry.header.term);
+        }
+        let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
+        let (verdicts, placed) = (self.summary.verdicts.len(), self.placed.len());
+        match &membership {
+            Some(change) => self.change_members(change, entry.header),
+            None => self.apply_commands(&entry, observer),
+        }
+        if self.summary.verdicts.len() != verdicts {
+            self.unsaved_parts.verdicts_changed(&self.summary.verdicts);
+        }
+        if self.placed.len() != placed {
+            self.recent.keep(entry.header.index, entry.address, &entry.data);
+        }
+        self.sessions.settle();
+        self.summary.advance_to(entry.header.index, entry.header.term);
+        self.release(&entry);
+        observer.counters().calls_applied += entry.slots.len() as u64;
+        observer.counters().bulk += self.table.take_bulk();
+        observer.counters().evictions += self.table.sweep(entry.slots.len());
+        Some(membership)
+    }
+
+    /// Applies what it can where nobody watches, up to any change of members.
+    pub fn apply_unwatched(&mut self, committed: u64, counters: &mut Counters) {
+        while self.pending.front().is_some_and(|entry| !entry.header.membership)
+            && self.apply_next(committed, counters).is_some()
+        {}
+    }
+
+    fn change_members(&mut self, change: &Membership, entry: EntryHeader) {
+        let summary = &mut self.summary;
+        summary.members_changed_at = entry.index;
+        let numbers = |ids: &[ReplicaId]| ids.iter().map(|id| id.0).collect::<Vec<_>>();
+        let changed = match change {
+            Membership::AddLearner(id) | Membership::Promote(id) | Membership::Remove(id) => vec![id.0],
+            Membership::Exchange { coming, .. } => numbers(coming),
+            Membership::Complete => summary.going.clone(),
+            Membership::Revert => summary.coming.clone(),
+            Membership::BeginMove(version) => return summary.moved_version = *version,
+            Membership::Salvage(id) => return self.salvage(*id, entry.term),
+        };
+        summary.voters.retain(|voter| !changed.contains(voter));
+        summary.learners.retain(|learner| !changed.contains(learner));
+        (summary.coming, summary.going) = Default::default();
+        match change {
+            Membership::AddLearner(_) => summary.learners.extend(changed),
+            Membership::Promote(_) => summary.voters.extend(changed),
+            Membership::Exchange { going, .. } => {
+                summary.voters.extend(&changed);
+                (summary.coming, summary.going) = (changed, numbers(going));
+            }
+            _ => {}
+        }
+    }
+
+    fn salvage(&mut self, voter: ReplicaId, term: u64) {
+        let summary = &mut self.summary;
+        (summary.voters, summary.learners) = (vec![voter.0], Vec::new());
+        (summary.coming, summary.going) = Default::default();
+        self.begin_generation(term);
+    }
+
+    /// Numbers lives, tokens and sessions from `term` on, and ends every session and lease. A client whose session went on
+    /// would count on outcomes and holds that may have been lost.
+    pub fn begin_generation(&mut self, term: u64) {
+        let summary = &mut self.summary;
+        summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
+        summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds());
+        for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
+            *last = term.max(*last);
+        }
+        summary.verdicts.clear();
+        summary.tokens_at_salvage = summary.tokens;
+    }
+
+    fn apply_commands(&mut self, entry: &Pending, observer: &mut impl Observer) {
+        let (time, commands) = command::decode_entry(&entry.data);
+        if time / 1_000 > self.summary.time / 1_000 {
+            for eras in &mut self.summary.topics {
+                if eras.census.pass(time) {
+                    self.unsaved_parts.census_changed(eras);
+                }
+            }
+        }
+        self.summary.time = self.summary.time.max(time);
+        self.latest = self.summary.time;
+        let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
+        for command in commands {
+            match command.expect(CHECKED) {
+                Command::Open(client, _) if self.sessions.of_client(&client).is_some() => {}
+                Command::Open(client, subject) => {
+                    self.summary.last_session += 1;
+                    self.summary.sessions.push(self.summary.last_session);
+                    self.sessions.open(SessionId(self.summary.last_session), client, subject);
+                }
+                Command::EnterGeneration => self.summary.enter_generation(),
+                Command::Forget(session) => {
+                    if let Ok(at) = self.summary.sessions.binary_search(&session.0) {
+                        self.summary.sessions.remove(at);
+                    }
+                    self.summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds_of(session));
+                    self.summary.verdicts.retain(|verdict| verdict.session != session.0);
+                    self.sessions.forget(session);
+                }
+                Command::Topics(bytes) => {
+                    let removed = self.change_topics(Cluster::decode(bytes).expect("a leader encoded it"));
+                    // The next checkpoint writes those that have changed, which may be all.
+                    self.dirty_bytes += bytes.len() as u64;
+                    observer.groups_removed(self, &removed);
+                }
+                Command::Describe(bytes) => {
+                    let next = Cluster::decode(bytes).expect("a leader encoded it");
+                    if self.summary.cluster.as_ref().is_none_or(|cluster| next.version == cluster.version + 1)
+                    {
+                        self.summary.cluster = Some(next);
+                    }
+                }
+                Command::Recall(_, group, token) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let record = self.amend(slot, |record, _| {
+                        record.recall(group, token);
+                        true
+                    });
+                    observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Abandon(key, group, token, evidence) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let (mut record, now) = (self.record(slot), self.latest);
+                    let before = self.counted(key.topic, &record);
+                    let eras = self.summary.eras(key.topic);
+                    if let Some(&loan) = record.cursor(group)
+                        && eras.is_some_and(|eras| record.abandon(group, token, evidence, eras.topic(), now))
+                    {
+                        self.put(slot, &mut record, before);
+                        self.summary.add_verdict(Verdict {
+                            session: loan.session.0,
+                            token: token.0,
+                            topic: key.topic.0,
+                            channel: key.name.into(),
+                            group: group.0,
+                            message: record.position(loan.committed + 1),
+                            is_doubtful: evidence == Evidence::Doubtful,
+                        });
+                        observer.abandoned(self, Subject { slot, record: &record });
+                    }
+                }
+                Command::Acquit(_, group, message, token) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let verdict = self.summary.remove_verdict(token);
+                    let record = self.amend(slot, |record, _| {
+                        verdict.is_some_and(|it| record.acquit(group, message, it.is_doubtful))
+                    });
+                    observer.acquitted(self, Subject { slot, record: &record });
+                }
+                Command::Redate(_, count) => {
+                    let ((_, slot), generation) = (slots.next().expect(CHECKED), self.summary.generation());
+                    self.amend(slot, |record, _| record.redate(count, generation));
+                }
+                Command::Touch(_) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    self.amend(slot, Record::renew_ttl);
+                }
+                Command::Renew(_, group, token, until) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let record = self.amend(slot, |record, now| record.renew(group, token, now, until));
+                    observer.renewed(self, Subject { slot, record: &record });
+                }
+                Command::Swept(topic, version) => {
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.end_recount(version))
+                }
+                Command::ForgetEras(topic, before) => {
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.forget_before(before))
+                }
+                Command::Restamp(key, message, sent_by, measured) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let mut record = self.record(slot);
+                    let before = self.counted(key.topic, &record);
+                    let eras = self.summary.eras(key.topic);
+                    if eras.is_some_and(|eras| record.split_stamp(eras, message, sent_by, measured)) {
+                        self.put(slot, &mut record, before);
+                    }
+                    // A recount passes over a record that has been written, so this must tell what that would have.
+                    let record = self.record(slot);
+                    observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Restamped(topic, era) => {
+                    if let Some(eras) =
+                        self.summary.eras_mut(topic).filter(|eras| eras.periods_changed_in == era)
+                    {
+                        eras.periods_changed_in = 0;
+                    }
+                    observer.restamped(self, topic, era);
+                }
+                Command::Full(topic, full) => {
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
+                }
+                Command::Doubt(millis) => {
+                    self.latest = self.latest.max(time.saturating_add(millis));
+                    self.summary.note_doubt(Doubt { until: self.latest, width: millis });
+                }
+                Command::DiskFull(is_full) => self.summary.disk_full = is_full,
+                Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
+                    let result =
+                        if let Action::Admin(bytes) = action { self.administer(bytes) } else { Ok(()) };
+                    let outcome = result.map_or_else(Outcome::Refused, |()| Outcome::Done);
+                    self.sessions.record(origin, outcome);
+                    observer.call_applied(
+                        self,
+                        Applied {
+                            origin,
+                            action,
+                            outcome,
+                            subject: None,
+                            is_birth: false,
+                            awaited_parking: false,
+                            displaced: None,
+                            entry: &entry.data,
+                        },
+                    );
+                }
+                Command::Call(origin, action) => {
+                    let (at, slot) = slots.next().expect(CHECKED);
+                    if at % WARM_AT_ONCE == 0 {
+                        let next = &entry.slots[at..entry.slots.len().min(at + WARM_AT_ONCE)];
+                        self.table.warm(next);
+                        observer.expect(self, next);
+                    }
+                    let (key, bytes) = self.table.get(slot);
+                    self.summary
+                        .read_record(key.topic, bytes, &mut record)
+                        .expect("a record is checked when it is loaded");
+                    self.apply_call(origin, action, (slot, key.topic, &mut record), entry, observer);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn apply_call(
+        &mut self,
+        origin: Origin,
+        action: Action,
+        (slot, topic, record): (SlotId, TopicId, &mut Record),
+        entry: &Pending,
+        observer: &mut impl Observer,
+    ) {
+        let before = self.counted(topic, record);
+        // The borrow is then refused, and so does not write the record again.
+        if let Action::Change(_, group, _, Change::Borrow { .. }) = action
+            && record.park_if_due(group)
+        {
+            self.put(slot, record, before);
+        }
+        let is_absent = !record.exists();
+        if is_absent
+            && matches!(action, Action::Send(_))
+            && Record::decode(self.table.get(slot).1).is_ok_and(|stored| stored.exists())
+        {
+            observer.counters().sends_meeting_expiry += 1;
+        }
+        let cursor = match action {
+            Action::Change(_, group, ..) => record.cursor(group),
+            _ => None,
+        };
+        let awaited_parking = cursor.is_some_and(|it| it.awaits_parking);
+        let holder = cursor.filter(|it| it.is_held_by_session());
+        let attached = holder.filter(|cursor| cursor.lent_until == 0).map(|cursor| cursor.session);
+        let holder = holder.map(|cursor| (cursor.session, cursor.token));
+        let result = match action {
+            _ if origin.previous != 0 && !self.sessions.has_succeeded(origin.session, origin.previous) => {
+                Err(Code::EarlierSendRefused)
+            }
+            Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
+            Action::Append(append) => {
+                self.apply_append(origin.session, slot, record, append, entry, observer.counters())
+            }
+            Action::Change(key, group, token, change) => {
+                // Any session may act for a lease.
+                let is_leased = record.leased(group, token).is_ok();
+                let session = if is_leased && change.is_a_holder_s() { NO_SESSION } else { origin.session };
+                let may_clear_deaths =
+                    change == Change::Resume && record.cursors.iter().any(|it| it.worker_deaths > 0);
+                let result = self.change(key.topic, record, (group, token, session), change);
+                if may_clear_deaths && result.is_ok() {
+                    self.summary.remove_cleared_verdicts(key, record);
+                }
+                if result.is_ok() {
+                    self.count_holds(topic, change, attached, session);
+                }
+                if session == NO_SESSION && result.is_ok() {
+                    record.renew(group, token, self.latest, 0);
+                }
+                result
+            }
+            Action::Admin(_) | Action::Release => unreachable!("it names no channel"),
+        };
+        let outcome = result.unwrap_or_else(Outcome::Refused);
+        if outcome.is_effective() {
+            self.put(slot, record, before);
+        }
+        self.sessions.record(origin, outcome);
+        let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
+        let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
+        let entry = &entry.data;
+        observer.call_applied(
+            self,
+            Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry },
+        );
+    }
+
+    /// Keeps the census's count of holds after `caller` has made a change. `attached` had the group's hold before it.
+    #[inline]
+    fn count_holds(
+        &mut self,
+        topic: TopicId,
+        change: Change,
+        attached: Option<SessionId>,
+        caller: SessionId,
+    ) {
+        if matches!(
+            change,
+            Change::Attach | Change::Detach { .. } | Change::Borrow { .. } | Change::Lease { .. }
+        ) && let Some(eras) = self.summary.eras_mut(topic)
+        {
+            if let Some(session) = attached {
+                eras.census.remove_hold(session);
+            }
+            if change == Change::Attach && eras.topic().max_channels != 0 {
+                eras.census.add_hold(caller);
+            }
+        }
+    }
+
+    /// Applies a command that is no call. The record is written only if `change` says so.
+    fn amend(&mut self, slot: SlotId, change: impl FnOnce(&mut Record, LogTime) -> bool) -> Record {
+        let mut record = self.record(slot);
+        let before = self.counted(self.table.get(slot).0.topic, &record);
+        if change(&mut record, self.latest) {
+            self.put(slot, &mut record, before);
+        }
+        record
+    }
+
+    /// A settled record's topic, and what the census has of it.
+    #[inline]
+    fn counted(&self, topic: TopicId, record: &Record) -> (TopicId, Option<Entry>) {
+        (topic, self.summary.eras(topic).and_then(|eras| record.census_entry(eras.topic())))
+    }
+
+    #[inline]
+    fn put(&mut self, slot: SlotId, record: &mut Record, (topic, before): (TopicId, Option<Entry>)) {
+        let now = self.summary.time;
+        record.is_uncounted = false;
+        if let Some(eras) = self.summary.eras_mut(topic) {
+            let after = record.census_entry(eras.topic());
+            eras.census.replace(before, after, now);
+            self.unsaved_parts.census_changed(eras);
+        }
+        let groups = self.summary.group_count(topic);
+        self.dirty_bytes -= self.table.checkpoint_bytes(slot, groups);
+        self.table.put(slot, record);
+        self.dirty_bytes += self.table.checkpoint_bytes(slot, groups);
+    }
+
+    fn change(
+        &mut self,
+        topic: TopicId,
+        record: &mut Record,
+        hold: (GroupId, Token, SessionId),
+        change: Change,
+    ) -> Result<Outcome, Code> {
+        let ((group, token, session), now, latest) = (hold, self.summary.time, self.latest);
+        let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        if self.summary.disk_full && change.can_create_record(token) && record.is_vacant() {
+            return Err(Code::DiskFull);
+        }
+        let by = if token == Token(0) { Requester::Operator } else { Requester::Holder };
+        match change {
+            Change::Commit(position) => record.commit(hold, position, latest, self.summary.lives)?,
+            Change::Attach => {
+                // A lease or a suspension does not excuse the attach, since either can be ended straight afterwards.
+                if !record.exists() && !record.cursors.iter().any(Cursor::is_held_by_session) {
+                    eras.census.admit_held_name(eras.topic())?;
+                }
+                let token = Token(self.summary.tokens + 1);
+                record.attach(group, token, session, latest)?;
+                self.summary.tokens = token.0;
+                return Ok(Outcome::Attached(token));
+            }
+            Change::Lease { span, condition } => {
+                record.check_lease(group, condition)?;
+                // A lease outlasts its caller's connection and session, so only this limit bounds leased names.
+                eras.census.admit(eras.topic(), !record.is_in_use(), false, now)?;
+                let token = Token(self.summary.tokens + 1);
+                record.lease(group, token, span, latest)?;
+                self.summary.tokens = token.0;
+                return Ok(Outcome::Attached(token));
+            }
+            Change::Borrow { turn } => {
+                let lent = Token(self.summary.tokens + 1);
+                record.borrow((group, lent, session), token, turn, latest)?;
+                self.summary.tokens = lent.0;
+                return Ok(Outcome::Attached(lent));
+            }
+            Change::Detach { untaken } => record.held(group, token, session)?.detach(untaken),
+            Change::SuspendUntil(end) => return suspend(record, hold, by, end, eras, now),
+            Change::SuspendFor(duration) => {
+                return suspend(record, hold, by, end_after(duration, now), eras, now);
+            }
+            Change::CommitAndSuspend { position, end, is_time } => {
+                // If the suspension is refused, the name has no channel, so the commit has changed nothing.
+                record.commit(hold, position, latest, self.summary.lives)?;
+                let until = if is_time { end } else { end_after(end, now) };
+                // The commit has passed the fence and may have ended a loan, so the token is not checked again.
+                return suspend(record, (group, Token(0), session), Requester::Holder, until, eras, now);
+            }
+            Change::Resume if group == EVERY_GROUP && record.suspended_without_groups_until != 0 => {
+                record.suspended_without_groups_until = 0;
+            }
+            Change::Resume => {
+                for cursor in named_cursors(record, hold)? {
+                    cursor.resume(by)?;
+                }
+            }
+            Change::Fail { reason, round } => {
+                record.check_failed_round(hold, round)?;
+                return Ok(record.fail(hold, reason, eras.topic(), latest)?.paused().into());
+            }
+            Change::Skip(message) => record.skip(group, message, latest)?,
+            Change::Delete { force } => record.delete(force)?,
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Gives the groups that are no more, those of deleted topics included.
+    fn change_topics(&mut self, cluster: Cluster) -> Vec<GroupId> {
+        if cluster.version <= self.summary.topics_version {
+            return Vec::new();
+        }
+        let kept: Vec<u32> =
+            cluster.topics.iter().flat_map(|topic| &topic.groups).map(|group| group.id).collect();
+        let removed = self.summary.groups().filter(|group| !kept.contains(&group.0)).collect();
+        let now = self.summary.time;
+        let mut known: Map<u32, Eras> =
+            self.summary.topics.drain(..).map(|eras| (eras.topic().id, eras)).collect();
+        let topics = cluster.topics.into_iter().map(|topic| match known.remove(&topic.id) {
+            Some(mut eras) => {
+                let era = eras.number();
+                if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
+                    eras.census.forget_holds();
+                }
+                let divides_stamps = eras.would_divide_stamps(topic.history);
+                let is_listed = |group: &&Group| {
+                    eras.topic().groups.contains(group) && eras.census.lists(GroupId(group.id))
+                };
+                let new_groups = topic.groups.iter().filter(|it| !is_listed(it)).map(|it| it.id).collect();
+                eras.change(&topic, now);
+                if divides_stamps && self.summary.lives != 0 {
+                    eras.periods_changed_in = eras.number();
+                }
+                // A shard that has never had a channel can still have names that are suspended or leased.
+                let has_names = eras.census.channels(now) != 0 || eras.census.recount != 0;
+                if self.summary.lives == 0 && !has_names {
+                    eras.forget_before(eras.number());
+                } else if eras.number() != era {
+                    eras.census.reset(cluster.version, new_groups);
+                }
+                eras
+            }
+            None => Eras::new(topic, now),
+        });
+        self.summary.topics = topics.collect();
+        self.summary.topics_version = cluster.version;
+        let groups = |slot| self.summary.group_count(self.table.get(slot).0.topic);
+        self.dirty_bytes =
+            self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
+        removed
+    }
+
+    fn administer(&mut self, admin: &[u8]) -> Result<(), Code> {
+        let cluster = self.summary.cluster.as_mut().ok_or(Code::WrongShard)?;
+        let admin = Admin::decode(admin).map_err(|_| Code::BadRequest)?;
+        *cluster = control::change(cluster, &admin).map_err(|error| error.code())?;
+        Ok(())
+    }
+}
+
+/// The end of a suspension that lasts for `duration`. The entry's time is rounded down, so one millisecond is
+/// added to keep the suspension from ending early.
+fn end_after(duration: u64, now: LogTime) -> LogTime {
+    now.saturating_add(duration).saturating_add(1)
+}
+
+/// Suspends the cursors that a call names, and answers with the state of the last one.
+fn suspend(
+    record: &mut Record,
+    hold: (GroupId, Token, SessionId),
+    by: Requester,
+    until: LogTime,
+    eras: &Eras,
+    now: LogTime,
+) -> Result<Outcome, Code> {
+    let until = if until > now { until } else { 0 };
+    let is_new_name = until != 0 && !record.is_in_use();
+    let cursors = named_cursors(record, hold)?;
+    eras.census.admit(eras.topic(), is_new_name, false, now)?;
+    let mut paused = Paused::default();
+    for cursor in cursors {
+        if hold.0 == EVERY_GROUP {
+            cursor.suspend_with_every_group(until);
+        } else {
+            cursor.suspend(by, until);
+        }
+        paused = cursor.paused();
+    }
+    Ok(paused.into())
+}
+
+/// The cursor of the holder that makes a call or, if the call has no fencing token, the cursors of the groups
+/// that it names. There is at least one.
+fn named_cursors(
+    record: &mut Record,
+    (group, token, session): (GroupId, Token, SessionId),
+) -> Result<impl Iterator<Item = &mut Cursor>, Code> {
+    if token != Token(0) {
+        record.held(group, token, session)?;
+    }
+    let is_named = move |cursor: &Cursor| group == EVERY_GROUP || cursor.group == group;
+    if !record.cursors.iter().any(is_named) {
+        return Err(Code::UnknownGroup);
+    }
+    Ok(record.cursors.iter_mut().filter(move |cursor| is_named(cursor)))
+}

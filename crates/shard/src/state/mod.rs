@@ -1,0 +1,323 @@
+//! A shard's replicated state, which is a pure function of its log.
+//!
+//! An entry comes here twice. When it is appended, the records that it needs are pinned and, if they
+//! are not in the table, asked of the index; that runs beside the sync. When it is committed and they
+//! have arrived, it is applied. So applying never waits for a disk, and never fails.
+
+mod appending;
+mod apply;
+mod recent;
+mod redating;
+mod sessions;
+mod table;
+mod unsaved;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use prost::Message;
+use runnel_proto::Position;
+use runnel_proto::wire::Cluster;
+use smallvec::SmallVec;
+
+pub use apply::{Applied, Observer, Subject};
+pub use recent::Recent;
+use runnel_model::channel::{Key, Record, Run};
+use runnel_model::codec::Malformed;
+use runnel_model::command::{self, Command, Membership};
+use runnel_model::ids::{LogTime, Map, ReplicaId, SpaceId};
+use runnel_model::message::{Address, Location};
+use runnel_model::storage::{
+    Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes,
+};
+use runnel_model::summary::{LogEnd, Summary};
+pub use sessions::{Ledger, OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage};
+pub use table::{Eviction, HoldId, SlotId, Table};
+
+use unsaved::UnsavedParts;
+
+/// An entry that has been appended and not applied.
+pub struct Pending {
+    pub header: EntryHeader,
+    pub address: Address,
+    pub data: Bytes,
+    /// One for each command that names a channel, in their order.
+    slots: SmallVec<[SlotId; 4]>,
+}
+
+pub struct State {
+    pub space: SpaceId,
+    pub summary: Summary,
+    pub table: Table,
+    pub sessions: Sessions,
+    pub recent: Recent,
+    /// An entry that only another release can have made. Nothing more is applied, and the node must stop.
+    pub unreadable: Option<u64>,
+    /// The latest that the true time can have been at the entry that is being applied. Whatever lasts for a span is
+    /// counted from this, and ends by the log's time, so that doubt about the time makes nothing end early.
+    latest: LogTime,
+    pending: VecDeque<Pending>,
+    /// How many of those, at the end, have not been prepared.
+    unprepared: usize,
+    pending_bytes: u64,
+    /// What the next checkpoint must store, and what the one in flight does.
+    placed: Vec<(SlotId, Placed)>,
+    runs: BTreeMap<Position, Run>,
+    saving_runs: BTreeMap<Position, Run>,
+    /// The sum of [`Table::checkpoint_bytes`] over all slots.
+    dirty_bytes: u64,
+    unsaved_parts: UnsavedParts,
+    /// The entries that the newest checkpoint reflects, and the newest durable one.
+    saving_index: u64,
+    saved_index: u64,
+    /// It stands in for a discarded copy. It keeps the entries that it is given, and never applies or saves any.
+    is_placeholder: bool,
+}
+
+impl State {
+    /// A state that the index does not have yet.
+    pub fn new(space: SpaceId, summary: Summary, seed: u64) -> State {
+        State {
+            space,
+            summary,
+            table: Table::new(seed),
+            sessions: Sessions::default(),
+            recent: Recent::default(),
+            unreadable: None,
+            latest: 0,
+            pending: VecDeque::new(),
+            unprepared: 0,
+            pending_bytes: 0,
+            placed: Vec::new(),
+            runs: BTreeMap::new(),
+            saving_runs: BTreeMap::new(),
+            dirty_bytes: 0,
+            unsaved_parts: UnsavedParts::default(),
+            saving_index: 0,
+            saved_index: 0,
+            is_placeholder: false,
+        }
+    }
+
+    /// The state of a replica that has no copy of its shard, and whose log begins after `base`.
+    pub fn placeholder(space: SpaceId, base: LogEnd, seed: u64) -> State {
+        let summary = Summary { index: base.index, term: base.term, ..Summary::default() };
+        State { is_placeholder: true, ..State::new(space, summary, seed) }
+    }
+
+    pub fn is_placeholder(&self) -> bool {
+        self.is_placeholder
+    }
+
+    /// Starts from a checkpoint, with no channel in memory.
+    pub fn restore(saved: Saved, seed: u64) -> Result<State, Malformed> {
+        let (sessions, index) = (Sessions::restore(&saved.sessions)?, saved.summary.index);
+        Ok(State {
+            sessions,
+            saving_index: index,
+            saved_index: index,
+            ..State::new(saved.space, saved.summary, seed)
+        })
+    }
+
+    /// Takes an entry that has been appended, in place of any at or after its index. Says how many
+    /// it replaced.
+    pub fn append(&mut self, header: EntryHeader, address: Address, data: Bytes) -> u64 {
+        let mut replaced = 0;
+        while let Some(entry) = self.pending.pop_back_if(|entry| entry.header.index >= header.index) {
+            self.release(&entry);
+            self.unprepared = self.unprepared.saturating_sub(1);
+            replaced += 1;
+        }
+        assert_eq!(header.index, self.summary.index + 1 + self.pending.len() as u64, "the log has no holes");
+        self.pending_bytes += data.len() as u64;
+        self.pending.push_back(Pending { header, address, data, slots: SmallVec::new() });
+        self.unprepared += 1;
+        replaced
+    }
+
+    /// Whether this is the control group of a cluster of one, with `replica` as its only voter, also by the entries that
+    /// have not been applied. Every admission of a node goes through the log of such a replica first.
+    pub fn has_admitted_nobody(&self, replica: ReplicaId) -> bool {
+        if self.summary.voters.len() > 1 {
+            return false;
+        }
+        let mut is_only_voter = self.summary.voters == [replica.0];
+        let mut most_members = self.summary.cluster.as_ref().map(|cluster| cluster.members.len());
+        for Pending { header, data, .. } in &self.pending {
+            if header.membership {
+                is_only_voter =
+                    matches!(Membership::decode(data), Ok(Membership::Salvage(id)) if id == replica);
+                continue;
+            }
+            for command in command::decode_entry(data).1 {
+                if let Ok(Command::Describe(bytes)) = command {
+                    most_members = most_members.max(Cluster::decode(bytes).ok().map(|it| it.members.len()));
+                }
+            }
+        }
+        is_only_voter && most_members == Some(1)
+    }
+
+    /// Whether this release can decode an entry.
+    pub fn can_read(header: &EntryHeader, data: &[u8]) -> bool {
+        add_keys(header, data, &mut Vec::new()).is_ok()
+    }
+
+    /// Pins the records that the newest entries need. The lookups of all these entries are made together,
+    /// because the processor can then wait for many cache misses at once.
+    pub fn prepare(&mut self) {
+        if self.is_placeholder {
+            return;
+        }
+        let first = self.pending.len() - std::mem::take(&mut self.unprepared);
+        let mut keys: SmallVec<[Key; 64]> = SmallVec::new();
+        let mut key_counts: SmallVec<[usize; 32]> = SmallVec::new();
+        for Pending { header, data, .. } in self.pending.range(first..) {
+            let before = keys.len();
+            if add_keys(header, data, &mut keys).is_err() {
+                self.unreadable = Some(header.index);
+                keys.truncate(before);
+                break;
+            }
+            key_counts.push(keys.len() - before);
+        }
+        let mut slots: SmallVec<[SlotId; 64]> = SmallVec::with_capacity(keys.len());
+        self.table.pin_all(&keys, &mut slots);
+        drop(keys);
+        let mut rest = &slots[..];
+        for (entry, count) in self.pending.range_mut(first..).zip(key_counts) {
+            let (own, later) = rest.split_at(count);
+            entry.slots = SmallVec::from_slice(own);
+            rest = later;
+        }
+    }
+
+    /// How many entries have been appended and not applied.
+    pub fn pending_entries(&self) -> usize {
+        self.pending.len()
+    }
+
+    fn release(&mut self, entry: &Pending) {
+        entry.slots.iter().for_each(|&slot| self.table.unpin(slot));
+        self.pending_bytes -= entry.data.len() as u64;
+    }
+
+    /// Takes the index's answer to [`Table::take_wanted`].
+    pub fn loaded(&mut self, records: &Records) -> Result<(), Malformed> {
+        records.iter().try_for_each(|(key, record)| self.table.loaded(key, record))
+    }
+
+    /// The bytes of the entries that are not applied.
+    pub fn pending_bytes(&self) -> u64 {
+        self.pending_bytes
+    }
+
+    /// Where the first entry that is not applied lies in the log.
+    pub fn first_pending_address(&self) -> Option<Address> {
+        self.pending.front().map(|entry| entry.address)
+    }
+
+    /// The entries that are not applied. Only their addresses may be changed.
+    pub fn pending_mut(&mut self) -> &mut VecDeque<Pending> {
+        &mut self.pending
+    }
+
+    /// A slot's record as of the last entry that was applied.
+    #[inline]
+    pub fn record(&self, slot: SlotId) -> Record {
+        let (key, bytes) = self.table.get(slot);
+        self.summary.record(key.topic, bytes).expect("a record is checked when it is loaded")
+    }
+
+    /// The locations of some of a record's messages, as far as the index may not have them yet.
+    pub fn known_locations(&self, record: &Record, first: u64, last: u64) -> Vec<(u64, Location)> {
+        let ends = record.position(first)..record.position(last + runnel_model::channel::RUN_LENGTH);
+        let runs = self.saving_runs.range(ends.clone()).chain(self.runs.range(ends));
+        let located = runs.flat_map(|(end, run)| (end.seq + 1 - run.len() as u64..).zip(run.iter().copied()));
+        located.chain(record.tail()).filter(|(seq, _)| (first..=last).contains(seq)).collect()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.saving_index != self.summary.index && !self.is_placeholder
+    }
+
+    /// About the most that the changes since [`State::take_changes`] will add to the index.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.dirty_bytes
+            + self.unsaved_parts.bytes()
+            + self.sessions.unsaved_bytes()
+            + self.placed.len() as u64 * INDEX_ENTRY_BYTES
+    }
+
+    /// The most that applying an entry's commands can make a checkpoint write for unread keys.
+    pub fn unread_key_bytes_of(&self, commands: &[u8]) -> u64 {
+        let keys = command::decode_entry(commands).1.map_while(|command| command.ok()?.key().ok());
+        keys.flatten().map(|key| unread_key_bytes(key.name, self.summary.group_count(key.topic))).sum()
+    }
+
+    /// Hands over what has changed since the last call, for a checkpoint.
+    pub fn take_changes(&mut self) -> Changes {
+        let placed = self.take_placed();
+        (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
+        self.unsaved_parts = UnsavedParts::default();
+        self.saving_runs = std::mem::take(&mut self.runs);
+        let (records, unread) = self.table.begin_saving();
+        Changes {
+            space: self.space,
+            summary: self.summary.clone(),
+            records,
+            unread,
+            sessions: self.sessions.take_changed(),
+            runs: self.saving_runs.iter().map(|(end, run)| (*end, run.clone())).collect(),
+            placed,
+        }
+    }
+
+    /// Takes the log locations of the messages that were applied since the last checkpoint, for the next one to store.
+    /// Each is marked unread unless every group has committed it, so that reclaiming knows which it must look up.
+    fn take_placed(&mut self) -> Vec<Placed> {
+        // A channel that streams tokens has hundreds of these messages, so its record is decoded only once.
+        let mut read_through: Map<SlotId, Position> = Map::default();
+        let mut is_unread = |slot: SlotId, position: Position| {
+            let read = read_through.entry(slot).or_insert_with(|| {
+                let record =
+                    Record::decode(self.table.get(slot).1).expect("a record is checked when it is loaded");
+                record.position(record.read_by_all())
+            });
+            position.life == read.life && position.seq > read.seq
+        };
+        let mark = |(slot, placed): (SlotId, Placed)| Placed {
+            unread: self.table.has_unread(slot) && is_unread(slot, placed.position),
+            ..placed
+        };
+        std::mem::take(&mut self.placed).into_iter().map(mark).collect()
+    }
+
+    /// The last changes that were taken are durable.
+    pub fn saved(&mut self) {
+        self.saved_index = self.saving_index;
+        self.recent.keep_runs(self.saved_index, std::mem::take(&mut self.saving_runs));
+        self.table.saved();
+    }
+
+    /// The last entry that the index reflects.
+    pub fn saved_index(&self) -> u64 {
+        self.saved_index
+    }
+}
+
+/// Adds the name of each channel that an entry's commands change, and checks that the entry can be decoded.
+fn add_keys<'a>(
+    header: &EntryHeader,
+    data: &'a [u8],
+    keys: &mut impl Extend<Key<'a>>,
+) -> Result<(), Malformed> {
+    if header.membership {
+        return Membership::decode(data).map(drop);
+    }
+    for command in command::decode_entry(data).1 {
+        keys.extend(command?.key()?);
+    }
+    Ok(())
+}

@@ -1,0 +1,530 @@
+//! The channel table: a bounded cache of one shard's records, in the bytes that the index has.
+//!
+//! A slot is evicted only when the index has all that it holds and nothing has it pinned. So a name
+//! that is not in the table can be looked up in the index at leisure: nothing changes it meanwhile.
+
+use std::hash::BuildHasher;
+use std::hint::black_box;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use runnel_model::channel::{Key, Record};
+use runnel_model::codec::{Malformed, Put, Reader};
+use runnel_model::config::BEAT;
+use runnel_model::ids::TopicId;
+use runnel_model::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
+use runnel_proto::id;
+use smallvec::SmallVec;
+
+id! {
+    /// A place in the table. It means the same name for as long as it is pinned.
+    SlotId(u32)
+}
+
+id! {
+    /// One of the leader's holds, from 1. The table only carries it, to save the leader a lookup.
+    HoldId(u32)
+}
+
+/// How many slots are worth warming together: more would push the first out of the cache again.
+pub const WARM_AT_ONCE: usize = 64;
+/// The time moves the hand by so many slots at once. A few at a time, each would be a miss in the processor's cache.
+const STRIDE: usize = 512;
+/// What a slot costs beyond its bytes: itself, and its share of the hash table and of what is spare.
+const SLOT_OVERHEAD: u64 = size_of::<Slot>() as u64 + 16;
+/// Allocators round up to this anyway.
+const GRAIN: usize = 16;
+const MAX_SLACK: usize = 96;
+/// A record must stay until it is saved, so one with many producers counts as a send for each so many bytes.
+const BULK_BYTES: usize = 512;
+
+#[derive(Default)]
+struct Slot {
+    /// The topic, the name, then the record. Empty if the slot is free.
+    bytes: Box<[u8]>,
+    hash: u32,
+    /// With [`FOLLOWED`].
+    pins: u32,
+    first_hold: HoldId,
+    /// The second of its last use, wrapping.
+    used_at: u16,
+    flags: u8,
+    /// How many of `bytes` are unused, at the end. A record grows and shrinks by a few with every call.
+    slack: u8,
+}
+
+/// One pin that can be told from the others: the leader has follows that want to hear of changes.
+const FOLLOWED: u32 = 1 << 31;
+
+/// The index has not answered yet.
+const LOADING: u8 = 1;
+/// Changed since the last checkpoint began.
+const DIRTY: u8 = 2;
+/// In a checkpoint that is not durable yet.
+const SAVING: u8 = 4;
+/// The index may have a record of this name.
+const STORED: u8 = 8;
+/// Used since the clock hand last passed.
+const USED: u8 = 16;
+/// Its last change left a message unread.
+const UNREAD: u8 = 32;
+/// Its record has a token, so the conversation is going on.
+const HELD: u8 = 64;
+/// The index lists it as unread, or will once the checkpoint under way is durable.
+const LISTED: u8 = 128;
+
+impl Slot {
+    #[inline]
+    fn held_cost(&self) -> u64 {
+        if self.flags & HELD == 0 { 0 } else { SLOT_OVERHEAD + self.bytes.len() as u64 }
+    }
+
+    #[inline]
+    fn parts(&self) -> (Key<'_>, &[u8]) {
+        let mut reader = Reader(&self.bytes[..self.bytes.len() - usize::from(self.slack)]);
+        let topic = TopicId(reader.number().expect("a slot has a topic"));
+        (Key { topic, name: reader.string().expect("a slot has a name") }, reader.0)
+    }
+}
+
+/// When an unused slot goes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Eviction {
+    /// The present second, wrapping.
+    pub second: u16,
+    /// After this many seconds.
+    pub age: u16,
+    /// Or on the hand's second pass, if the node's tables are over their budget,
+    pub over_budget: bool,
+    /// or if nobody holds the channel, and such channels are over theirs.
+    pub unheld_over_budget: bool,
+}
+
+#[derive(Default)]
+pub struct Table {
+    slots: Vec<Slot>,
+    by_key: HashTable<SlotId>,
+    hasher: FixedState,
+    free: Vec<SlotId>,
+    dirty: Vec<SlotId>,
+    saving: Vec<SlotId>,
+    wanted: Records,
+    hand: usize,
+    /// Steps that the hand is behind the time.
+    owed: usize,
+    bytes: u64,
+    held_bytes: u64,
+    bulk: u64,
+    scratch: Vec<u8>,
+    pub eviction: Eviction,
+}
+
+/// The hash table takes its tag from the top bits and its bucket from the bottom ones.
+fn spread(hash: u32) -> u64 {
+    u64::from(hash) * 0x1_0000_0001
+}
+
+impl Table {
+    /// The seed keeps clients from choosing names that collide.
+    pub fn new(seed: u64) -> Table {
+        // A node's tables should not all take their strides in the same turn.
+        Table { hasher: FixedState::with_seed(seed), owed: seed as usize % STRIDE, ..Table::default() }
+    }
+
+    pub fn channels(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The part of [`Table::bytes`] that is of channels which nobody holds.
+    pub fn unheld_bytes(&self) -> u64 {
+        self.bytes - self.held_bytes
+    }
+
+    #[inline]
+    fn hash(&self, key: Key) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    #[inline]
+    fn find(&self, key: Key, hash: u32) -> Option<SlotId> {
+        let is_it = |id: &SlotId| self.slots[id.0 as usize].hash == hash && self.get(*id).0 == key;
+        self.by_key.find(spread(hash), is_it).copied()
+    }
+
+    /// Brings slots into the processor's cache. A lookup is four reads that each wait for the one
+    /// before, and each is likely a miss. In loops as short as these, many wait at the same time.
+    #[inline]
+    pub fn warm(&self, ids: &[SlotId]) {
+        let slots = || ids.iter().map(|id| &self.slots[id.0 as usize]);
+        black_box(slots().fold(0, |sum, slot| sum ^ slot.flags ^ slot.bytes.len() as u8));
+        let ends = |bytes: &[u8]| {
+            [0, bytes.len() / 2, bytes.len().wrapping_sub(1)].map(|at| bytes.get(at).copied().unwrap_or(0))
+        };
+        black_box(slots().flat_map(|slot| ends(&slot.bytes)).fold(0, |sum, byte| sum ^ byte));
+    }
+
+    /// Pins names as [`Table::pin`] does, but faster.
+    pub fn pin_all(&mut self, keys: &[Key], ids: &mut impl Extend<SlotId>) {
+        for keys in keys.chunks(WARM_AT_ONCE) {
+            let hashes: SmallVec<[u32; WARM_AT_ONCE]> = keys.iter().map(|&key| self.hash(key)).collect();
+            let likely = hashes.iter().filter_map(|&hash| self.by_key.find(spread(hash), |_| true).copied());
+            self.warm(&likely.collect::<SmallVec<[SlotId; WARM_AT_ONCE]>>());
+            ids.extend(keys.iter().zip(hashes).map(|(&key, hash)| self.pin_hashed(key, hash)));
+        }
+    }
+
+    /// Keeps a name in the table until [`Table::unpin`], and has it loaded if it is not there.
+    #[inline]
+    pub fn pin(&mut self, key: Key) -> SlotId {
+        self.pin_hashed(key, self.hash(key))
+    }
+
+    #[inline]
+    fn pin_hashed(&mut self, key: Key, hash: u32) -> SlotId {
+        let id = self.find(key, hash).unwrap_or_else(|| self.insert(key, hash));
+        self.pin_again(id);
+        id
+    }
+
+    #[inline]
+    pub fn pin_again(&mut self, id: SlotId) {
+        self.slots[id.0 as usize].pins += 1;
+    }
+
+    #[inline]
+    pub fn unpin(&mut self, id: SlotId) {
+        let slot = &mut self.slots[id.0 as usize];
+        slot.pins = slot.pins.checked_sub(1).expect("only a pinned slot is unpinned");
+        slot.flags |= USED;
+        slot.used_at = self.eviction.second;
+    }
+
+    fn insert(&mut self, key: Key, hash: u32) -> SlotId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            // Not by doubling: with huge pages, room that is never used is resident all the same.
+            if self.slots.len() == self.slots.capacity() {
+                self.slots.reserve_exact(self.slots.len() / 8 + 16);
+            }
+            self.slots.push(Slot::default());
+            SlotId(self.slots.len() as u32 - 1)
+        });
+        self.scratch.clear();
+        self.scratch.number(key.topic.0);
+        self.scratch.string(key.name);
+        self.bytes += SLOT_OVERHEAD + self.scratch.len() as u64;
+        self.slots[id.0 as usize] =
+            Slot { bytes: self.scratch[..].into(), hash, flags: LOADING, ..Slot::default() };
+        self.by_key.insert_unique(spread(hash), id, |id| spread(self.slots[id.0 as usize].hash));
+        self.wanted.push(key, &[]);
+        id
+    }
+
+    /// The names that must be looked up in the index.
+    pub fn take_wanted(&mut self) -> Option<Records> {
+        (!self.wanted.is_empty()).then(|| std::mem::take(&mut self.wanted))
+    }
+
+    /// Takes the index's answer for a name that was wanted.
+    pub fn loaded(&mut self, key: Key, record: &[u8]) -> Result<(), Malformed> {
+        let id = self.find(key, self.hash(key)).expect("a slot is not evicted while it loads");
+        self.slots[id.0 as usize].flags = if record.is_empty() { USED } else { USED | STORED };
+        let decoded = Record::decode(record)?;
+        self.slots[id.0 as usize].flags |= if decoded.read_by_all() < decoded.last { LISTED } else { 0 };
+        self.replace(id, &decoded, |out| out.extend_from_slice(record));
+        Ok(())
+    }
+
+    #[inline]
+    pub fn is_loaded(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].flags & LOADING == 0
+    }
+
+    /// The slot of a name, if the table knows its record.
+    pub fn peek(&self, key: Key) -> Option<SlotId> {
+        self.find(key, self.hash(key)).filter(|&id| self.is_loaded(id))
+    }
+
+    /// A slot's name and encoded record.
+    #[inline]
+    pub fn get(&self, id: SlotId) -> (Key<'_>, &[u8]) {
+        self.slots[id.0 as usize].parts()
+    }
+
+    pub fn put(&mut self, id: SlotId, record: &Record) {
+        self.replace(id, record, |out| {
+            if !record.is_vacant() {
+                record.encode(out);
+            }
+        });
+        let slot = &mut self.slots[id.0 as usize];
+        slot.flags = slot.flags & !UNREAD | if record.read_by_all() < record.last { UNREAD } else { 0 };
+        if slot.flags & DIRTY == 0 {
+            slot.flags |= DIRTY;
+            self.dirty.push(id);
+            self.bulk += (slot.bytes.len() / BULK_BYTES) as u64;
+        }
+    }
+
+    /// The most that the next checkpoint will write for a slot whose topic has so many groups.
+    #[inline]
+    pub fn checkpoint_bytes(&self, id: SlotId, groups: usize) -> u64 {
+        let slot = &self.slots[id.0 as usize];
+        if slot.flags & DIRTY == 0 {
+            return 0;
+        }
+        let groups = if slot.flags & (UNREAD | LISTED) == 0 { 0 } else { groups };
+        INDEX_ENTRY_BYTES + slot.bytes.len() as u64 + unread_key_bytes(slot.parts().0.name, groups)
+    }
+
+    /// The slots that have changed since the last checkpoint began.
+    pub fn dirty(&self) -> &[SlotId] {
+        &self.dirty
+    }
+
+    /// What the large records that have become unsaved since the last call count as.
+    pub fn take_bulk(&mut self) -> u64 {
+        std::mem::take(&mut self.bulk)
+    }
+
+    #[inline]
+    fn replace(&mut self, id: SlotId, record: &Record, write: impl FnOnce(&mut Vec<u8>)) {
+        let slot = &mut self.slots[id.0 as usize];
+        self.scratch.clear();
+        let key_bytes = slot.bytes.len() - usize::from(slot.slack) - slot.parts().1.len();
+        self.scratch.extend_from_slice(&slot.bytes[..key_bytes]);
+        write(&mut self.scratch);
+        self.held_bytes -= slot.held_cost();
+        slot.flags = slot.flags & !HELD | if record.is_held() { HELD } else { 0 };
+        let length = self.scratch.len();
+        let slack = if record.is_held() { MAX_SLACK } else { GRAIN };
+        if (length..length + slack).contains(&slot.bytes.len()) {
+            slot.bytes[..length].copy_from_slice(&self.scratch);
+        } else {
+            // A conversation gets all the room that it will need. Step by step, it would leave a hole in
+            // each of the allocator's sizes.
+            let growth = if record.is_held() && record.exists() { record.growth() } else { 0 };
+            self.scratch.resize((length + growth).next_multiple_of(GRAIN), 0);
+            self.bytes = self.bytes + self.scratch.len() as u64 - slot.bytes.len() as u64;
+            slot.bytes = self.scratch[..].into();
+        }
+        slot.slack = (slot.bytes.len() - length) as u8;
+        self.held_bytes += slot.held_cost();
+    }
+
+    #[inline]
+    pub fn first_hold(&self, id: SlotId) -> HoldId {
+        self.slots[id.0 as usize].first_hold
+    }
+
+    pub fn set_first_hold(&mut self, id: SlotId, hold: HoldId) {
+        self.slots[id.0 as usize].first_hold = hold;
+    }
+
+    #[inline]
+    pub fn is_followed(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].pins & FOLLOWED != 0
+    }
+
+    /// A followed slot is pinned.
+    pub fn set_followed(&mut self, id: SlotId, is_followed: bool) {
+        let pins = &mut self.slots[id.0 as usize].pins;
+        *pins = *pins & !FOLLOWED | if is_followed { FOLLOWED } else { 0 };
+    }
+
+    /// Whether a slot that has changed since the last checkpoint has an unread message.
+    pub fn has_unread(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].flags & UNREAD != 0
+    }
+
+    /// Whether a slot's record has an unread message, or had one at the last checkpoint.
+    pub fn may_have_unread(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0
+    }
+
+    /// The slots whose records have a fencing token and [may have unread messages](Self::may_have_unread).
+    /// This reads only the slots' flags, in the order of their addresses.
+    pub fn held_and_unread(&self) -> Vec<SlotId> {
+        let ids = (0..self.slots.len() as u32).map(SlotId);
+        ids.filter(|&id| self.may_have_unread(id) && self.slots[id.0 as usize].flags & HELD != 0).collect()
+    }
+
+    /// The records that the index does not have yet. A name may come twice.
+    /// With `unread`, leaves out most of those that have nothing unread, without a look at their bytes.
+    pub fn unsaved(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, &[u8])> {
+        let is_wanted =
+            move |id: &&SlotId| !unread || self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0;
+        self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| self.get(id))
+    }
+
+    /// Copies what has changed. It stays in the table until [`Table::saved`].
+    pub fn begin_saving(&mut self) -> (Records, Vec<Unread>) {
+        assert!(self.saving.is_empty(), "one checkpoint runs at a time");
+        self.saving = std::mem::take(&mut self.dirty);
+        let (mut records, mut unread) = (Records::default(), Vec::new());
+        for (at, id) in self.saving.iter().enumerate() {
+            if at % WARM_AT_ONCE == 0 {
+                self.warm(&self.saving[at..self.saving.len().min(at + WARM_AT_ONCE)]);
+            }
+            let slot = &mut self.slots[id.0 as usize];
+            let (key, record) = slot.parts();
+            let stored = if record.is_empty() { 0 } else { STORED };
+            if (slot.flags | stored) & STORED != 0 {
+                if slot.flags & (UNREAD | LISTED) != 0 {
+                    unread.push(Unread { place: records.len() as u32, was_listed: slot.flags & LISTED != 0 });
+                }
+                records.push(key, record);
+            }
+            let listed = if slot.flags & UNREAD != 0 { LISTED } else { 0 };
+            slot.flags = slot.flags & (USED | HELD) | SAVING | stored | listed;
+        }
+        (records, unread)
+    }
+
+    pub fn saved(&mut self) {
+        for id in std::mem::take(&mut self.saving) {
+            self.slots[id.0 as usize].flags &= !SAVING;
+        }
+    }
+
+    /// Moves the clock hand on in proportion to the work just done. Says how many slots went.
+    pub fn sweep(&mut self, commands: usize) -> u64 {
+        let is_pressed = self.eviction.over_budget || self.eviction.unheld_over_budget;
+        self.move_hand(commands * if is_pressed { 8 } else { 1 })
+    }
+
+    /// Moves it on by a beat's share of a round, so that a shard that has fallen quiet gives its memory
+    /// back too. A round takes as long as a slot may lie unused. Says how many slots went.
+    pub fn age(&mut self) -> u64 {
+        let beats = usize::from(self.eviction.age.max(1)) * (1_000 / BEAT.as_millis() as usize);
+        self.owed += self.slots.len().div_ceil(beats);
+        if self.owed < STRIDE.min(self.slots.len()) {
+            return 0;
+        }
+        let steps = std::mem::take(&mut self.owed);
+        self.warm_old(steps);
+        let ends_round = self.hand + steps >= self.slots.len();
+        let evicted = self.move_hand(steps);
+        if ends_round && self.channels() < self.slots.len() / 2 {
+            self.shrink();
+        }
+        evicted
+    }
+
+    /// As [`Table::warm`], for what it takes to evict the old slots among the hand's next.
+    fn warm_old(&self, steps: usize) {
+        let Eviction { second, age, .. } = self.eviction;
+        let ahead = self.slots.iter().skip(self.hand + 1).take(steps);
+        let old = ahead.filter(|slot| slot.pins == 0 && second.wrapping_sub(slot.used_at) >= age);
+        let old = old.filter_map(|slot| Some((spread(slot.hash), slot.bytes.first()?)));
+        black_box(old.clone().fold(0, |sum, (_, byte)| sum ^ byte));
+        black_box(old.filter_map(|(hash, _)| self.by_key.find(hash, |_| true)).fold(0, |sum, id| sum ^ id.0));
+    }
+
+    /// A slot's place is its id, so only those at the end can go.
+    fn shrink(&mut self) {
+        let length = self.slots.iter().rposition(|slot| !slot.bytes.is_empty()).map_or(0, |last| last + 1);
+        self.slots.truncate(length);
+        self.slots.shrink_to_fit();
+        self.free.retain(|id| (id.0 as usize) < length);
+        self.free.shrink_to_fit();
+        self.by_key.shrink_to_fit(|id| spread(self.slots[id.0 as usize].hash));
+    }
+
+    fn move_hand(&mut self, steps: usize) -> u64 {
+        let Eviction { second, age, over_budget, unheld_over_budget } = self.eviction;
+        let mut evicted = 0;
+        for _ in 0..steps.min(self.slots.len()) {
+            self.hand = if self.hand + 1 < self.slots.len() { self.hand + 1 } else { 0 };
+            let slot = &mut self.slots[self.hand];
+            if slot.pins != 0 || slot.flags & (LOADING | DIRTY | SAVING) != 0 || slot.bytes.is_empty() {
+                continue;
+            }
+            let is_pressed = over_budget || unheld_over_budget && slot.flags & HELD == 0;
+            if second.wrapping_sub(slot.used_at) >= age || is_pressed && slot.flags & USED == 0 {
+                let (id, slot) = (SlotId(self.hand as u32), std::mem::take(slot));
+                self.by_key
+                    .find_entry(spread(slot.hash), |&other| other == id)
+                    .expect("a slot is listed")
+                    .remove();
+                self.bytes -= SLOT_OVERHEAD + slot.bytes.len() as u64;
+                self.held_bytes -= slot.held_cost();
+                self.free.push(id);
+                evicted += 1;
+            } else {
+                slot.flags &= !USED;
+            }
+        }
+        evicted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::channel::{Producer, Terms};
+
+    use super::*;
+
+    #[test]
+    fn a_record_with_many_producers_is_counted_as_it_grows_and_brings_the_checkpoint_nearer() {
+        let (mut table, mut record) = (Table::new(1), Record::default());
+        let key = Key { topic: TopicId(1), name: b"busy" };
+        let id = table.pin(key);
+        table.loaded(key, &[]).unwrap();
+        for number in 0..1_000u128 {
+            let producer = Some(Producer { id: number.to_le_bytes(), ..Producer::default() });
+            record
+                .accept(&Terms { producer, ..Terms::default() }, &Default::default(), (1, 1), &mut 0)
+                .unwrap();
+            table.put(id, &record);
+            assert_eq!(Record::decode(table.get(id).1).as_ref(), Ok(&record));
+        }
+        assert!((40_000..40_200).contains(&table.bytes()), "{}", table.bytes());
+        table.begin_saving();
+        (0..3).for_each(|_| table.put(id, &record));
+        assert_eq!((table.take_bulk(), table.take_bulk()), (78, 0));
+        table.put(id, &Record::default());
+        assert!(table.bytes() < 100);
+    }
+
+    #[test]
+    fn a_record_stays_until_its_checkpoint_is_durable() {
+        let mut table = Table::new(1);
+        let key = Key { topic: TopicId(1), name: b"chat" };
+        let id = table.pin(key);
+        table.loaded(key, &[]).unwrap();
+        table.put(id, &Record::default());
+        table.unpin(id);
+        table.eviction = Eviction { second: 9, age: 2, ..Eviction::default() };
+
+        // Until then a lookup in the index could find the record's older version.
+        table.begin_saving();
+        assert_eq!(table.sweep(1), 0);
+        table.saved();
+        assert_eq!(table.sweep(1), 1);
+    }
+
+    #[test]
+    fn a_quiet_table_gives_back_all_but_what_is_pinned_or_unsaved() {
+        let mut table = Table::new(1);
+        let names: Vec<String> = (0..1_000).map(|number| number.to_string()).collect();
+        let key = |at: usize| Key { topic: TopicId(1), name: names[at].as_bytes() };
+        let ids: Vec<SlotId> = (0..names.len()).map(|at| table.pin(key(at))).collect();
+        (0..names.len()).for_each(|at| table.loaded(key(at), &[]).unwrap());
+        table.put(ids[5], &Record::default());
+        ids.iter().filter(|&&id| id != ids[9]).for_each(|&id| table.unpin(id));
+
+        let mut wait = |second| {
+            table.eviction = Eviction { second, age: 2, ..Eviction::default() };
+            (0..200).map(|_| table.age()).sum::<u64>()
+        };
+        assert_eq!((wait(1), wait(2)), (0, 998));
+        assert_eq!((table.peek(key(5)), table.peek(key(9))), (Some(ids[5]), Some(ids[9])));
+        assert_eq!(table.slots.capacity(), 10);
+        (0..names.len()).for_each(|at| _ = table.pin(key(at)));
+        assert_eq!((table.channels(), table.slots.len()), (1_000, 1_000));
+    }
+}
