@@ -7,7 +7,7 @@
 **The options.** To believe the node whose wall clock runs at the rate of its monotonic clock is wrong: monotonic clocks may be out by a tenth, so a wall clock
 that is out by as much would look right. What a sound node never does is *change* the ratio of its two clocks.
 
-**Fix.** Each node fits a line to its wall clock against its monotonic clock ([`pace.rs`](../crates/core/src/host/clock/pace.rs)). In a tie, it gives way if its wall clock has crept
+**Fix.** Each node fits a line to its wall clock against its monotonic clock ([`pace.rs`](../crates/core/src/host/clock/drift_line.rs)). In a tie, it gives way if its wall clock has crept
 more than 150 ms off that line and would agree with the peer's without that creep. It also gives way if the slope is over an eighth. A node can only accuse itself, so the
 drifting one cannot talk a sound one round. The slope is saved with the bounds, and so outlasts a restart. Where the line shows nothing, the bounds take in both clocks as before.
 

@@ -32,7 +32,7 @@ pub enum Kind {
     Mark(Mark),
     /// The sender is there.
     #[prost(message, tag = "3")]
-    Beat(Beat),
+    Heartbeat(Heartbeat),
     /// A newer description than the receiver has said that it has.
     #[prost(message, tag = "4")]
     Cluster(Cluster),
@@ -54,9 +54,9 @@ pub enum Kind {
     /// Entries for a candidate, from a log-only replica. It is an append whose term is that of the sender's last entry.
     #[prost(message, tag = "140")]
     LogOffer(RaftMessage),
-    /// A copy of a beat's time of day, which travels in [`Lane::Clock`]. The rest of the beat is left empty.
+    /// A copy of a heartbeat's time of day, which travels in [`Lane::Clock`]. The rest of the heartbeat is left empty.
     #[prost(message, tag = "990")]
-    Time(Beat),
+    Time(Heartbeat),
 }
 
 /// Which of two connections to a node a frame must take. No order is kept between them.
@@ -86,17 +86,17 @@ pub struct Applicant {
 
 /// One heartbeat for all the shards that two nodes share.
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct Beat {
+pub struct Heartbeat {
     /// When it was sent.
     #[prost(message, required, tag = "1")]
     pub sent: Moment,
-    /// The `sent` of the newest beat from the receiver. All else here was true after that moment.
+    /// The `sent` of the newest heartbeat from the receiver. All else here was true after that moment.
     #[prost(message, required, tag = "2")]
     pub echo: Moment,
-    /// How long the sender had had that beat when it sent this one. The rest of the time was the round trip.
+    /// How long the sender had had that heartbeat when it sent this one. The rest of the time was the round trip.
     #[prost(uint64, tag = "90")]
     pub echo_age_micros: u64,
-    /// The sender needs a lease, and asks for a beat in return at once.
+    /// The sender needs a lease, and asks for a heartbeat in return at once.
     #[prost(bool, tag = "91")]
     pub is_probe: bool,
     /// The shortest election timeout that the sender allows since a mistaken election, or 0.
@@ -135,7 +135,7 @@ pub struct Beat {
     /// Of the sender's description of the cluster.
     #[prost(uint64, tag = "8")]
     pub cluster_version: u64,
-    /// The sender depends on the receiver, and asks for frequent beats.
+    /// The sender depends on the receiver, and asks for frequent heartbeats.
     #[prost(bool, tag = "9")]
     pub close: bool,
     /// How the sender is.
@@ -179,7 +179,7 @@ pub struct Beat {
     pub asks_about: Vec<u32>,
     /// What the sender has heard from those that the receiver has asked about.
     #[prost(message, repeated, tag = "26")]
-    pub hearsay: Vec<Witnessed>,
+    pub relayed_marks: Vec<Witnessed>,
     /// For the control group: the shards that the sender leads, and those for which it has long had no room.
     #[prost(message, repeated, tag = "70")]
     pub shard_rooms: Vec<ShardRoom>,
@@ -324,7 +324,7 @@ pub struct Health {
     pub serving: bool,
     /// It would rather not lead: its disk is slow, it lacks disk witnesses, it doubts the time, or it is about to stop.
     #[prost(bool, tag = "2")]
-    pub reluctant: bool,
+    pub declines_leadership: bool,
     /// Its disk is nearly full.
     #[prost(bool, tag = "3")]
     pub nearly_full: bool,
@@ -359,7 +359,7 @@ pub struct Health {
     /// It is stopping, and still has requests to answer. Peers that are stopping too stay for those.
     #[prost(bool, tag = "947")]
     pub has_last_requests: bool,
-    /// While it is reluctant only because its syncs or its witnesses are slow, how long its longest recent sync took.
+    /// While it is unwilling to lead only because its syncs or its witnesses are slow, how long its longest recent sync took.
     #[prost(uint32, optional, tag = "1101")]
     pub longest_sync_millis: Option<u32>,
     /// Its disk was very slow when it last read messages for clients.
@@ -367,7 +367,7 @@ pub struct Health {
     pub reads_crawl: bool,
 }
 
-/// One replica, in a beat.
+/// One replica, in a heartbeat.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct Report {
     /// Its shard.
@@ -435,7 +435,7 @@ pub struct Lead {
     /// The end of the lease that the leader asks for, on the leader's monotonic clock.
     #[prost(uint64, tag = "90")]
     pub lease_until_micros: u64,
-    /// How far away that end was when the beat was sent.
+    /// How far away that end was when the heartbeat was sent.
     #[prost(uint64, tag = "91")]
     pub lease_micros: u64,
     /// How long ago a majority last confirmed this leader. Only a receiver that does not serve yet is told.
@@ -456,7 +456,7 @@ pub struct CatchUp {
     /// About how much room a transfer of the shard would take.
     #[prost(uint64, tag = "2")]
     pub shard_bytes: u64,
-    /// The shard has no majority with room, so it needs every voter. The leader rations what it logs for a full one.
+    /// The shard has no majority with room, so it needs every voter. The leader rate-limits what it logs for a full one.
     #[prost(bool, tag = "3")]
     pub is_needed: bool,
     /// Every other voter has a copy of the shard with this committed entry, so a follower whose log ends before it holds
@@ -562,7 +562,7 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// Heartbeats and snapshots are not among them: beats and transfers take their place.
+/// Heartbeats and snapshots are not among them: heartbeats and transfers take their place.
 const SENT_KINDS: [MessageType; 7] = [
     MessageType::MsgAppend,
     MessageType::MsgAppendResponse,

@@ -23,8 +23,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use runnel_model::config::{Instant, TICK, UNWITNESSED};
+use runnel_model::config::{TICK, UNWITNESSED};
 use runnel_model::storage::Mark;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 
@@ -37,7 +38,7 @@ const LACKING_AFTER: Duration = Duration::from_secs(3);
 
 /// What this node knows of another's disk.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Testimony {
+pub struct DiskRecord {
     pub heard: Mark,
     /// Appended to the log.
     pub noted: Mark,
@@ -70,7 +71,7 @@ struct Contact {
 
 pub struct Witnessing {
     /// What this node can say of others.
-    pub others: BTreeMap<NodeId, Testimony>,
+    pub others: BTreeMap<NodeId, DiskRecord>,
     /// This node's witnesses and its next ones. Enough of each set are needed.
     sets: [Vec<NodeId>; 2],
     /// The version in which they last changed, and the first mark that implies knowing so.
@@ -141,11 +142,11 @@ impl Witnessing {
         excuse: Excuse,
         others: BTreeMap<NodeId, Mark>,
     ) -> Witnessing {
-        let testimony = |(node, mark)| {
-            (node, Testimony { heard: mark, noted: mark, noted_at: Instant::ZERO, recorded: mark })
+        let disk_record = |(node, mark)| {
+            (node, DiskRecord { heard: mark, noted: mark, noted_at: Instant::ZERO, recorded: mark })
         };
         Witnessing {
-            others: others.into_iter().map(testimony).collect(),
+            others: others.into_iter().map(disk_record).collect(),
             sets: Default::default(),
             sets_since: Default::default(),
             is_change_unmarked: false,
@@ -278,7 +279,7 @@ impl Witnessing {
     /// Whether a node's disk is known to have gone back: it has `heard` less of this one than it once had recorded,
     /// or has started with an `unproven` mark below one that it had reached.
     pub fn has_forgotten(&self, node: NodeId, heard: Mark, unproven: Option<Mark>) -> bool {
-        let reached = self.others.get(&node).map(|testimony| testimony.heard);
+        let reached = self.others.get(&node).map(|disk_record| disk_record.heard);
         Some(&heard) < self.entrusted.get(&node) || unproven.is_some() && unproven < reached
     }
 
@@ -344,7 +345,7 @@ impl Witnessing {
 
     /// Takes what a node says of this one's disk. It is an `answer` if it said so after this start.
     /// Any node's word counts against the disk, whenever it comes.
-    pub fn testimony(
+    pub fn disk_record(
         &mut self,
         from: NodeId,
         heard: Mark,
@@ -596,7 +597,7 @@ mod tests {
         witnessing.durable_version = 5;
         for witness in [NodeId(2), NodeId(3)] {
             witnessing.informed(witness, 5);
-            witnessing.testimony(witness, first, first, Some(Answer::Sound)).unwrap();
+            witnessing.disk_record(witness, first, first, Some(Answer::Sound)).unwrap();
         }
         assert_eq!(witnessing.witnessed_version(), 0, "no mark from after the change has been recorded");
 
@@ -604,7 +605,7 @@ mod tests {
         let second = witnessing.mark;
         witnessing.synced(second, Instant::ZERO);
         assert_eq!(witnessing.witnessed_version(), 0, "the later mark has not been recorded");
-        witnessing.testimony(NodeId(2), second, second, None).unwrap();
+        witnessing.disk_record(NodeId(2), second, second, None).unwrap();
         assert_eq!(witnessing.witnessed_version(), 5);
     }
 }

@@ -26,7 +26,7 @@ use runnel_node::Vitals;
 use runnel_tls::Credentials;
 use rustix::event::{PollFd, PollFlags};
 
-use listener::{Phase, Roster};
+use listener::{ConnectionTable, Phase};
 use problem::Problem;
 pub use streams::Origins;
 
@@ -66,8 +66,9 @@ pub struct Config {
 
 /// Serves until the process ends.
 pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
-    let roster = Arc::new(Roster::new(config.max_connections, config.vitals.sockets(), config.stop.clone()));
-    let server = Server { roster: roster.clone(), closed_at: Arc::default() };
+    let connection_table =
+        Arc::new(ConnectionTable::new(config.max_connections, config.vitals.sockets(), config.stop.clone()));
+    let server = Server { connection_table: connection_table.clone(), closed_at: Arc::default() };
     let drained = server.clone();
     config.vitals.set_drain(move || drained.drain());
     // The usual 128 would lose most of the readers that come from a node which has died.
@@ -77,7 +78,7 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
         // The other threads are started only for a caller.
         let mut door = [PollFd::new(&listener, PollFlags::IN)];
         while rustix::event::poll(&mut door, None) == Err(rustix::io::Errno::INTR) {}
-        roster.enter(Phase::Accepting);
+        connection_table.enter(Phase::Accepting);
         let threads =
             std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -86,7 +87,13 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
                 tokio::net::TcpListener::from_std(listener)?,
                 config.tls.as_ref().map(Credentials::web_server_config),
             );
-            listener::serve(listener, tls, routes(Arc::new(config), roster.clone()), roster).await;
+            listener::serve(
+                listener,
+                tls,
+                routes(Arc::new(config), connection_table.clone()),
+                connection_table,
+            )
+            .await;
             // The requests that are under way need the runtime.
             std::future::pending::<io::Result<()>>().await
         })
@@ -98,7 +105,7 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
 /// A server that has been started.
 #[derive(Clone)]
 pub struct Server {
-    roster: Arc<Roster>,
+    connection_table: Arc<ConnectionTable>,
     closed_at: Arc<OnceLock<Instant>>,
 }
 
@@ -114,22 +121,28 @@ impl Server {
 
     /// Takes the next step of a stop, and says whether the last requests have ended or have had their time.
     fn drain(&self) -> bool {
-        let (roster, elapsed) = (&self.roster, self.closed_at.get_or_init(Instant::now).elapsed());
-        let is_over = match roster.phase() {
+        let (connection_table, elapsed) =
+            (&self.connection_table, self.closed_at.get_or_init(Instant::now).elapsed());
+        let is_over = match connection_table.phase() {
             Phase::Unused => true,
-            Phase::Closed => !roster.expects_requests(),
+            Phase::Closed => !connection_table.expects_requests(),
             _ => false,
         };
-        roster.enter(if is_over || elapsed >= LAST_REQUESTS { Phase::Ended } else { Phase::Closing });
-        roster.phase() == Phase::Ended && roster.requests() == 0 || elapsed >= LAST_REQUESTS + LAST_WORDS
+        connection_table.enter(if is_over || elapsed >= LAST_REQUESTS {
+            Phase::Ended
+        } else {
+            Phase::Closing
+        });
+        connection_table.phase() == Phase::Ended && connection_table.requests() == 0
+            || elapsed >= LAST_REQUESTS + LAST_WORDS
     }
 }
 
-fn routes(config: Arc<Config>, roster: Arc<Roster>) -> Router {
+fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
-    let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(roster)));
-    let api = console::api(console::Lookouts::new(config.client.clone(), config.vitals.clone()))
+    let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(connection_table)));
+    let api = console::api(console::Pollers::new(config.client.clone(), config.vitals.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());
     Router::new()

@@ -20,7 +20,7 @@ use runnel_client::{Cluster, NodeStatus, ReplicaRole, ReplicaStatus};
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{Timing, TopicCensus};
 
-use crate::listener::{Figures, Roster};
+use crate::listener::{ConnectionTable, Figures};
 use crate::streams::Tally;
 use crate::{Config, probes};
 
@@ -131,7 +131,7 @@ struct Scrape {
 pub async fn scrape(
     State(config): State<Arc<Config>>,
     Extension(tally): Extension<Tally>,
-    Extension(roster): Extension<Arc<Roster>>,
+    Extension(connection_table): Extension<Arc<ConnectionTable>>,
 ) -> impl IntoResponse {
     // The next scrape shows an idle shard whose probe has stalled.
     config.vitals.probe_shards();
@@ -147,7 +147,7 @@ pub async fn scrape(
         cluster,
         disk,
         stream_requests: tally.by_status(),
-        http: roster.figures(),
+        http: connection_table.figures(),
         key_file,
         has_refused_tls_files,
     }));

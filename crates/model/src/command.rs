@@ -12,12 +12,12 @@ use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Position, Token};
 
 use crate::append::Append;
-use crate::census::Full;
 use crate::channel::{Evidence, Extent, Key};
 use crate::codec::{Malformed, Put, Reader};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, SubjectId, TopicId};
 use crate::message::Stored;
+use crate::stats::Full;
 
 /// The bytes with which a client names itself.
 pub type ClientId = [u8; 16];

@@ -3,9 +3,6 @@
 
 use std::time::Duration;
 
-/// A reading of the node's monotonic clock.
-pub type Instant = Duration;
-
 /// One boot of a machine. The machine's uptime lets two processes of the same boot compare their monotonic clocks.
 #[derive(Clone, Copy, Debug)]
 pub struct Boot {
@@ -22,9 +19,9 @@ const fn millis(millis: u64) -> Duration {
 /// How often timers are looked at, unless the node is quiet. Each look costs in proportion to shards and peers, never channels.
 pub const TICK: Duration = millis(25);
 /// How often nodes that depend on each other say that they are there.
-pub const BEAT: Duration = millis(100);
+pub const HEARTBEAT: Duration = millis(100);
 /// How often the other nodes and the control group do.
-pub const SLOW_BEAT: Duration = millis(1_000);
+pub const SLOW_HEARTBEAT: Duration = millis(1_000);
 /// The leader lease while round trips are short. After a crash, attaches wait for what is left of it.
 pub const SHORTEST_LEASE: Duration = millis(100);
 /// No leader asks for a longer lease. Safety rests on all nodes having the same value, since a replica that has

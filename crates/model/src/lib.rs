@@ -7,7 +7,6 @@
 //! - [`config`]: limits and timings.
 
 pub mod append;
-pub mod census;
 pub mod channel;
 pub mod codec;
 pub mod command;
@@ -19,8 +18,10 @@ pub mod message;
 pub mod notes;
 pub mod read_queue;
 pub mod shares;
+pub mod stats;
 pub mod storage;
 pub mod summary;
+pub mod time;
 
 /// Compiles only for a type that can move to another thread.
 pub const fn assert_send<T: Send>() {}

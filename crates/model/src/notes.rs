@@ -1,4 +1,4 @@
-//! What a node writes to its log besides entries: its replicas and their votes, its testimony as a
+//! What a node writes to its log besides entries: its replicas and their votes, its record as a
 //! witness, its description of the cluster, and its clock.
 //!
 //! A later note overrides an earlier one, item by item. Each checkpoint begins by writing all of it

@@ -318,7 +318,7 @@ impl Summary {
 
     /// Whether the index's unread keys, with the table's flags, lead to all of a group's unread channels.
     pub fn lists_unread(&self, topic: TopicId, group: GroupId) -> bool {
-        self.eras(topic).is_none_or(|eras| eras.census.lists(group))
+        self.eras(topic).is_none_or(|eras| eras.stats.lists(group))
     }
 
     /// A salvage ends leases as it does sessions, since the attach that displaced one may have been lost.
@@ -432,7 +432,7 @@ mod tests {
         let topics = vec![Eras::new(topic, 0)];
         let summary = Summary { time: latest, doubted_until: latest, topics, ..Summary::default() };
         record.settle(&summary.topics[0], summary.time, |_| true);
-        assert!(record.holds(record.position(1)));
+        assert!(record.retains(record.position(1)));
         assert_eq!(summary.fate(TopicId(1), sent, sent, false), Fate::Ask);
     }
 }

@@ -24,13 +24,13 @@ use runnel_shard::Chore;
 use runnel_shard::StartError;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
+use crate::acceptor::{Acceptor, Admitted};
 use crate::crew::Crew;
 use crate::disk::Disk;
-use crate::door::{Admitted, Door};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
-use crate::sentry::{Finding, Sentry};
+use crate::token_checker::{Finding, TokenChecker};
 use crate::untaken::{Counted, Untaken};
 use crate::uptime::MonotonicClock;
 use crate::{Config, Error, Vitals};
@@ -65,7 +65,7 @@ struct Engine<'a> {
     broker: Node,
     network: Network,
     disk: Disk,
-    sentry: Option<Sentry>,
+    token_checker: Option<TokenChecker>,
     store: Arc<Store>,
     folder: &'a Folder,
     poll: Poll,
@@ -161,11 +161,12 @@ pub fn run(
     let porter = mailbox.clone();
     let admit = move |admitted| porter.post(News::Admitted(admitted));
     let sockets = config.vitals.sockets();
-    let open = |credentials| Door::open(listener.try_clone()?, credentials, config.limits, sockets, admit);
-    let _door = config.tls.clone().map(open).transpose()?;
+    let open =
+        |credentials| Acceptor::open(listener.try_clone()?, credentials, config.limits, sockets, admit);
+    let _acceptor = config.tls.clone().map(open).transpose()?;
     let runner = mailbox.clone();
-    let post = |keys| Sentry::post(keys, move |finding| runner.post(News::Found(finding)));
-    let sentry = config.token_keys.clone().map(post).transpose()?;
+    let post = |keys| TokenChecker::post(keys, move |finding| runner.post(News::Found(finding)));
+    let token_checker = config.token_keys.clone().map(post).transpose()?;
     let network = Network::new(poll.registry().try_clone()?, listener, node, config, clock)?;
     std::thread::scope(|scope| {
         let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
@@ -182,8 +183,18 @@ pub fn run(
             move |result, took| syncer.post(News::Synced(result, took)),
         )?;
         let may_have_set_aside = true;
-        let mut engine =
-            Engine { broker, network, disk, sentry, store, folder, poll, mailbox, news, may_have_set_aside };
+        let mut engine = Engine {
+            broker,
+            network,
+            disk,
+            token_checker,
+            store,
+            folder,
+            poll,
+            mailbox,
+            news,
+            may_have_set_aside,
+        };
         let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
         membership.broker_ended(&engine.broker);
         ended
@@ -220,7 +231,7 @@ impl Engine<'_> {
                 housekeeping_due = now + HOUSEKEEPING;
                 membership.keep(&mut self.broker, self.network.has_links(), now)?;
                 self.keep_house()?;
-                vitals.beat(now, stop.load(Ordering::Relaxed), &mut self.broker);
+                vitals.heartbeat(now, stop.load(Ordering::Relaxed), &mut self.broker);
             }
             let (network, disk, has_spare_cores) =
                 (&mut self.network, &mut self.disk, pace.has_spare_cores());
@@ -261,7 +272,7 @@ impl Engine<'_> {
             self.network.handle_event(event, &mut self.broker);
         }
         self.network.read(&mut self.broker);
-        // No more than are there now, since the door can keep up with this loop.
+        // No more than are there now, since the TLS acceptor can keep up with this loop.
         for news in self.news.try_iter().take(self.news.len()) {
             match news {
                 News::Dialled(dialled) => self.network.handle_dialled(dialled, &mut self.broker),
@@ -278,7 +289,7 @@ impl Engine<'_> {
                 }
             }
         }
-        self.sentry.iter().for_each(|sentry| sentry.take(&mut self.broker));
+        self.token_checker.iter().for_each(|token_checker| token_checker.take(&mut self.broker));
         Ok(())
     }
 

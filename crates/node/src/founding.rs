@@ -25,9 +25,9 @@ use runnel_cluster::identity::ClusterIdentity;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
 
+use crate::acceptor::{Acceptor, Admitted};
 use crate::config::is_wildcard;
-use crate::door::{Admitted, Door};
-use crate::greeting::{Greeting, PATIENCE};
+use crate::greeting::{Greeting, TIMEOUT};
 use crate::link::Line;
 use crate::{Config, Error, growth, versions};
 
@@ -183,10 +183,10 @@ fn while_answering<T>(
         }
     };
     let open = |credentials| {
-        Door::open(listener.try_clone()?, credentials, config.limits, config.vitals.sockets(), admit)
+        Acceptor::open(listener.try_clone()?, credentials, config.limits, config.vitals.sockets(), admit)
     };
-    let door = config.tls.clone().map(open).transpose()?;
-    let next_caller = || match door {
+    let acceptor = config.tls.clone().map(open).transpose()?;
+    let next_caller = || match acceptor {
         Some(_) => {
             let Admitted { stream, session, .. } = nodes.recv_timeout(PAUSE).ok()?;
             Some(Line { stream, session: Some(session) })
@@ -465,7 +465,7 @@ impl Search<'_> {
 /// Says that this node has no cluster. A member of one replies with its description.
 fn answer(mut line: Line, own: &Greeting, offered: &Mutex<Option<Greeting>>) -> io::Result<()> {
     line.stream.set_nonblocking(false)?;
-    line.stream.set_read_timeout(Some(PATIENCE))?;
+    line.stream.set_read_timeout(Some(TIMEOUT))?;
     let received = &mut BytesMut::new();
     while received.len() < PREAMBLE_BYTES {
         line.receive(received)?;

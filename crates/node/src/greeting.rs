@@ -16,7 +16,7 @@ use runnel_tls::Credentials;
 use crate::link::{self, Line};
 
 /// How long a node that blocks for a greeting does so.
-pub const PATIENCE: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(1);
 /// So much is read from a caller that has been refused, so that it gets to read why.
 pub const MAX_UNHEEDED_BYTES: u64 = 64 << 10;
 pub const NOT_A_NODE: &str = "the caller has shown no node's certificate";
@@ -100,7 +100,7 @@ impl Greeting {
         credentials: Option<&Credentials>,
     ) -> io::Result<(Line, Greeting)> {
         let mut line = link::call(from, to, credentials)?;
-        line.stream.set_read_timeout(Some(PATIENCE))?;
+        line.stream.set_read_timeout(Some(TIMEOUT))?;
         line.send(&[&Caller::Node.preamble()[..], &self.to_frame()].concat())?;
         match Greeting::read(&mut line, &mut BytesMut::new()) {
             Ok(ref greeting) if let Some(why) = greeting.why_refused() => {

@@ -4,10 +4,10 @@
 //! synced. The disk's threads do everything that can block. No decision is made here that the
 //! simulator would have to repeat, other than how a node comes to its cluster.
 
+mod acceptor;
 mod config;
 mod crew;
 mod disk;
-mod door;
 mod engine;
 mod founding;
 mod greeting;
@@ -25,7 +25,7 @@ mod pace;
 mod queue;
 mod relay;
 mod scribes;
-mod sentry;
+mod token_checker;
 mod untaken;
 mod uptime;
 mod versions;

@@ -86,13 +86,13 @@ pub(crate) struct Room {
     pub unauthenticated: usize,
 }
 
-/// How many sockets the engine, the door and the HTTP server have, which share the process's limit on open files.
+/// How many sockets the engine, the TLS acceptor and the HTTP server have, which share the process's limit on open files.
 #[derive(Debug, Default)]
 pub struct Sockets {
     pub(crate) engine: AtomicUsize,
     pub(crate) http: AtomicUsize,
     /// Connections to the native port that are in their TLS handshakes.
-    pub(crate) door: AtomicUsize,
+    pub(crate) acceptor: AtomicUsize,
     /// Relayed connections, each of which has two sockets. `engine` includes those.
     pub(crate) relayed: AtomicUsize,
     /// How many clients, direct or relayed, each subject of a token has on the native port.
@@ -121,11 +121,12 @@ impl Sockets {
         self.http.store(open, Relaxed);
     }
 
-    /// How many it may have just now. That leaves the door what it has, and the engine twice what it has and a sixteenth
+    /// How many it may have just now. That leaves the TLS acceptor what it has, and the engine twice what it has and a sixteenth
     /// of all. However many those two have, probes get a few of the store's.
     pub fn room_for_http(&self) -> usize {
         let all = files_for_sockets();
-        let left = (all - all / 16).saturating_sub(2 * self.engine.load(Relaxed) + self.door.load(Relaxed));
+        let left =
+            (all - all / 16).saturating_sub(2 * self.engine.load(Relaxed) + self.acceptor.load(Relaxed));
         left.max(all.min(RESERVED_FILES as usize) / 4)
     }
 }

@@ -16,11 +16,11 @@ use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
 
 /// A connection takes a round trip, however slow the link. The system repeats a request that is lost after a second.
-const DIAL_PATIENCE: Duration = Duration::from_millis(1_900);
+const DIAL_TIMEOUT: Duration = Duration::from_millis(1_900);
 /// The most pieces in one write.
 const MAX_SLICES: usize = 16;
 /// For each of a handshake's reads and writes, and for all of them.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most that is encrypted ahead of the socket.
 const SEALED_BYTES: usize = 256 << 10;
 
@@ -29,10 +29,10 @@ const SEALED_BYTES: usize = 256 << 10;
 const SYSTEM_UNSENT_BYTES: u32 = 32 << 10;
 /// How long the system tries to send what is left for a client whose connection has been closed.
 #[cfg(target_os = "linux")]
-const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(10);
+const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(10);
 /// By then the system shows that it owes a packet, even if its own firewall or routes kept it from sending one.
 #[cfg(target_os = "linux")]
-const RETRANSMISSION_PATIENCE: Duration = Duration::from_millis(800);
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// What a queued piece costs beside its bytes.
 const PIECE_BYTES: usize = 96;
@@ -102,8 +102,8 @@ pub fn call(from: IpAddr, to: &str, credentials: Option<&Credentials>) -> io::Re
     let mut stream = dial(from, to)?;
     let Some(credentials) = credentials else { return Ok(Line { stream, session: None }) };
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;
-    stream.set_write_timeout(Some(HANDSHAKE_PATIENCE))?;
+    stream.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
+    stream.set_write_timeout(Some(HANDSHAKE_TIMEOUT))?;
     let mut session = ClientConnection::new(credentials.client_config(), credentials.node_name())
         .map_err(io::Error::other)?;
     shake_hands(&mut session, &mut stream).map_err(runnel_tls::explain)?;
@@ -114,7 +114,7 @@ pub fn call(from: IpAddr, to: &str, credentials: Option<&Credentials>) -> io::Re
 fn shake_hands(session: &mut ClientConnection, stream: &mut std::net::TcpStream) -> io::Result<()> {
     let started = Instant::now();
     while session.is_handshaking() || session.wants_write() {
-        if started.elapsed() >= HANDSHAKE_PATIENCE {
+        if started.elapsed() >= HANDSHAKE_TIMEOUT {
             return Err(ErrorKind::WouldBlock.into());
         } else if session.wants_write() {
             session.write_tls(stream)?;
@@ -150,7 +150,7 @@ fn connect(from: IpAddr, address: SocketAddr) -> io::Result<std::net::TcpStream>
     if !from.is_unspecified() {
         socket.bind(&SocketAddr::new(from, 0).into())?;
     }
-    socket.connect_timeout(&address.into(), DIAL_PATIENCE)?;
+    socket.connect_timeout(&address.into(), DIAL_TIMEOUT)?;
     Ok(socket.into())
 }
 
@@ -201,7 +201,7 @@ impl Link {
     /// Call before a client's connection is closed, after which the system would keep its buffer for minutes.
     pub fn limit_last_words(&self) {
         #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_user_timeout(Some(LAST_WORDS_PATIENCE));
+        let _ = socket2::SockRef::from(&self.outlet.stream).set_tcp_user_timeout(Some(LAST_WORDS_TIMEOUT));
     }
 
     pub fn release_buffer(&mut self) {
@@ -247,7 +247,7 @@ impl Outlet {
         let owes_nothing = info.tcpi_unacked == 0 && info.tcpi_probes == 0;
         result != 0
             || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span + KERNEL_TICK
-            || owes_nothing && span >= RETRANSMISSION_PATIENCE
+            || owes_nothing && span >= RETRANSMISSION_TIMEOUT
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -55,7 +55,7 @@ const CLIENT_BACKLOG_BYTES: usize = 32 << 20;
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
 /// Less than this may be left to another thread to write.
 const SMALL_WRITE_BYTES: usize = 64 << 10;
-/// Nodes beat at least once a second, and greet at once.
+/// Nodes send heartbeats at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
 /// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -125,7 +125,7 @@ pub type Dialled = (NodeId, Lane, io::Result<Line>);
 
 pub struct Network {
     registry: Registry,
-    /// With TLS it is the door's.
+    /// With TLS it is the TLS acceptor's.
     listener: Option<TcpListener>,
     /// It has been left with connections to accept.
     is_knocked_at: bool,

@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn a_job_behind_one_that_hangs_gets_another_thread_at_the_next_turn() {
-        const PATIENCE: Duration = Duration::from_secs(30);
+        const TIMEOUT: Duration = Duration::from_secs(30);
         let (queue, (begin, begun), hang) = (Queue::new(), mpsc::channel(), Mutex::new(()));
         let work = || {
             while let Some(job) = queue.take() {
@@ -101,9 +101,9 @@ mod tests {
             std::thread::sleep(Duration::from_millis(50));
             (0..3).for_each(|job| queue.push(job));
             queue.wake(true);
-            let first = begun.recv_timeout(PATIENCE);
+            let first = begun.recv_timeout(TIMEOUT);
             queue.wake(true);
-            let all = [first, begun.recv_timeout(PATIENCE), begun.recv_timeout(PATIENCE)];
+            let all = [first, begun.recv_timeout(TIMEOUT), begun.recv_timeout(TIMEOUT)];
             drop(hanging);
             queue.close();
             assert!(all.iter().all(Result::is_ok), "{all:?}");

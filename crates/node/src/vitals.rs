@@ -102,7 +102,7 @@ impl Vitals {
         *self.0.lock() = Signs::default();
     }
 
-    pub(crate) fn beat(&self, now: Instant, is_stopping: bool, broker: &mut Node) {
+    pub(crate) fn heartbeat(&self, now: Instant, is_stopping: bool, broker: &mut Node) {
         let mut signs = self.0.lock();
         signs.phase = if is_stopping { Phase::Stopping } else { Phase::Running };
         signs.turned_at = Some(now);

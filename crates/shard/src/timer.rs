@@ -4,8 +4,8 @@
 //! them. One [`Due`] answers both questions about a timer: whether it fires at this tick, and whether it needs the next
 //! ones. So no list of reasons to stay awake has to be kept in step with the timers.
 
-use runnel_model::config::Instant;
 use runnel_model::ids::LogTime;
+use runnel_model::time::Instant;
 
 /// When a timer fires. It is worked out from the shard's state whenever it is needed, so nothing is armed or cancelled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,13 +63,13 @@ impl Due {
         }
     }
 
-    /// Whether the timer would be late if there were no tick until the next heartbeat. `beat` has the latest time that
+    /// Whether the timer would be late if there were no tick until the next heartbeat. `heartbeat` has the latest time that
     /// the log's clock can show by then.
     #[inline]
-    pub fn needs_tick_before(self, beat: Clocks) -> bool {
+    pub fn needs_tick_before(self, heartbeat: Clocks) -> bool {
         match self {
             Due::Never | Due::AnyTick | Due::AnyTickFrom(_) => false,
-            Due::AtLogTime(time) => time <= beat.log_time,
+            Due::AtLogTime(time) => time <= heartbeat.log_time,
             Due::EveryTick => true,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{NodeId, NodeState, ShardId};
-use runnel_model::config::BEAT;
+use runnel_model::config::HEARTBEAT;
 use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::ReplicaStatus;
 use runnel_proto::wire::replica_status::Repair;
@@ -46,7 +46,7 @@ impl World {
             self.run_for(chance.span(micros(100)..millis(200)));
         }
         // The last answer came up to a heartbeat before the isolation, and a clock may run a tenth fast.
-        let may_be_excused = (self.now() - began + BEAT) * 11 / 10 >= self.setup().config.excuse_after;
+        let may_be_excused = (self.now() - began + HEARTBEAT) * 11 / 10 >= self.setup().config.excuse_after;
         match chance.within(0..4) {
             0 => self.kill(absent),
             1 => self.cut_power(absent),

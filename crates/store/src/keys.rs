@@ -5,7 +5,7 @@
 //! space | 0 | 0                 its description of the cluster
 //! space | 0 | 1                 its verdicts
 //! space | 0 | 2 | topic         a topic's eras
-//! space | 0 | 3 | topic         a topic's census
+//! space | 0 | 3 | topic         a topic's stats
 //! space | 1 | session           a session's outcomes
 //! space | 2 | topic | name      a channel's record
 //! space | 3 | life | last seq   a run: where up to eight messages were first written
@@ -45,7 +45,7 @@ const TOMBSTONE: u8 = 9;
 const CLUSTER_PART: u8 = 0;
 const VERDICTS_PART: u8 = 1;
 const ERAS_PART: u8 = 2;
-const CENSUS_PART: u8 = 3;
+const STATS_PART: u8 = 3;
 
 /// The value of an [`IndexKey::Unread`], since one without bytes would remove it.
 pub const LISTED: &[u8] = &[1];
@@ -72,7 +72,7 @@ pub enum SummaryPart {
     Cluster,
     Verdicts,
     Eras(TopicId),
-    Census(TopicId),
+    Stats(TopicId),
 }
 
 impl<'a> IndexKey<'a> {
@@ -90,7 +90,7 @@ impl<'a> IndexKey<'a> {
                 SummaryPart::Cluster => put(space, SUMMARY, &[CLUSTER_PART], &[]),
                 SummaryPart::Verdicts => put(space, SUMMARY, &[VERDICTS_PART], &[]),
                 SummaryPart::Eras(topic) => put(space, SUMMARY, &[ERAS_PART], &topic.0.to_be_bytes()),
-                SummaryPart::Census(topic) => put(space, SUMMARY, &[CENSUS_PART], &topic.0.to_be_bytes()),
+                SummaryPart::Stats(topic) => put(space, SUMMARY, &[STATS_PART], &topic.0.to_be_bytes()),
             },
             IndexKey::Session(space, session) => put(space, SESSION, &session.0.to_be_bytes(), &[]),
             IndexKey::Record(space, key) => put(space, RECORD, &key.topic.0.to_be_bytes(), key.name),
@@ -125,7 +125,7 @@ impl<'a> IndexKey<'a> {
                     [CLUSTER_PART] => SummaryPart::Cluster,
                     [VERDICTS_PART] => SummaryPart::Verdicts,
                     [ERAS_PART] => SummaryPart::Eras(TopicId(narrow(reader)?)),
-                    [CENSUS_PART] => SummaryPart::Census(TopicId(narrow(reader)?)),
+                    [STATS_PART] => SummaryPart::Stats(TopicId(narrow(reader)?)),
                     _ => return Err(Malformed),
                 };
                 IndexKey::SummaryPart(space, part)
@@ -331,7 +331,7 @@ mod tests {
                 IndexKey::SummaryPart(space, SummaryPart::Cluster),
                 IndexKey::SummaryPart(space, SummaryPart::Verdicts),
                 IndexKey::SummaryPart(space, SummaryPart::Eras(TopicId(narrow))),
-                IndexKey::SummaryPart(space, SummaryPart::Census(TopicId(narrow))),
+                IndexKey::SummaryPart(space, SummaryPart::Stats(TopicId(narrow))),
                 IndexKey::Session(space, SessionId(seq)),
                 IndexKey::Record(space, Key { topic: TopicId(narrow), name: &name }),
                 IndexKey::Run(space, position),

@@ -6,10 +6,10 @@
 //! All parts are written in one ingestion, so the newest value of each belongs to the same checkpoint.
 
 use prost::Message;
-use runnel_model::census::Census;
 use runnel_model::channel::Eras;
 use runnel_model::codec::Malformed;
 use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::stats::Stats;
 use runnel_model::summary::Summary;
 
 use crate::error::Error;
@@ -43,17 +43,17 @@ pub fn write_changes(space: SpaceId, stored: Option<&Summary>, summary: &Summary
     for eras in &summary.topics {
         let topic = TopicId(eras.topic().id);
         let before = stored.eras(topic);
-        if !before.is_some_and(|before| before.equals_but_for_census(eras)) {
-            put(SummaryPart::Eras(topic), eras.without_census().encode_to_vec());
+        if !before.is_some_and(|before| before.equals_but_for_stats(eras)) {
+            put(SummaryPart::Eras(topic), eras.without_stats().encode_to_vec());
         }
-        if before.is_none_or(|before| before.census != eras.census) {
-            put(SummaryPart::Census(topic), eras.census.encode_to_vec());
+        if before.is_none_or(|before| before.stats != eras.stats) {
+            put(SummaryPart::Stats(topic), eras.stats.encode_to_vec());
         }
     }
     let earlier_topics = stored.topics.iter().map(|eras| TopicId(eras.topic().id));
     for deleted in earlier_topics.filter(|&topic| summary.eras(topic).is_none()) {
         put(SummaryPart::Eras(deleted), Vec::new());
-        put(SummaryPart::Census(deleted), Vec::new());
+        put(SummaryPart::Stats(deleted), Vec::new());
     }
 }
 
@@ -78,9 +78,7 @@ fn add_part(summary: &mut Summary, key: &[u8], value: &[u8]) -> Result<(), Malfo
         SummaryPart::Eras(_) => {
             summary.topics.push(Some(Eras::decode(value)?).filter(|eras| eras.count() > 0).ok_or(Malformed)?);
         }
-        SummaryPart::Census(topic) => {
-            summary.eras_mut(topic).ok_or(Malformed)?.census = Census::decode(value)?
-        }
+        SummaryPart::Stats(topic) => summary.eras_mut(topic).ok_or(Malformed)?.stats = Stats::decode(value)?,
     }
     Ok(())
 }

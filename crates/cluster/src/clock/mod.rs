@@ -15,18 +15,19 @@
 //! outvoted during a leap as at any other time. If nobody has a precise reckoning either, as after a restart, the bounds
 //! *coast*: they advance at the rate of the wall clock, and ignore what it shows.
 
-mod pace;
+mod drift_line;
 mod reading;
 
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use pace::Pace;
+use drift_line::DriftLine;
 pub use reading::Reading;
-use runnel_model::config::{Boot, Instant};
+use runnel_model::config::Boot;
 use runnel_model::ids::LogTime;
 use runnel_model::notes::Reckoning;
 use runnel_model::notes::SavedClock;
+use runnel_model::time::Instant;
 
 use reading::{Interval, Micros, micros, offset, time};
 
@@ -135,7 +136,7 @@ pub struct Clock {
     has_drifted: bool,
     /// The size of the wall clock's last jump, and when it came.
     last_jump: (Micros, Micros),
-    pace: Pace,
+    pace: DriftLine,
     /// Whether there has been a [`STALL`] since the last vote.
     has_stalled: bool,
     /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
@@ -161,7 +162,7 @@ impl Clock {
         let reckoning = saved
             .reckoning
             .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
-        let pace = Pace::restore(saved.wall_rate, own.interval.least, at);
+        let pace = DriftLine::restore(saved.wall_rate, own.interval.least, at);
         Clock { own, leap, bounds: Some(bounds), reckoning, pace, ..Clock::default() }
     }
 
@@ -327,7 +328,7 @@ impl Clock {
         }
         self.has_stalled |= gap > STALL;
         if self.own.at == 0 && !self.has_bounds() {
-            self.pace = Pace::new(offset, now);
+            self.pace = DriftLine::new(offset, now);
         }
         self.pace.observe(offset, now);
         self.own = Reading { interval: Interval::point(offset), at: now, trust, ..Reading::default() };

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use runnel_model::config::Instant;
 use runnel_model::ids::LogTime;
 use runnel_model::notes::Reckoning;
+use runnel_model::time::Instant;
 
 use super::{JUMP, NEAR, drift_micros};
 use crate::peer::Trust;

@@ -270,7 +270,7 @@ mod tests {
     }
 
     #[test]
-    fn a_waiting_node_s_longer_log_beats_a_serving_node_s() {
+    fn a_waiting_node_s_longer_log_heartbeats_a_serving_node_s() {
         let mut survivors = [survivor(2, NodeState::Serving, 5), survivor(3, NodeState::Waiting, 6)];
         survivors[0].replicas[1].role = Role::Learner.into();
         let source = Source { shard: 1, node: 3, disk: 7 };

@@ -1,4 +1,4 @@
-//! The order of each shard's nodes: leaders are even, and a leader's heirs share its shards.
+//! The order of each shard's nodes: leaders are even, and a leader's successors share its shards.
 //!
 //! A closed node keeps its places, so that a restart changes nothing.
 
@@ -17,7 +17,7 @@ pub fn plan(nodes: &Nodes, rows: &mut [Row], is_idle: impl Fn(usize) -> bool) ->
         changed = even_out(nodes, rows, &idle);
     }
     if changed.is_empty() {
-        changed = spread_heirs(nodes, rows, &idle);
+        changed = spread_successors(nodes, rows, &idle);
     }
     changed
 }
@@ -94,17 +94,18 @@ fn path(nodes: &Nodes, rows: &[Row], led: &[Vec<usize>], leads: &[usize]) -> Opt
 }
 
 /// Swaps a shard's followers if the second would inherit two fewer of its leader's shards than the first.
-fn spread_heirs(nodes: &Nodes, rows: &mut [Row], idle: &[usize]) -> Vec<usize> {
+fn spread_successors(nodes: &Nodes, rows: &mut [Row], idle: &[usize]) -> Vec<usize> {
     let mut inherits: BTreeMap<(Node, Node), usize> = BTreeMap::new();
     rows.iter()
         .filter(|row| row.len() > 1)
         .for_each(|row| *inherits.entry((row[0], row[1])).or_default() += 1);
     let swapped = |&shard: &usize| {
-        let [leader, heir, other] = rows[shard][..] else { return false };
-        let (more, fewer) = (inherits[&(leader, heir)], inherits.get(&(leader, other)).copied().unwrap_or(0));
-        let is_better = more > fewer + 1 && nodes.is_open(heir) && nodes.is_open(other);
+        let [leader, successor, other] = rows[shard][..] else { return false };
+        let (more, fewer) =
+            (inherits[&(leader, successor)], inherits.get(&(leader, other)).copied().unwrap_or(0));
+        let is_better = more > fewer + 1 && nodes.is_open(successor) && nodes.is_open(other);
         if is_better {
-            inherits.extend([((leader, heir), more - 1), ((leader, other), fewer + 1)]);
+            inherits.extend([((leader, successor), more - 1), ((leader, other), fewer + 1)]);
             rows[shard].swap(1, 2);
         }
         is_better

@@ -4,11 +4,12 @@
 //! One is started by the log's growth, so replay is bounded however long the node has run. The
 //! shards' changes are collected one shard a turn, so that no turn is long.
 
-use runnel_model::config::{CALL_BYTES, Instant};
+use runnel_model::config::CALL_BYTES;
 use runnel_model::counters::Counters;
 use runnel_model::message::Address;
 use runnel_model::notes::{CheckpointNote, Note, Witnessed};
 use runnel_model::storage::{Checkpoint, Job, Log, RoomWanted};
+use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 use runnel_shard::shard::Shard;
 
@@ -34,7 +35,7 @@ pub struct Checkpoints {
     early: u32,
     /// What recovery replayed, which counts towards the first one.
     pub replayed_bytes: u64,
-    /// A replica has been deleted, testimony outdone or entries kept for a member. Only a checkpoint lets the store drop those.
+    /// A replica has been deleted, record outdone or entries kept for a member. Only a checkpoint lets the store drop those.
     pub has_garbage: bool,
     /// The last one found no room to write the stuck replicas' entries again, so the log after those has to stay.
     pub is_log_pinned: bool,
@@ -91,7 +92,7 @@ impl Node {
             .witnessing
             .others
             .iter()
-            .map(|(node, testimony)| Witnessed { node: node.0, mark: testimony.noted });
+            .map(|(node, disk_record)| Witnessed { node: node.0, mark: disk_record.noted });
         let everything = Note {
             replicas: self.worker.shards.iter().map(Shard::identity).collect(),
             witnessed: witnessed.collect(),

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use runnel_model::config::Instant;
 use runnel_model::ids::ConnectionId;
 use runnel_model::notes::{Identity, Note};
 use runnel_model::storage::Log;
+use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, event};
 use runnel_proto::{NodeId, ShardId};
 
@@ -120,7 +120,7 @@ impl Node {
     /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.
     pub(super) fn spread_cluster(&mut self) {
         self.take_events();
-        self.plan_hearsay();
+        self.plan_relayed_marks();
         let (cluster, me) = (&self.view.cluster, self.view.node);
         let sharing = cluster.shards_on(me).flat_map(|shard| shard.all_node_ids());
         let close: BTreeSet<NodeId> = sharing.chain(self.witnessing.witnesses()).collect();
@@ -129,19 +129,19 @@ impl Node {
             Some(control) if !control.is_on(me) => control.all_node_ids().collect(),
             _ => cluster.members.iter().map(|member| NodeId(member.id)).collect(),
         };
-        distant.extend(self.hearsay.values().flat_map(|words| words.keys()));
+        distant.extend(self.relayed_marks.values().flat_map(|words| words.keys()));
         for &node in close.union(&distant).filter(|&&node| node != me) {
             self.view.peers.all.entry(node).or_default();
         }
         for (node, peer) in &mut self.view.peers.all {
             (peer.close, peer.needed) =
                 (close.contains(node), close.contains(node) || distant.contains(node));
-            (peer.beat_due, peer.cluster_sent_at) = (Instant::ZERO, None);
+            (peer.heartbeat_due, peer.cluster_sent_at) = (Instant::ZERO, None);
         }
         self.view.peers.all.retain(|&node, _| !cluster.has_removed(node));
         self.worker.out.forget_removed(cluster);
         self.witnessing.others.retain(|&node, _| !cluster.has_removed(node));
-        self.view.peers.check_beats = true;
+        self.view.peers.check_heartbeats = true;
     }
 
     /// Whether it has learnt that it is no longer a member. The driver should then stop it.

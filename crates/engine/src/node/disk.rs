@@ -46,13 +46,13 @@ impl Node {
         if self.witnessing.may_tell(mark)
             && std::mem::replace(&mut self.view.peers.mark, mark).run != mark.run
         {
-            self.witnessing.witnesses().for_each(|node| self.view.peers.beat_soon(node));
+            self.witnessing.witnesses().for_each(|node| self.view.peers.heartbeat_soon(node));
         }
         while let Some((_, node, mark)) = self.recording.pop_front_if(|(address, ..)| *address < end) {
             let recorded = &mut self.witnessing.others.entry(node).or_default().recorded;
             // A node that has just started is waiting for this.
             if std::mem::replace(recorded, mark).run != mark.run {
-                self.view.peers.beat_soon(node);
+                self.view.peers.heartbeat_soon(node);
             }
         }
         while let Some((_, version)) = self.describing.pop_front_if(|(address, _)| *address < end) {

@@ -12,10 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use runnel_cluster::peer::{Beat, Membership, Report};
+use runnel_cluster::peer::{Heartbeat, Membership, Report};
 use runnel_cluster::placement::REPLICAS;
-use runnel_model::config::{Instant, SILENCE};
+use runnel_model::config::SILENCE;
 use runnel_model::storage::Mark;
+use runnel_model::time::Instant;
 use runnel_proto::wire;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::shard::Shard;
@@ -28,7 +29,7 @@ pub struct FirstRun {
     /// The shards that have had a leader, with a majority of other nodes, since this start. So have those that could have
     /// had one, but for the lack of this node's record.
     pub(super) led: BTreeSet<ShardId>,
-    /// Each peer's replicas by its latest beat, and when that arrived.
+    /// Each peer's replicas by its latest heartbeat, and when that arrived.
     memberships: BTreeMap<NodeId, (Instant, Vec<Membership>)>,
 }
 
@@ -62,7 +63,7 @@ impl Node {
         self.witnessing.mark == Mark::default() && self.worker.shards.iter().next().is_none()
     }
 
-    /// Notes which shards a peer leads, going by a beat that it sent after the moment `since` of this start.
+    /// Notes which shards a peer leads, going by a heartbeat that it sent after the moment `since` of this start.
     pub(super) fn note_leaders(&mut self, reports: &[Report], since: Instant) {
         if !self.awaits_first_run() {
             return;
@@ -76,20 +77,20 @@ impl Node {
         self.first_run.led.extend(reports.iter().filter(is_led).map(|report| ShardId(report.shard)));
     }
 
-    /// Notes a peer's replicas, by a beat that it sent after this start. If the peer awaits this node's
+    /// Notes a peer's replicas, by a heartbeat that it sent after this start. If the peer awaits this node's
     /// record, the shards that have a majority without this node count as led.
-    pub(super) fn note_voters(&mut self, from: NodeId, beat: &Beat) {
+    pub(super) fn note_voters(&mut self, from: NodeId, heartbeat: &Heartbeat) {
         if !self.awaits_first_run() {
             return self.first_run.memberships.clear();
         }
         let (now, known) = (self.now, &mut self.first_run.memberships);
-        known.insert(from, (now, beat.memberships.clone()));
+        known.insert(from, (now, heartbeat.memberships.clone()));
         // The replicas of a node with an older description may have been moved away or given up in a salvage.
-        if beat.cluster_version < self.view.cluster.version {
+        if heartbeat.cluster_version < self.view.cluster.version {
             known.remove(&from);
         }
         known.retain(|_, (heard_at, _)| now < *heard_at + SILENCE);
-        if !beat.awaits_record {
+        if !heartbeat.awaits_record {
             return;
         }
         let mut shards = BTreeMap::<ShardId, Vec<&Membership>>::new();
@@ -199,8 +200,9 @@ mod tests {
             for node in [1, 2] {
                 let memberships = vec![replica(node.into(), 9, &[1, 2, 3])];
                 let cluster_version = broker.cluster().version;
-                let beat = Beat { awaits_record, memberships, cluster_version, ..Beat::default() };
-                broker.note_voters(NodeId(node), &beat);
+                let heartbeat =
+                    Heartbeat { awaits_record, memberships, cluster_version, ..Heartbeat::default() };
+                broker.note_voters(NodeId(node), &heartbeat);
                 broker.now += gap;
             }
             assert_eq!(broker.unled_shards().is_empty(), is_led);

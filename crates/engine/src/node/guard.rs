@@ -208,8 +208,9 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use runnel_model::config::{Config, Instant, TICK};
+    use runnel_model::config::{Config, TICK};
     use runnel_model::storage::Recovered;
+    use runnel_model::time::Instant;
     use runnel_proto::NodeId;
     use runnel_proto::wire::Cluster;
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_cluster::control;
-use runnel_model::config::{Instant, STALL};
+use runnel_model::config::STALL;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Joiner, PeerStatus};
 use runnel_shard::context::Peer;

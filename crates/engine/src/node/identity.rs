@@ -14,7 +14,7 @@ impl Node {
 
     /// How far this node has heard another's disk get.
     pub fn heard_of(&self, node: NodeId) -> Mark {
-        self.witnessing.others.get(&node).map(|testimony| testimony.heard).unwrap_or_default()
+        self.witnessing.others.get(&node).map(|disk_record| disk_record.heard).unwrap_or_default()
     }
 
     /// Compares another node's identity with this one's. `heard` is its [`Node::heard_of`] this one. Unless that node is a
@@ -90,9 +90,10 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use runnel_cluster::peer::{Beat, Item, Kind};
-    use runnel_model::config::{Config, Instant};
+    use runnel_cluster::peer::{Heartbeat, Item, Kind};
+    use runnel_model::config::Config;
     use runnel_model::storage::Recovered;
+    use runnel_model::time::Instant;
     use runnel_proto::wire::{Cluster, Member};
 
     use super::*;
@@ -121,8 +122,8 @@ mod tests {
     }
 
     fn tell_of_a_later_disk(broker: &mut Node, node: u32) {
-        let beat = Beat { heard: Mark { run: 9, writes: 1 }, ..Beat::default() };
-        broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Beat(beat)) });
+        let heartbeat = Heartbeat { heard: Mark { run: 9, writes: 1 }, ..Heartbeat::default() };
+        broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Heartbeat(heartbeat)) });
     }
 
     #[test]

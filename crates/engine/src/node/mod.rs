@@ -5,22 +5,22 @@
 //! methods, and calls [`Node::step`]. All that a turn gathers, in whatever shards, shares one sync
 //! and one write to each socket.
 
-mod beats;
 mod checkpoint;
+mod controller;
 mod description;
 mod disk;
 mod first_run;
 mod guard;
 mod health;
-mod hearsay;
+mod heartbeats;
 mod identity;
 mod recovery;
 mod relay;
+mod relayed_marks;
 mod requests;
 mod room;
 mod salvage;
 mod slowness;
-mod steward;
 mod stopping;
 mod tally;
 mod ticks;
@@ -42,11 +42,11 @@ pub use recovery::Start;
 use runnel_cluster::identity::Superseded;
 use runnel_cluster::peer::Lane;
 use runnel_cluster::witness::{Proof, Witnessing};
-use runnel_model::config::Instant;
 use runnel_model::counters::Counters;
 use runnel_model::ids::ConnectionId;
 use runnel_model::message::Address;
 use runnel_model::storage::{Log, Mark};
+use runnel_model::time::Instant;
 use runnel_shard::context::{Load, NodeView, SyncTimes};
 use runnel_shard::shard::Shard;
 use runnel_shard::state::Eviction;
@@ -54,12 +54,12 @@ use runnel_shard::state::Eviction;
 use crate::driver::{Distrusted, Driver};
 use crate::worker::{Stepped, Tick, Worker};
 use checkpoint::Checkpoints;
+use controller::Controller;
 use first_run::FirstRun;
 use health::Joiners;
-use hearsay::Hearsay;
+use relayed_marks::RelayedMarks;
 use room::RoomKeeper;
 use slowness::Slowness;
-use steward::Steward;
 use stopping::Stopping;
 use tally::Tally;
 use ticks::Ticks;
@@ -111,9 +111,9 @@ pub struct Node {
     /// A salvage that this disk has survived has begun a new epoch, and no operator has handed it to this node yet.
     awaits_epoch: bool,
     superseded: Option<Superseded>,
-    hearsay: Hearsay,
+    relayed_marks: RelayedMarks,
     first_run: FirstRun,
-    steward: Steward,
+    controller: Controller,
     joiners: Joiners,
     usages: Usages,
     tally: Tally,
@@ -124,7 +124,7 @@ pub struct Node {
     timekeeping: Timekeeping,
     /// Where each sync ended and when, until the replicas may act on it.
     unreleased: VecDeque<(Address, Instant)>,
-    /// Testimony that has been appended, by where.
+    /// Record that has been appended, by where.
     recording: VecDeque<(Address, NodeId, Mark)>,
     /// Versions of the description that have been appended, by where.
     describing: VecDeque<(Address, u64)>,
@@ -154,7 +154,7 @@ impl Node {
     /// millisecond than this, so a turn that lasts into the next calls it again.
     pub fn set_time(&mut self, now: Instant, wall: u64) {
         if now > self.now + PAUSE {
-            self.view.dazed_until = now + DAZE;
+            self.view.pause_grace_until = now + DAZE;
         }
         // Nothing is due before the first tick, however long recovery has taken.
         if self.ticks.next_at() != Instant::ZERO {
@@ -201,8 +201,8 @@ impl Node {
         // The description goes into the log ahead of anything that is done because of it.
         self.follow_description(&mut tally.over(log, now));
         if now >= self.ticks.next_at() {
-            let is_beat = self.ticks.begin(now, self.view.clock.wall());
-            self.tick(&tally, is_beat);
+            let is_heartbeat = self.ticks.begin(now, self.view.clock.wall());
+            self.tick(&tally, is_heartbeat);
         }
         let has_touched = self.worker.shards.has_touched();
         self.write_notes(&mut tally.over(log, now));
@@ -219,11 +219,11 @@ impl Node {
         }
         self.follow_description(&mut tally.over(log, now));
         self.take_events();
-        self.send_beats();
+        self.send_heartbeats();
         self.tally = tally;
         // Shards change only when they are touched, so they are asked only in a turn that has touched one.
         let shards_need_tick =
-            || has_touched && self.worker.needs_tick_before(self.ticks.beat_at(), &self.view, now);
+            || has_touched && self.worker.needs_tick_before(self.ticks.heartbeat_at(), &self.view, now);
         self.ticks.is_quiet = self.ticks.is_quiet && !self.needs_every_tick() && !shards_need_tick();
     }
 
@@ -232,26 +232,26 @@ impl Node {
     fn needs_every_tick(&self) -> bool {
         let NodeView { health, peers, .. } = &self.view;
         !health.serving
-            || health.reluctant
+            || health.declines_leadership
             || health.nearly_full
             || self.view.is_busy
             || self.is_stopping
             || self.view.load != Load::Normal
-            || self.now < self.view.dazed_until
+            || self.now < self.view.pause_grace_until
             || self.tally.unsynced_since().is_some()
             || self.worker.is_syncing()
             || self.slowness.has_doubts()
-            || self.steward.leads()
-            || self.witnessing.others.values().any(|testimony| testimony.heard > testimony.noted)
+            || self.controller.leads()
+            || self.witnessing.others.values().any(|disk_record| disk_record.heard > disk_record.noted)
             || peers.all.values().any(|peer| peer.health.nearly_full)
     }
 
-    fn tick(&mut self, tally: &Tally, is_beat: bool) {
+    fn tick(&mut self, tally: &Tally, is_heartbeat: bool) {
         let now = self.now;
         self.worker.local.counters.ticks += 1;
         self.tick_room(tally);
         self.tick_peers();
-        if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.view.dazed_until {
+        if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.view.pause_grace_until {
             self.clients_checked_at = now;
             self.view.health.clients = self.worker.local.clients.heard_lately(now);
             self.close_silent_connections();
@@ -260,7 +260,7 @@ impl Node {
             return;
         }
         self.worker.local.counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
-        let unsynced_since = tally.unsynced_since().filter(|_| now >= self.view.dazed_until);
+        let unsynced_since = tally.unsynced_since().filter(|_| now >= self.view.pause_grace_until);
         let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
         let synced_at = self.unreleased.back().map_or(Instant::ZERO, |&(_, at)| at);
         let sync_began_at = unsynced_since.unwrap_or(now).max(synced_at);
@@ -274,17 +274,17 @@ impl Node {
         let allowance =
             witnesses.map(|peer| 3 * peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
         let is_unwitnessed =
-            !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.dazed_until;
+            !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.pause_grace_until;
         let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);
         let has_stalled_read = self.worker.local.jobs.has_stalled_read(now)
             || self.worker.shards.iter().any(|replica| replica.awaits_stalled_index(now));
-        let reads_hang = has_stalled_read && now >= self.view.dazed_until;
+        let reads_hang = has_stalled_read && now >= self.view.pause_grace_until;
         let cannot_repair = self.worker.shards.iter().any(|replica| replica.has_unfit_disk(now));
         let is_unfit =
             self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
         self.view.health.reads_crawl = self.worker.local.read_pace.crawls();
-        self.view.health.reluctant = is_unfit || is_slow || is_unwitnessed;
-        self.view.is_only_slow = self.view.health.reluctant && !is_unfit;
+        self.view.health.declines_leadership = is_unfit || is_slow || is_unwitnessed;
+        self.view.is_only_slow = self.view.health.declines_leadership && !is_unfit;
         self.view.health.longest_sync_millis =
             self.view.is_only_slow.then(|| self.sync_times.longest().as_millis() as u32);
         let leaders = self.worker.shards.iter().filter_map(Shard::leader);
@@ -319,12 +319,13 @@ impl Node {
         let repairing = replicas().filter(|replica| replica.is_repairing());
         self.view.is_repair_backlog_full =
             repairing.map(|replica| replica.state.pending_bytes()).sum::<u64>() > config.backlog_bytes;
-        if let Some(timeout_at) = self.worker.tick(Tick { is_beat, eviction, retained }, &self.view, now) {
+        if let Some(timeout_at) = self.worker.tick(Tick { is_heartbeat, eviction, retained }, &self.view, now)
+        {
             self.ticks.hasten(timeout_at);
         }
         self.take_events();
-        self.tick_steward();
-        if is_beat {
+        self.tick_controller();
+        if is_heartbeat {
             self.tick_usage();
         }
     }

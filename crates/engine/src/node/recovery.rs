@@ -6,10 +6,11 @@ use prost::Message;
 use runnel_cluster::clock::Clock;
 use runnel_cluster::excuse::Excuse;
 use runnel_cluster::witness::Witnessing;
-use runnel_model::config::{Boot, Config, Instant};
+use runnel_model::config::{Boot, Config};
 use runnel_model::ids::SpaceId;
 use runnel_model::notes::Note;
 use runnel_model::storage::{Logged, Recovered};
+use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::StartError;
@@ -114,9 +115,9 @@ impl Node {
             is_salvage_source: false,
             awaits_epoch: false,
             superseded: None,
-            hearsay: Default::default(),
+            relayed_marks: Default::default(),
             first_run: FirstRun::new(start.now),
-            steward: Default::default(),
+            controller: Default::default(),
             joiners: Default::default(),
             usages: Default::default(),
             tally: Default::default(),

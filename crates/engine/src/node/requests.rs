@@ -372,7 +372,7 @@ impl Node {
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.channels())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
-            ("session_bytes", sum(|replica| replica.state.sessions.ledger().total().bytes() as usize)),
+            ("session_bytes", sum(|replica| replica.state.sessions.sums().total().bytes() as usize)),
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.view.health.nearly_full.into()),
@@ -424,14 +424,14 @@ impl Node {
             joiners: self.joiners.recent(self.now),
             is_ready: self.is_ready(),
             http_address: self.view.config.http_address.clone(),
-            topics: self.view.cluster.topics.iter().map(|topic| self.census(topic, self.led())).collect(),
+            topics: self.view.cluster.topics.iter().map(|topic| self.stats(topic, self.led())).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }
     }
 
     fn replica_status(&self, replica: &Shard, leaders: usize) -> ReplicaStatus {
         let topics = self.view.cluster.topics.iter().filter(|_| replica.leader().is_some());
-        let topics = topics.map(|topic| self.census(topic, [replica].into_iter()));
+        let topics = topics.map(|topic| self.stats(topic, [replica].into_iter()));
         ReplicaStatus {
             unread_topics: within_share(topics.filter(|topic| topic.unread_channels > 0).collect(), leaders),
             service: replica.service(self.read_context()).into(),

@@ -8,9 +8,9 @@ use std::time::Duration;
 use prost::Message;
 use runnel_cluster::control::Disks;
 use runnel_cluster::peer::ShardRoom;
-use runnel_model::config::Instant;
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Room, RoomWanted};
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_shard::leader::{Leader, last_allowance, shard_allowance};
@@ -21,7 +21,7 @@ use super::checkpoint::work;
 use super::tally::Tally;
 
 /// A replica waits this long for reclaiming to make room. Then it asks to be moved, or discards its outdated copy.
-const ROOM_PATIENCE: Duration = Duration::from_secs(10);
+const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a copy is discarded, reclaiming gets this long to make room before the next one is.
 const DISCARD_GAP: Duration = Duration::from_secs(2);
 /// A node without headroom takes at most one description from its peers in this time. It checkpoints as often.
@@ -75,7 +75,7 @@ impl Node {
         self.view.adopt(cluster);
     }
 
-    /// Updates what beats say about the disk.
+    /// Updates what heartbeats say about the disk.
     fn update_health(&mut self, work: u64) {
         self.worker.quotas.room.count_work(work);
         let unsaved = |it: &Shard| it.state.unsaved_bytes() + it.leader().map_or(0, Leader::promised_bytes);
@@ -166,7 +166,7 @@ impl Node {
     fn are_subjects_refused(&self) -> bool {
         let mut peers = self.view.peers.all.values();
         self.view.health.refuses_subjects
-            || peers.any(|peer| peer.health.refuses_subjects && peer.heard_within(self.now, ROOM_PATIENCE))
+            || peers.any(|peer| peer.health.refuses_subjects && peer.heard_within(self.now, ROOM_TIMEOUT))
     }
 
     /// Lets only those followers take entries whose whole backlog fits. The shards that cannot
@@ -224,7 +224,7 @@ impl Node {
 
     /// Pauses the log-only replicas whose backlogs do not fit in their common limit, and lets all other replicas go on.
     ///
-    /// A replica's first backlog has the sends that were under way when the other voter failed. Nobody rationed those,
+    /// A replica's first backlog has the sends that were under way when the other voter failed. Nobody rate-limited those,
     /// so they must leave room for all shards' commits and deletes. The smallest backlogs come first.
     fn pause_log_only_replicas(&mut self) {
         let (mut left, for_calls) = (self.room_for_log_only(), self.log_only_limit() / 16 * 3);
@@ -254,9 +254,9 @@ impl Node {
     fn discard_a_copy(&mut self) {
         let keeper = &mut self.room_keeper;
         if self.worker.shards.iter().any(Shard::is_pulling) {
-            keeper.next_discard_at = self.now + ROOM_PATIENCE;
+            keeper.next_discard_at = self.now + ROOM_TIMEOUT;
         }
-        let is_stuck = |replica: &&Shard| replica.waited_for_room(self.now) >= Some(ROOM_PATIENCE);
+        let is_stuck = |replica: &&Shard| replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
         let candidates = self.worker.shards.iter().filter(is_stuck).filter(|replica| replica.can_discard());
         let Some(largest) =
             candidates.max_by_key(|replica| self.worker.quotas.room.size_of(replica.state.space))
@@ -300,7 +300,7 @@ impl Node {
     /// Whether the driver should delete the data that it has set aside now, before the node is whole. That is so if the
     /// rebuild has long had no room, and two other nodes each have all that it needs.
     pub fn needs_room_to_rebuild(&self) -> bool {
-        let is_stuck = |replica: &Shard| replica.waited_for_room(self.now) >= Some(ROOM_PATIENCE);
+        let is_stuck = |replica: &Shard| replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
         let may_need_it = |replica: &Shard| replica.may_need_set_aside_data(self.now);
         self.worker.shards.iter().any(is_stuck) && !self.worker.shards.iter().any(may_need_it)
     }
@@ -313,7 +313,7 @@ impl Node {
     /// For the control group: the sizes of the shards that this node leads, and its replicas that have long had no room.
     pub(super) fn shard_rooms(&self) -> Vec<ShardRoom> {
         let describe = |replica: &Shard| {
-            let is_stalled = replica.waited_for_room(self.now) >= Some(ROOM_PATIENCE);
+            let is_stalled = replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
             let is_blocking = is_stalled && replica.has_vote() && replica.demand.catch_up.is_stopped;
             let bytes = replica.current_bytes(self.read_context());
             (is_stalled || replica.leads()).then_some(ShardRoom {
@@ -337,7 +337,7 @@ impl Node {
             room.insert(node, health.room_for_moves);
             // A shard can't move away from a voter that it needs, so that voter's node must give up others.
             let is_full = health.nearly_full || shards.iter().any(|shard| shard.is_blocking);
-            if is_full && health.serving && !health.reluctant {
+            if is_full && health.serving && !health.declines_leadership {
                 disks.full.insert(node);
             }
             for &ShardRoom { shard, bytes, is_stalled, is_blocking } in shards {

@@ -17,7 +17,7 @@ use super::Node;
 
 /// A node that has been heard from as lately as this is not lost.
 const SILENT_FOR: Duration = Duration::from_secs(3);
-/// Well above the age of a peer's last beat, and below the time between two restores.
+/// Well above the age of a peer's last heartbeat, and below the time between two restores.
 const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(10);
 
 impl Node {
@@ -147,9 +147,10 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use runnel_model::config::{Config, Instant};
+    use runnel_model::config::Config;
     use runnel_model::message::Address;
     use runnel_model::storage::{EntryHeader, Recovered};
+    use runnel_model::time::Instant;
     use runnel_proto::wire::{Member, Source};
 
     use super::*;

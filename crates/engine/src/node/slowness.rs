@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use runnel_model::config::Instant;
+use runnel_model::time::Instant;
 
 /// One sync that takes this long is enough.
 const HUNG: Duration = Duration::from_secs(1);

@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{Instant, SILENCE, SLOW_BEAT};
+use runnel_model::config::{SILENCE, SLOW_HEARTBEAT};
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::replica_status::Role;
 use runnel_shard::context::Peer;
@@ -17,7 +18,7 @@ use runnel_shard::shard::Shard;
 use super::Node;
 
 /// It gives up when it has been rid of no shard for this long,
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// and in any case after this long. With the 9 s for the last HTTP requests, that stays within the documented 26 s.
 const LONGEST: Duration = Duration::from_secs(16);
 /// How long it stays after it has handed over its last shard.
@@ -36,7 +37,7 @@ impl Node {
         if !health.is_stopping || health.has_last_requests != has_last_requests {
             (health.is_stopping, health.has_last_requests) = (true, has_last_requests);
             for node in Vec::from_iter(self.view.peers.all.keys().copied()) {
-                self.view.peers.beat_soon(node);
+                self.view.peers.heartbeat_soon(node);
             }
         }
     }
@@ -70,7 +71,7 @@ impl Node {
         }
         // Its vote, and its word that it follows, spare the last successor the wait for its lease to end.
         let has_successors = led == 0 && self.worker.shards.iter().all(|replica| replica.route().leader != 0);
-        let linger = if has_successors { LINGER } else { PATIENCE };
+        let linger = if has_successors { LINGER } else { TIMEOUT };
         let is_alone = self.view.cluster.members.len() == 1 || !self.view.health.serving;
         is_alone || now >= stopping.since + LONGEST || now >= stopping.led.1 + linger && !is_awaited
     }
@@ -88,9 +89,9 @@ impl Node {
         self.worker.shards.iter().any(|replica| self.is_needed_by(replica))
     }
 
-    /// The peers that still run. One that shares no shard with this node beats only slowly.
+    /// The peers that still run. One that shares no shard with this node sends heartbeats only slowly.
     fn present_peers(&self) -> impl Iterator<Item = &Peer> {
-        self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, SLOW_BEAT + SILENCE))
+        self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, SLOW_HEARTBEAT + SILENCE))
     }
 
     fn count_led(&self) -> usize {

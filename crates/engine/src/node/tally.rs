@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use runnel_model::config::Instant;
 use runnel_model::message::Address;
 use runnel_model::storage::{EntryHeader, Log};
+use runnel_model::time::Instant;
 
 /// About what the store adds to each append.
 const FRAMING_BYTES: u64 = 32;

@@ -4,17 +4,18 @@ use std::time::Duration;
 
 use runnel_cluster::clock::Leap;
 use runnel_cluster::clock::Reading;
-use runnel_cluster::peer::{Beat, Moment, Trust};
-use runnel_model::config::{Boot, Instant, TICK};
+use runnel_cluster::peer::{Heartbeat, Moment, Trust};
+use runnel_model::config::{Boot, TICK};
 use runnel_model::notes::{Note, SavedClock};
 use runnel_model::storage::Log;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 use super::Node;
 
-/// A peer's time of day is timely if the beat that it echoes is no older than the link's round trip and this.
+/// A peer's time of day is timely if the heartbeat that it echoes is no older than the link's round trip and this.
 const TIMELY: Duration = Duration::from_millis(300);
-/// A peer's time of day never counts if the beat that it echoes is older than this.
+/// A peer's time of day never counts if the heartbeat that it echoes is older than this.
 const STALE: Duration = Duration::from_secs(3);
 /// A node that has doubted the time for this long hands its shards over. After a pause, doubt lasts for a round trip.
 const LONG_DOUBT: Duration = Duration::from_secs(1);
@@ -60,9 +61,9 @@ impl Timekeeping {
 }
 
 impl Node {
-    /// The part of a beat that [`Node::hear_time`] reads.
-    pub(super) fn time_of_day(&self, echo: Moment) -> Beat {
-        Beat {
+    /// The part of a heartbeat that [`Node::hear_time`] reads.
+    pub(super) fn time_of_day(&self, echo: Moment) -> Heartbeat {
+        Heartbeat {
             sent: Moment { process: self.process, micros: self.now.as_micros() as u64 },
             echo,
             wall: self.view.clock.wall(),
@@ -72,13 +73,13 @@ impl Node {
             is_clock_set: self.view.clock.is_checked(self.now),
             reckoning: self.view.clock.reckoning(),
             health: self.view.health,
-            ..Beat::default()
+            ..Heartbeat::default()
         }
     }
 
-    /// Takes a time of day that has come by the clock's own lane. Only beats say which of a node's processes is the
+    /// Takes a time of day that has come by the clock's own lane. Only heartbeats say which of a node's processes is the
     /// present one, and only they show that it is alive.
-    pub(super) fn time_arrived(&mut self, from: NodeId, time: &Beat) {
+    pub(super) fn time_arrived(&mut self, from: NodeId, time: &Heartbeat) {
         let since = self.echoed_moment(time);
         let Some(peer) = self.view.peers.all.get_mut(&from) else { return };
         let is_overtaken = time.sent.micros < peer.sent.micros || peer.has_told_time_of(time.sent);
@@ -92,34 +93,35 @@ impl Node {
         }
     }
 
-    /// Takes the time of day from a peer's beat, which was sent after the moment `since` on this node's clock.
-    pub(super) fn hear_time(&mut self, from: NodeId, beat: &Beat, since: Instant) {
-        let (now, is_quarantined) = (self.now, beat.trust() == Trust::Quarantined);
+    /// Takes the time of day from a peer's heartbeat, which was sent after the moment `since` on this node's clock.
+    pub(super) fn hear_time(&mut self, from: NodeId, heartbeat: &Heartbeat, since: Instant) {
+        let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
         let peer = self.view.peers.all.entry(from).or_default();
-        peer.claimed_time = beat.wall;
+        peer.claimed_time = heartbeat.wall;
         let round_trips = peer.round_trips.extremes(now);
-        // A beat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
+        // A heartbeat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
         let is_timely = now < since + STALE.min(TIMELY + link_delay.unwrap_or_default());
         // A late reading is only blurred. It can keep narrow bounds checked, but could not bring wide ones together.
         if is_timely || now < since + STALE && self.view.clock.is_confirmed(now) {
             // A peer that is only starting has kept time through its restart, if it has bounds that are not this node's.
-            let has_kept_time = beat.health.serving
-                || beat.earliest != 0 && self.view.clock.rules_out(beat.earliest, beat.latest, since);
+            let has_kept_time = heartbeat.health.serving
+                || heartbeat.earliest != 0
+                    && self.view.clock.rules_out(heartbeat.earliest, heartbeat.latest, since);
             self.view.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
-                true => Reading::quarantined(beat.earliest, beat.latest, since, now)
-                    .reckoning(beat.reckoning, since)
-                    .serving(beat.is_clock_set),
-                false => Reading::new(beat.wall, beat.trust(), since, now).serving(has_kept_time),
+                true => Reading::quarantined(heartbeat.earliest, heartbeat.latest, since, now)
+                    .reckoning(heartbeat.reckoning, since)
+                    .serving(heartbeat.is_clock_set),
+                false => Reading::new(heartbeat.wall, heartbeat.trust(), since, now).serving(has_kept_time),
             });
         }
         // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.
-        match beat.earliest {
+        match heartbeat.earliest {
             0 => {}
-            _ if is_timely && beat.is_clock_set && !is_quarantined => {
-                self.view.clock.start_from(beat.earliest, beat.latest, since)
+            _ if is_timely && heartbeat.is_clock_set && !is_quarantined => {
+                self.view.clock.start_from(heartbeat.earliest, heartbeat.latest, since)
             }
-            _ => self.view.clock.start_provisionally_from(beat.earliest, beat.latest, since),
+            _ => self.view.clock.start_provisionally_from(heartbeat.earliest, heartbeat.latest, since),
         }
     }
 

@@ -9,9 +9,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use runnel_cluster::peer::Usage;
-use runnel_model::census::Full;
-use runnel_model::config::{Instant, SLOW_BEAT};
+use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::ids::TopicId;
+use runnel_model::stats::Full;
+use runnel_model::time::Instant;
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::shard::Shard;
@@ -19,9 +20,9 @@ use runnel_shard::shard::Shard;
 use super::Node;
 
 /// For this long a shard's count gives way only to one of a later entry. A salvage may leave no such entry.
-const PREFERRED: Duration = SLOW_BEAT.saturating_mul(3);
-/// The most counts that a node makes in one heartbeat period, or puts in one beat. That is all 256 topics for 128
-/// replicas. Beyond it the topics take turns, since a node could not keep up, and a beat would outgrow a frame.
+const PREFERRED: Duration = SLOW_HEARTBEAT.saturating_mul(3);
+/// The most counts that a node makes in one heartbeat period, or puts in one heartbeat. That is all 256 topics for 128
+/// replicas. Beyond it the topics take turns, since a node could not keep up, and a heartbeat would outgrow a frame.
 const MAX_COUNTS: usize = 32_768;
 /// The `index` of a sum whose counts its seat has all heard within [`PREFERRED`], of one that a node has from such a
 /// seat, and of any other. Each telling makes a sum less fresh, so nodes cannot keep one fresh between them.
@@ -43,7 +44,7 @@ pub struct Usages {
 }
 
 impl Usages {
-    /// The counts for a seat's next beat.
+    /// The counts for a seat's next heartbeat.
     fn to_tell(&self, seat: NodeId) -> Vec<Usage> {
         let last = self.last_told.get(&seat).copied().unwrap_or(0);
         let mut counts = Vec::new();
@@ -56,7 +57,7 @@ impl Usages {
         counts
     }
 
-    /// A beat with these counts is being sent.
+    /// A heartbeat with these counts is being sent.
     pub(super) fn told(&mut self, seat: NodeId, counts: &[Usage]) {
         self.last_told.extend(counts.last().map(|last| (seat, last.topic)));
     }
@@ -88,12 +89,12 @@ fn sum<'a>(topic: u32, usages: impl Iterator<Item = &'a Usage>) -> Usage {
 
 impl Node {
     /// What some replicas hold of a topic.
-    pub(super) fn census<'a>(&self, topic: &Topic, replicas: impl Iterator<Item = &'a Shard>) -> TopicCensus {
+    pub(super) fn stats<'a>(&self, topic: &Topic, replicas: impl Iterator<Item = &'a Shard>) -> TopicCensus {
         let mut sum = TopicCensus { topic: topic.name.clone(), ..TopicCensus::default() };
         for summary in replicas.map(|replica| &replica.state.summary) {
             // A quiet shard's log is behind the time.
             let now = summary.time.max(self.view.clock.earliest(self.now));
-            summary.eras(TopicId(topic.id)).into_iter().for_each(|eras| eras.census.add_to(&mut sum, now));
+            summary.eras(TopicId(topic.id)).into_iter().for_each(|eras| eras.stats.add_to(&mut sum, now));
         }
         sum
     }
@@ -106,7 +107,7 @@ impl Node {
         self.view.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
     }
 
-    /// For a beat to `node`: this one's counts if that has a seat, and the sums if either has.
+    /// For a heartbeat to `node`: this one's counts if that has a seat, and the sums if either has.
     pub(super) fn usage_for(&self, node: NodeId) -> (Vec<Usage>, Vec<Usage>) {
         let counts = if self.has_seat(node) { self.usages.to_tell(node) } else { Vec::new() };
         let tells_sums = self.has_seat(node) || self.has_seat(self.view.node);
@@ -165,7 +166,7 @@ impl Node {
         }
         // What a topic reached before its limits were removed must not count against later ones.
         let topics = self.led().flat_map(|replica| &replica.state.summary.topics);
-        let full = topics.filter(|eras| eras.census.full != Full::default()).map(|eras| eras.topic().id);
+        let full = topics.filter(|eras| eras.stats.full != Full::default()).map(|eras| eras.topic().id);
         for topic in full.filter(|&id| !limited.contains(&id)).collect::<BTreeSet<_>>() {
             self.set_full(topic, Full::default(), true);
         }
@@ -177,11 +178,11 @@ impl Node {
 
     fn own_usage(&self, topic: &Topic) -> Vec<Usage> {
         let usage = |replica: &Shard| {
-            let TopicCensus { channels, unread_bytes, .. } = self.census(topic, [replica].into_iter());
+            let TopicCensus { channels, unread_bytes, .. } = self.stats(topic, [replica].into_iter());
             let eras = replica.state.summary.eras(TopicId(topic.id));
             Usage {
                 topic: topic.id,
-                borrowed_bytes: eras.map_or(0, |eras| eras.census.borrowed_bytes()),
+                borrowed_bytes: eras.map_or(0, |eras| eras.stats.borrowed_bytes()),
                 channels,
                 unread_bytes,
                 shard: replica.shard.0,
@@ -221,7 +222,8 @@ impl Node {
 
     /// The most that any peer tells in a sum that `counts`.
     fn sum_from_peers(&self, topic: u32, counts: impl Fn(&Usage) -> bool) -> Option<Usage> {
-        let heard = self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, 2 * SLOW_BEAT));
+        let heard =
+            self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, 2 * SLOW_HEARTBEAT));
         let told = heard.flat_map(|peer| &peer.sums).filter(|sum| sum.topic == topic && counts(sum));
         told.copied().reduce(|sum, other| most(sum, &other))
     }
@@ -240,7 +242,7 @@ fn most(one: Usage, other: &Usage) -> Usage {
 mod tests {
     use prost::Message;
     use runnel_cluster::control::MAX_SHARDS;
-    use runnel_cluster::peer::Beat;
+    use runnel_cluster::peer::Heartbeat;
     use runnel_proto::limits::MAX_FRAME_BYTES;
 
     use super::*;
@@ -273,10 +275,14 @@ mod tests {
         let mut usages = Usages { own, ..Usages::default() };
         let mut heard = BTreeMap::new();
         for seat in [NodeId(1), NodeId(2)].repeat(32) {
-            let beat = Beat { usage: usages.to_tell(seat), ..Beat::default() };
-            assert!(beat.encoded_len() < MAX_FRAME_BYTES / 2, "a beat has {} bytes", beat.encoded_len());
-            usages.told(seat, &beat.usage);
-            for topic in beat.usage.chunk_by(|a, b| a.topic == b.topic) {
+            let heartbeat = Heartbeat { usage: usages.to_tell(seat), ..Heartbeat::default() };
+            assert!(
+                heartbeat.encoded_len() < MAX_FRAME_BYTES / 2,
+                "a heartbeat has {} bytes",
+                heartbeat.encoded_len()
+            );
+            usages.told(seat, &heartbeat.usage);
+            for topic in heartbeat.usage.chunk_by(|a, b| a.topic == b.topic) {
                 heard.insert((seat, topic[0].topic), topic.len());
             }
         }

@@ -2,7 +2,7 @@
 
 use runnel_cluster::peer::Kind;
 use runnel_proto::{NodeId, ShardId};
-use runnel_shard::context::{Context, NodeEvent, RELAY_PATIENCE, ReadContext};
+use runnel_shard::context::{Context, NodeEvent, RELAY_TIMEOUT, ReadContext};
 use runnel_shard::leader::Leading;
 use runnel_shard::shard::Shard;
 
@@ -80,11 +80,11 @@ impl Node {
             NodeEvent::CheckpointWanted => self.is_checkpoint_wanted = true,
             NodeEvent::TopicsApplied => peers.check_topics = true,
             NodeEvent::PeerAddressed(node) => _ = peers.all.entry(node).or_default(),
-            NodeEvent::BeatWanted(node) => peers.beat_soon(node),
+            NodeEvent::HeartbeatWanted(node) => peers.heartbeat_soon(node),
             NodeEvent::ProbeWanted(node) => peers.probe(node),
             NodeEvent::LeaseWanted(node) => peers.probe_sparingly(node, self.now),
             NodeEvent::RelayProbed(node) => {
-                peers.all.entry(node).or_default().needed_until = self.now + RELAY_PATIENCE;
+                peers.all.entry(node).or_default().needed_until = self.now + RELAY_TIMEOUT;
                 peers.probe(node);
             }
             NodeEvent::LeaderSuspected(node) => {

@@ -1,8 +1,8 @@
 //! What a worker does with a welcomed client's requests to shards, and with the end of its connection.
 
 use runnel_model::channel::Evidence;
-use runnel_model::config::Instant;
 use runnel_model::ids::ConnectionId;
+use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 use runnel_proto::wire::{Request, request};
 use runnel_shard::context::NodeView;

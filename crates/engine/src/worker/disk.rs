@@ -1,9 +1,9 @@
 //! What a worker does with the results of its shards' disk jobs.
 
 use runnel_cluster::peer::{Chunk, Kind};
-use runnel_model::config::Instant;
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Job, JobId, Missing};
+use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 use runnel_shard::context::{Local, NodeEvent, NodeView, Purpose};
 

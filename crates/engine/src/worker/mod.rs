@@ -14,9 +14,10 @@ use std::collections::BTreeMap;
 
 use runnel_proto::ShardId;
 
-use runnel_model::config::{Config, Instant};
+use runnel_model::config::Config;
 use runnel_model::message::Address;
 use runnel_model::storage::Log;
+use runnel_model::time::Instant;
 use runnel_shard::context::{Context, Local, NodeView, Outbox, Quotas, ReadContext, Turn};
 use runnel_shard::leader::Leading;
 use runnel_shard::shard::{Chore, Shard};
@@ -58,7 +59,7 @@ pub enum Stepped {
 /// What the node has decided for all shards at one tick.
 #[derive(Clone, Copy)]
 pub struct Tick {
-    pub is_beat: bool,
+    pub is_heartbeat: bool,
     pub eviction: Eviction,
     /// How many entries' places each shard may keep in memory for members that lag.
     pub retained: u64,
@@ -183,7 +184,7 @@ impl Worker {
         let (shards, mut cx) = self.split(view, now);
         shards.touch_all(|replica: &mut Shard| {
             replica.state.table.eviction = tick.eviction;
-            if tick.is_beat {
+            if tick.is_heartbeat {
                 cx.local.counters.evictions += replica.state.table.age();
                 replica.send_deferred();
             }
@@ -194,10 +195,10 @@ impl Worker {
         shards.iter().filter_map(|replica| replica.gives_up_at(cx.read())).filter(|&at| at > now).min()
     }
 
-    /// Whether some shard's timer would be late if there were no tick until the heartbeat at `beat_at`.
-    pub fn needs_tick_before(&self, beat_at: Instant, view: &NodeView, now: Instant) -> bool {
+    /// Whether some shard's timer would be late if there were no tick until the heartbeat at `heartbeat_at`.
+    pub fn needs_tick_before(&self, heartbeat_at: Instant, view: &NodeView, now: Instant) -> bool {
         let cx = self.read_context(view, now);
-        self.shards.iter().any(|replica| replica.needs_tick_before(beat_at, cx))
+        self.shards.iter().any(|replica| replica.needs_tick_before(heartbeat_at, cx))
     }
 
     /// Has a shard told when its appends are durable.

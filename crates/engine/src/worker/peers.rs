@@ -1,8 +1,8 @@
 //! What a worker does with other nodes' messages to its shards.
 
 use runnel_cluster::peer::{Chunk, Kind, MessageCopies};
-use runnel_model::config::Instant;
 use runnel_model::storage::{Export, Job};
+use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::context::{Context, NodeView};
 use runnel_shard::shard::Shard;
@@ -49,7 +49,7 @@ impl Worker {
                     replica.copies_found(from, found, &mut cx);
                 }
             }
-            Kind::Mark(_) | Kind::Beat(_) | Kind::Time(_) | Kind::Cluster(_) | Kind::Join(_) => {
+            Kind::Mark(_) | Kind::Heartbeat(_) | Kind::Time(_) | Kind::Cluster(_) | Kind::Join(_) => {
                 unreachable!("the node takes what concerns no shard")
             }
         }

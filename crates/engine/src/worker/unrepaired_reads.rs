@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use runnel_model::config::Instant;
 use runnel_model::storage::{Done, Job, JobId, Missing};
+use runnel_model::time::Instant;
 use runnel_proto::{Position, ShardId};
 use runnel_shard::context::{NodeView, Purpose};
 use runnel_shard::shard::RepairProgress;
@@ -15,7 +15,7 @@ use runnel_shard::shard::RepairProgress;
 use super::Worker;
 
 /// A call that has waited this long is refused with `UNAVAILABLE`, within its default timeout. A hold reads again.
-const PATIENCE: Duration = Duration::from_secs(8);
+const TIMEOUT: Duration = Duration::from_secs(8);
 /// The most reads that wait in one worker.
 const MAX_WAITING: usize = 16_384;
 /// The same for a read that has part of its page already, which may be a megabyte.
@@ -66,7 +66,7 @@ impl Worker {
         {
             return self.end_read(id, Missing::Lost, view, now);
         }
-        let gives_up_at = earlier.map_or(now + PATIENCE, |it| it.gives_up_at);
+        let gives_up_at = earlier.map_or(now + TIMEOUT, |it| it.gives_up_at);
         reads.insert(id, UnrepairedRead { shard, job: Some(job), gives_up_at, seen, last_try_at: None });
         if let Purpose::Client { connection, kind } = self.local.jobs.suspend(id) {
             self.local.clients.read_finished(connection, kind);

@@ -11,7 +11,7 @@ use runnel_client::{Channel, Position, ShardId, Start};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::lookout::{Lookout, Lookouts};
+use super::poller::{Poller, Pollers};
 use super::shapes::{Written, describe, message};
 use super::turns::{self, Role};
 use crate::Problem;
@@ -48,45 +48,39 @@ impl Named {
         }
     }
 
-    fn shard(&self, lookout: &Lookout) -> u32 {
-        lookout.client.locate(self.channel()).map_or(0, |location| location.shard.0)
+    fn shard(&self, poller: &Poller) -> u32 {
+        poller.client.locate(self.channel()).map_or(0, |location| location.shard.0)
     }
 }
 
-pub async fn inspect(
-    State(lookouts): State<Lookouts>,
-    Query(named): Query<Named>,
-) -> Result<Written, Problem> {
-    let (lookout, question) = (lookouts.visit()?, format!("inspect {named:?}"));
-    let own = lookout.clone();
+pub async fn inspect(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
+    let (poller, question) = (pollers.visit()?, format!("inspect {named:?}"));
+    let own = poller.clone();
     let find = async move {
         let channel = own.paced(named.shard(&own), |client| client.inspect(named.channel())).await?;
         Ok(Written::of(&describe(&named.topic, own.role(&named.topic).await?, &channel)))
     };
-    lookout.recent.answer(question, find).await
+    poller.recent.answer(question, find).await
 }
 
-pub async fn read(State(lookouts): State<Lookouts>, Query(named): Query<Named>) -> Result<Written, Problem> {
+pub async fn read(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
     let from = named.from.as_deref().map(str::parse::<Position>).transpose();
     let from = from.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     let start = from.map_or(Start::Last(MESSAGES.into()), Start::From);
-    let (lookout, question) = (lookouts.visit()?, format!("read {named:?}"));
-    let own = lookout.clone();
+    let (poller, question) = (pollers.visit()?, format!("read {named:?}"));
+    let own = poller.clone();
     let find = async move {
         let page =
             own.paced(named.shard(&own), |client| client.read(named.channel(), start, MESSAGES)).await?;
         Ok(Written::of(&json!({ "messages": page.messages.iter().map(message).collect::<Value>() })))
     };
-    lookout.recent.answer(question, find).await
+    poller.recent.answer(question, find).await
 }
 
 /// Names are spread over all shards, so a search goes in steps, for as long as the browser asks for the next.
-pub async fn search(
-    State(lookouts): State<Lookouts>,
-    Query(named): Query<Named>,
-) -> Result<Written, Problem> {
-    let (lookout, question) = (lookouts.visit()?, format!("search {named:?}"));
-    let own = lookout.clone();
+pub async fn search(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
+    let (poller, question) = (pollers.visit()?, format!("search {named:?}"));
+    let own = poller.clone();
     let find = async move {
         let (picture, cluster) = (own.picture().await?, own.client.ready().await?);
         let all = &cluster.shards;
@@ -119,57 +113,57 @@ pub async fn search(
             "shards": all.len() - 1,
         })))
     };
-    lookout.recent.answer(question, find).await
+    poller.recent.answer(question, find).await
 }
 
 pub async fn suspend(
-    State(lookouts): State<Lookouts>,
+    State(pollers): State<Pollers>,
     Extension(by): Extension<Subject>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
-    let (lookout, duration) = (lookouts.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
-    let role = lookout.role(&named.topic).await?;
+    let (poller, duration) = (pollers.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
+    let role = poller.role(&named.topic).await?;
     if role.for_group(named.group.as_deref().unwrap_or(turns::GROUP)) == Role::Outputs {
         let why = "this channel only has the text of an answer, which would go on; suspend its conversation instead";
         return Err(Problem::new(StatusCode::CONFLICT, why));
     }
-    lookout.client.suspend_for(named.channel(), duration).await?;
-    changed(&lookout, &named, by, "suspended").await
+    poller.client.suspend_for(named.channel(), duration).await?;
+    changed(&poller, &named, by, "suspended").await
 }
 
 pub async fn resume(
-    State(lookouts): State<Lookouts>,
+    State(pollers): State<Pollers>,
     Extension(by): Extension<Subject>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
-    let lookout = lookouts.visit()?;
-    lookout.client.resume(named.channel()).await?;
-    changed(&lookout, &named, by, "resumed").await
+    let poller = pollers.visit()?;
+    poller.client.resume(named.channel()).await?;
+    changed(&poller, &named, by, "resumed").await
 }
 
 pub async fn skip(
-    State(lookouts): State<Lookouts>,
+    State(pollers): State<Pollers>,
     Extension(by): Extension<Subject>,
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
     let message = named.message.as_deref().unwrap_or_default().parse::<Position>();
     let message = message.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    let lookout = lookouts.visit()?;
-    lookout.client.skip(named.channel(), message).await?;
-    changed(&lookout, &named, by, &format!("moved past its message {message}")).await
+    let poller = pollers.visit()?;
+    poller.client.skip(named.channel(), message).await?;
+    changed(&poller, &named, by, &format!("moved past its message {message}")).await
 }
 
 async fn changed(
-    lookout: &Lookout,
+    poller: &Poller,
     named: &Named,
     Subject(by): Subject,
     how: &str,
 ) -> Result<Written, Problem> {
     let Named { topic, name, group, seconds, .. } = named;
     tracing::info!(topic, channel = name, group, seconds, by, "a channel has been {how} from the console");
-    lookout.recent.forget();
-    if let Ok(channel) = lookout.client.inspect(named.channel()).await {
-        lookout.lagging.lock().note(topic, [channel]);
+    poller.recent.forget();
+    if let Ok(channel) = poller.client.inspect(named.channel()).await {
+        poller.lagging.lock().note(topic, [channel]);
     }
     Ok(Written::of(&json!({})))
 }

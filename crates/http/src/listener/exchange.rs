@@ -10,7 +10,7 @@ use runnel_client::{Code, Error};
 use runnel_node::SubjectId;
 use tokio::time::Instant;
 
-use super::roster::{Phase, Seat};
+use super::connection_table::{Phase, Seat};
 use super::tasks;
 
 type Condition = Box<dyn Fn() -> Result<(), Error> + Send + Sync>;
@@ -49,7 +49,7 @@ impl Exchange {
 
     /// Whether the process is about to end. If not, it will wait for this request's answer, since that has been counted.
     pub fn is_too_late(&self) -> bool {
-        self.seat.roster.phase() == Phase::Ended
+        self.seat.connection_table.phase() == Phase::Ended
     }
 
     /// Makes it a live read, which no other caller displaces, and which is over once the condition fails or the node
@@ -81,7 +81,7 @@ impl Exchange {
     }
 
     fn confirm(&self) -> Result<(), Error> {
-        if self.seat.roster.is_stopping() {
+        if self.seat.connection_table.is_stopping() {
             return Err(Error::new(Code::Unavailable, "the node is stopping; go on at another"));
         }
         self.read.get().map_or(Ok(()), |(_, condition)| condition())
@@ -93,7 +93,7 @@ impl Exchange {
             if self.cutter.is_aborted() {
                 return self.seat.cutter.abort();
             }
-            self.seat.roster.unwritten.lock().cuts += 1;
+            self.seat.connection_table.unwritten.lock().cuts += 1;
             self.cutter.abort();
         } else if self.confirm().is_err() {
             self.waker.wake();

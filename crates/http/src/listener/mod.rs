@@ -1,11 +1,11 @@
 //! Connections. However slow or many the callers are, a probe gets through and a live read goes on.
 //!
-//! The [`Roster`] knows who is connected and who must go to make room. An [`Exchange`] is one request until the last of
+//! The [`ConnectionTable`] knows who is connected and who must go to make room. An [`Exchange`] is one request until the last of
 //! its answer has been written, and [`outflow`] bounds what waits to be written. A sweep keeps time for all three.
 
+mod connection_table;
 mod exchange;
 mod outflow;
-mod roster;
 mod takeover;
 mod tasks;
 #[cfg(test)]
@@ -31,10 +31,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
+use connection_table::Seat;
+pub use connection_table::{ConnectionTable, Figures, Phase};
 pub use exchange::Exchange;
-use outflow::{Heir, Paced};
-use roster::Seat;
-pub use roster::{Figures, Phase, Roster};
+use outflow::{HandoffSlot, Paced};
 
 const MAX_HEAD_BYTES: usize = 32 << 10;
 /// Under way on one HTTP/2 connection.
@@ -47,12 +47,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const LAST_HANDSHAKES: Duration = Duration::from_millis(200);
 const HTTP2: &[u8] = b"h2";
 
-/// Accepts connections until the roster is closing. Their tasks go on after that.
+/// Accepts connections until the connection table is closing. Their tasks go on after that.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
     routes: Router,
-    roster: Arc<Roster>,
+    connection_table: Arc<ConnectionTable>,
 ) {
     let tls = tls.map(|tls| {
         let mut tls = Arc::unwrap_or_clone(tls);
@@ -61,18 +61,18 @@ pub async fn serve(
     });
     let accept = async {
         loop {
-            roster.settled().await;
+            connection_table.settled().await;
             let Ok((stream, from)) = listener.accept().await else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };
             tune(&stream);
-            let (seat, cuttable) = roster.admit();
+            let (seat, cuttable) = connection_table.admit();
             cuttable.spawn(attend(stream, from.ip(), tls.clone(), routes.clone(), seat));
         }
     };
     let close = async {
-        roster.until(Phase::Closing).await;
+        connection_table.until(Phase::Closing).await;
         ignore_new_callers(&listener);
         tokio::time::sleep(LAST_HANDSHAKES).await;
     };
@@ -81,7 +81,7 @@ pub async fn serve(
         () = close => {}
     }
     drop(listener);
-    roster.enter(Phase::Closed);
+    connection_table.enter(Phase::Closed);
 }
 
 /// Closing a port resets the connections that have been begun and not yet accepted, whose callers cannot tell that
@@ -145,13 +145,13 @@ async fn converse_in_tls(stream: TcpStream, tls: TlsAcceptor, routes: Router, se
 async fn converse_in_http2(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, seat: Arc<Seat>) {
     let mut http = http2::Builder::new(tasks::Executor);
     http.max_concurrent_streams(MAX_REQUESTS).max_header_list_size(MAX_HEAD_BYTES as u32);
-    let roster = seat.roster.clone();
+    let connection_table = seat.connection_table.clone();
     let service = service_fn(move |request| Box::pin(answer(request, routes.clone(), seat.clone(), None)));
     let mut connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         _ = &mut connection => return,
         // A GOAWAY tells the caller which requests will be answered, and that it may repeat the others elsewhere.
-        () = roster.until(Phase::Closing) => connection.as_mut().graceful_shutdown(),
+        () = connection_table.until(Phase::Closing) => connection.as_mut().graceful_shutdown(),
     }
     let _ = connection.await;
 }
@@ -167,15 +167,16 @@ async fn until_taken_over<S: AsyncRead + AsyncWrite + Unpin>(
     routes: Router,
     seat: Arc<Seat>,
 ) -> Option<(S, Paced)> {
-    let heir = Heir::default();
-    let service = service_fn(|request| answer(request, routes.clone(), seat.clone(), Some(heir.clone())));
+    let handoff_slot = HandoffSlot::default();
+    let service =
+        service_fn(|request| answer(request, routes.clone(), seat.clone(), Some(handoff_slot.clone())));
     let mut http = http1::Builder::new();
     // Without `writev` it might copy an answer, and that would pass for written.
     http.header_read_timeout(None).max_buf_size(MAX_HEAD_BYTES).writev(true);
     let mut connection = http.serve_connection(TokioIo::new(stream), service);
     let rest = poll_fn(|context| match Pin::new(&mut connection).poll(context) {
         Poll::Ready(_) => Poll::Ready(None),
-        Poll::Pending => heir.lock().take().map_or(Poll::Pending, |rest| Poll::Ready(Some(rest))),
+        Poll::Pending => handoff_slot.lock().take().map_or(Poll::Pending, |rest| Poll::Ready(Some(rest))),
     });
     rest.await.map(|rest| (connection.into_parts().io.into_inner(), rest))
 }
@@ -184,7 +185,7 @@ async fn answer(
     mut request: Request<Incoming>,
     routes: Router,
     seat: Arc<Seat>,
-    heir: Option<Heir>,
+    handoff_slot: Option<HandoffSlot>,
 ) -> Result<Response<Paced>, Infallible> {
     let (exchange, version) = (Exchange::begin(seat), request.version());
     request.extensions_mut().insert(exchange.clone());
@@ -194,9 +195,9 @@ async fn answer(
     }
     let mut response = TowerToHyperService::new(routes).call(request).await?;
     let is_in_chunks = version == Version::HTTP_11 && response.size_hint().exact().is_none();
-    let heir = heir.filter(|_| is_in_chunks && exchange.is_live());
-    if heir.is_some() || exchange.seat.roster.is_stopping() {
+    let handoff_slot = handoff_slot.filter(|_| is_in_chunks && exchange.is_live());
+    if handoff_slot.is_some() || exchange.seat.connection_table.is_stopping() {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
-    Ok(response.map(|body| Paced::new(body, exchange, heir)))
+    Ok(response.map(|body| Paced::new(body, exchange, handoff_slot)))
 }

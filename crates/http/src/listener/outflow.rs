@@ -76,7 +76,8 @@ pub struct Piece {
 impl Piece {
     fn new(bytes: Bytes, exchange: Arc<Exchange>) -> Piece {
         *exchange.due.lock() = Some(Instant::now() + PATIENCE);
-        let count = || exchange.seat.roster.unwritten.lock().add(&bytes, exchange.seat.cutter.clone());
+        let count =
+            || exchange.seat.connection_table.unwritten.lock().add(&bytes, exchange.seat.cutter.clone());
         let ticket = (bytes.len() > FREE_BYTES).then(count);
         Piece { bytes, ticket, exchange }
     }
@@ -110,7 +111,7 @@ impl Buf for Piece {
 impl Drop for Piece {
     fn drop(&mut self) {
         if let Some(ticket) = self.ticket {
-            self.exchange.seat.roster.unwritten.lock().remove(ticket);
+            self.exchange.seat.connection_table.unwritten.lock().remove(ticket);
         }
         *self.exchange.due.lock() = None;
         self.exchange.waker.wake();
@@ -122,15 +123,15 @@ pub struct Paced {
     body: Body,
     exchange: Arc<Exchange>,
     has_begun: bool,
-    heir: Option<Heir>,
+    handoff_slot: Option<HandoffSlot>,
 }
 
 /// Where the rest of a body is put once its first piece, and so all before that, has been written.
-pub type Heir = Arc<Mutex<Option<Paced>>>;
+pub type HandoffSlot = Arc<Mutex<Option<Paced>>>;
 
 impl Paced {
-    pub fn new(body: Body, exchange: Arc<Exchange>, heir: Option<Heir>) -> Paced {
-        Paced { body, exchange, has_begun: false, heir }
+    pub fn new(body: Body, exchange: Arc<Exchange>, handoff_slot: Option<HandoffSlot>) -> Paced {
+        Paced { body, exchange, has_begun: false, handoff_slot }
     }
 }
 
@@ -147,10 +148,10 @@ impl hyper::body::Body for Paced {
             return Poll::Pending;
         }
         if self.has_begun
-            && let Some(heir) = self.heir.take()
+            && let Some(handoff_slot) = self.handoff_slot.take()
         {
             let never = Body::from_stream(futures_util::stream::pending::<Result<Bytes, axum::Error>>());
-            *heir.lock() =
+            *handoff_slot.lock() =
                 Some(Paced::new(std::mem::replace(&mut self.body, never), self.exchange.clone(), None));
         }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context)?);

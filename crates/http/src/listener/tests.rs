@@ -11,10 +11,10 @@ const ANSWER_BYTES: usize = 4 << 20;
 
 /// Its answers each keep a clone of `held`.
 async fn connect(held: &Arc<()>) -> SendRequest<String> {
-    connect_to(&Arc::new(Roster::new(8, Arc::default(), Arc::default())), held).await
+    connect_to(&Arc::new(ConnectionTable::new(8, Arc::default(), Arc::default())), held).await
 }
 
-async fn connect_to(roster: &Arc<Roster>, held: &Arc<()>) -> SendRequest<String> {
+async fn connect_to(connection_table: &Arc<ConnectionTable>, held: &Arc<()>) -> SendRequest<String> {
     struct Counted(Vec<u8>, #[expect(dead_code)] Option<Arc<()>>);
     impl AsRef<[u8]> for Counted {
         fn as_ref(&self) -> &[u8] {
@@ -25,7 +25,7 @@ async fn connect_to(roster: &Arc<Roster>, held: &Arc<()>) -> SendRequest<String>
     let routes = Router::new()
         .route("/", get(async move || Bytes::from_owner(Counted(vec![0; ANSWER_BYTES], held.upgrade()))));
     let (near, far) = tokio::io::duplex(1 << 16);
-    let (seat, task) = roster.admit();
+    let (seat, task) = connection_table.admit();
     task.spawn(converse_in_http2(far, routes, seat));
     let mut http = Builder::new(TokioExecutor::new());
     let (sender, connection) =
@@ -62,10 +62,11 @@ async fn answers_that_are_too_much_together_are_freed_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_server_that_closes_tells_its_callers_to_go_away_and_keeps_the_answers_under_way() {
-    let (roster, held) = (Arc::new(Roster::new(8, Arc::default(), Arc::default())), Arc::new(()));
-    let mut sender = connect_to(&roster, &held).await;
+    let (connection_table, held) =
+        (Arc::new(ConnectionTable::new(8, Arc::default(), Arc::default())), Arc::new(()));
+    let mut sender = connect_to(&connection_table, &held).await;
     let _answer = ask(&mut sender).await.unwrap();
-    roster.enter(Phase::Closing);
+    connection_table.enter(Phase::Closing);
     tokio::time::sleep(Duration::from_millis(100)).await;
     assert!(ask(&mut sender).await.is_none(), "the caller has had no GOAWAY");
     assert_eq!(Arc::strong_count(&held), 2);

@@ -174,7 +174,7 @@ fn a_channel_is_abandoned_when_its_writer_has_been_silent_for_longer_than_its_li
     assert_eq!(channel.send(), Err(Code::ChannelClosed));
     let late = [some(1), closing(some(0)), by(1, 0, 0)].map(|terms| channel.verdict(terms));
     assert_eq!(late, [IsClosed, IsClosed, Repeated]);
-    assert!(channel.record.holds(Position::new(1, 2)));
+    assert!(channel.record.retains(Position::new(1, 2)));
 
     let mut finished = Channel::of(streams());
     assert_eq!([limited(some(1)), closing(some(0))].map(|terms| finished.verdict(terms)), [Created, Added]);
@@ -332,8 +332,8 @@ fn without_groups_the_limit_on_bytes_counts_what_is_held() {
 }
 
 #[test]
-fn a_ttl_slides_and_a_time_does_not_and_the_census_knows_both() {
-    let dies_at = |channel: &Channel| channel.record.census_entry(channel.eras.topic()).unwrap().time;
+fn a_ttl_slides_and_a_time_does_not_and_the_stats_knows_both() {
+    let dies_at = |channel: &Channel| channel.record.stats_entry(channel.eras.topic()).unwrap().time;
     let mut channel = Channel::of(streams());
     channel.verdict(expiring(Expiry::Ttl(100), by(1, 0, 0)));
     assert!(channel.exists_at(101) && channel.record.renew_ttl(101) && !channel.record.renew_ttl(101));

@@ -71,7 +71,7 @@ impl Record {
     }
 
     fn is_unread(&self, group: GroupId, message: Position) -> bool {
-        self.holds(message) && self.cursor(group).is_some_and(|cursor| cursor.committed < message.seq)
+        self.retains(message) && self.cursor(group).is_some_and(|cursor| cursor.committed < message.seq)
     }
 
     /// Whether an append is that of a worker which has this channel on loan, and says so by its producer.

@@ -22,7 +22,7 @@ use crate::ids::{GroupId, LogTime, SessionId};
 
 /// A channel's loans are isolated once this many workers have died with its first unread message.
 const DEATHS_BEFORE_ISOLATION: u8 = 2;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const WORKER_DIED: &str = "the worker died or froze, or it lost its connection and did not reconnect";
 /// How long a doubtful death can keep a channel from being parked. A session outlasts its connection by as much.
 const BACKOFF_BEFORE_PARKING: LogTime = 600_000;
@@ -45,7 +45,7 @@ impl Record {
         round: Option<u64>,
     ) -> Result<(), Code> {
         let last = self.last;
-        let cursor = self.held(hold.0, hold.1, hold.2)?;
+        let cursor = self.check_fencing_token(hold.0, hold.1, hold.2)?;
         let Some(round) = round else {
             let is_ambiguous = cursor.may_fail_late && cursor.committed < last;
             return if is_ambiguous { Err(Code::BadRequest) } else { Ok(()) };
@@ -68,7 +68,7 @@ impl Record {
         now: LogTime,
     ) -> Result<Cursor, Code> {
         let last = self.last;
-        let cursor = self.held(hold.0, hold.1, hold.2)?;
+        let cursor = self.check_fencing_token(hold.0, hold.1, hold.2)?;
         if cursor.committed == last {
             return Err(Code::NothingUnread);
         }
@@ -211,7 +211,7 @@ impl Cursor {
     ///
     /// The wait doubles with each death, so a job that keeps dying beside a poison message in the end outlasts that one's wait.
     pub fn patience(&self) -> Duration {
-        PATIENCE * (1 << self.worker_deaths.saturating_sub(DEATHS_BEFORE_ISOLATION).min(16))
+        TIMEOUT * (1 << self.worker_deaths.saturating_sub(DEATHS_BEFORE_ISOLATION).min(16))
     }
 
     /// Starts the back-off for an attempt that has not been counted yet.

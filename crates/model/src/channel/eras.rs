@@ -1,4 +1,4 @@
-//! A topic's settings through time, as one shard's log has seen them, and its census under the present ones.
+//! A topic's settings through time, as one shard's log has seen them, and its stats under the present ones.
 //!
 //! A change of settings touches no record. A record is instead walked through the eras that it has
 //! missed when it is next looked at, so that what had gone by the time of a change stays gone.
@@ -9,8 +9,8 @@
 
 use runnel_proto::wire::Topic;
 
-use crate::census::Census;
 use crate::ids::LogTime;
+use crate::stats::Stats;
 
 /// Settings, and when they took effect.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -34,7 +34,7 @@ pub struct Eras {
     pub(super) all: Vec<Era>,
     /// Its channels in this shard, counted under the present settings.
     #[prost(message, required, tag = "2")]
-    pub census: Census,
+    pub stats: Stats,
     /// The eras before the one with this number have been forgotten, because no living channel was in them any more.
     #[prost(uint32, tag = "3")]
     pub(super) oldest_alive: u32,
@@ -52,14 +52,14 @@ impl Eras {
         Eras { all: vec![Era { from: now, topic, forgotten: 0 }], ..Eras::default() }
     }
 
-    /// A copy whose census is empty.
-    pub fn without_census(&self) -> Eras {
-        Eras { all: self.all.clone(), census: Census::default(), ..*self }
+    /// A copy whose stats are empty.
+    pub fn without_stats(&self) -> Eras {
+        Eras { all: self.all.clone(), stats: Stats::default(), ..*self }
     }
 
-    /// Whether two differ in nothing but their censuses.
-    pub fn equals_but_for_census(&self, other: &Eras) -> bool {
-        let Eras { all, census: _, oldest_alive, periods_changed_in, outlived_before } = self;
+    /// Whether two differ in nothing but their stats.
+    pub fn equals_but_for_stats(&self, other: &Eras) -> bool {
+        let Eras { all, stats: _, oldest_alive, periods_changed_in, outlived_before } = self;
         (all, oldest_alive, periods_changed_in, outlived_before)
             == (&other.all, &other.oldest_alive, &other.periods_changed_in, &other.outlived_before)
     }

@@ -41,7 +41,7 @@ impl Record {
     /// Makes `token` the group's hold, whoever had it, until it has gone unused for `span`.
     pub fn lease(&mut self, group: GroupId, token: Token, span: u32, now: LogTime) -> Result<(), Code> {
         self.attach(group, token, NO_SESSION, now)?;
-        self.held(group, token, NO_SESSION)?.lease_span = span.max(1);
+        self.check_fencing_token(group, token, NO_SESSION)?.lease_span = span.max(1);
         self.renew(group, token, now, 0);
         Ok(())
     }
@@ -58,7 +58,8 @@ impl Record {
 
     /// Counts a use of a lease, which then lasts at least to `until`. Says whether the group still has it.
     pub fn renew(&mut self, group: GroupId, token: Token, now: LogTime, until: LogTime) -> bool {
-        let Some(cursor) = self.held(group, token, NO_SESSION).ok().filter(|cursor| cursor.is_leased())
+        let Some(cursor) =
+            self.check_fencing_token(group, token, NO_SESSION).ok().filter(|cursor| cursor.is_leased())
         else {
             return false;
         };

@@ -33,9 +33,9 @@ pub use form::{decode_form, encode_form};
 pub use lease::{NO_SESSION, lease_slack};
 pub use producers::Producer;
 
-use crate::census::{Entry, EntryKind};
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 use crate::message::Location;
+use crate::stats::{Entry, EntryKind};
 
 /// A record carries the locations of its newest messages. Each time `seq` reaches a multiple of this,
 /// they move to an index entry of their own, a run. A short conversation never needs one.
@@ -55,7 +55,7 @@ pub struct Key<'a> {
 pub struct Record {
     /// The era of the topic's settings that the record has been brought up to.
     era: u32,
-    /// It has not been written since the topic's settings changed, so the census does not have it.
+    /// It has not been written since the topic's settings changed, so the stats do not have it.
     pub is_uncounted: bool,
     /// 0 while the channel does not exist.
     pub life: u64,
@@ -216,7 +216,7 @@ impl Record {
     }
 
     /// Whether a message is held.
-    pub fn holds(&self, position: Position) -> bool {
+    pub fn retains(&self, position: Position) -> bool {
         position.life == self.life && (self.first()..=self.last).contains(&position.seq)
     }
 
@@ -227,17 +227,17 @@ impl Record {
 
     /// Whether the record says nothing that its absence would not.
     pub fn is_vacant(&self) -> bool {
-        !self.exists() && !self.is_held() && !self.is_suspended()
+        !self.exists() && !self.has_holder() && !self.is_suspended()
     }
 
     /// Whether any group has a token.
-    pub fn is_held(&self) -> bool {
+    pub fn has_holder(&self) -> bool {
         self.cursors.iter().any(|cursor| cursor.token != Token(0))
     }
 
-    /// What a settled record adds to its topic's census, if it is counted.
+    /// What a settled record adds to its topic's stats, if it is counted.
     #[inline]
-    pub fn census_entry(&self, topic: &Topic) -> Option<Entry> {
+    pub fn stats_entry(&self, topic: &Topic) -> Option<Entry> {
         if !self.is_in_use() || self.is_uncounted {
             return None;
         }

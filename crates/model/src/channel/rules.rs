@@ -352,7 +352,7 @@ impl Record {
         }
         let served_at = cursor.served_at;
         self.attach(group, token, session, now)?;
-        let cursor = self.held(group, token, session)?;
+        let cursor = self.check_fencing_token(group, token, session)?;
         cursor.served_before_loan = served_at;
         cursor.lent_until = cursor.committed.saturating_add(turn.max(1));
         Ok(())
@@ -366,7 +366,12 @@ impl Record {
     }
 
     /// The fence: the group's cursor, if `token` is its present hold and belongs to `session`.
-    pub fn held(&mut self, group: GroupId, token: Token, session: SessionId) -> Result<&mut Cursor, Code> {
+    pub fn check_fencing_token(
+        &mut self,
+        group: GroupId,
+        token: Token,
+        session: SessionId,
+    ) -> Result<&mut Cursor, Code> {
         let cursor =
             self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
         match cursor.token {
@@ -389,7 +394,7 @@ impl Record {
             self.last,
             if self.exists() { self.position(self.last) } else { Position::new(lives, u64::MAX) },
         );
-        let cursor = self.held(hold.0, hold.1, hold.2)?;
+        let cursor = self.check_fencing_token(hold.0, hold.1, hold.2)?;
         if position > end || (position.life == 0 && position.seq != 0) {
             return Err(Code::BeyondEnd);
         }

@@ -80,11 +80,11 @@ impl Shard {
                 self.tokens += 1;
             }
             "commit" => record.commit(hold, runnel_proto::Position::new(b, c), now, self.lives)?,
-            "suspend" => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Holder, b),
+            "suspend" => record.check_fencing_token(hold.0, hold.1, hold.2)?.suspend(Requester::Holder, b),
             "operator_suspend" => record.cursors[0].suspend(Requester::Operator, a),
             "suspend_all" => record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(a)),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
-            "resume" => record.held(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
+            "resume" => record.check_fencing_token(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
             "fail" => drop(record.fail(hold, "", &settings, now)?),
             "abandon" => record
                 .abandon(hold.0, hold.1, super::Evidence::Certain, &settings, now)
@@ -129,7 +129,9 @@ impl Shard {
             18 if b.is_multiple_of(2) => {
                 record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(now + 1 + 9 * b))
             }
-            18 => record.held(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b),
+            18 => {
+                record.check_fencing_token(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b)
+            }
             19 => drop(record.fail(hold, "it broke", &settings, now)?),
             20 => drop(record.abandon(
                 hold.0,
@@ -270,7 +272,7 @@ fn a_change_of_groups_takes_no_message_that_a_late_split_has_left() {
 fn the_age_of_what_is_unread_takes_in_the_messages_that_a_new_group_has_yet_to_read() {
     let oldest = |shard: &Shard| {
         let record = shard.record();
-        assert_eq!(record.census_entry(shard.eras.topic()).map(|it| it.time), record.backlog.since());
+        assert_eq!(record.stats_entry(shard.eras.topic()).map(|it| it.time), record.backlog.since());
         record.backlog.since().unwrap()
     };
     for (history, unread, expected) in [(NEVER, 0, 10), (NEVER, 9, 10), (75, 0, 20), (75, 9, 20)] {

@@ -14,7 +14,7 @@ use runnel_model::shares::is_short;
 use runnel_proto::{Code, Error, frame};
 
 use super::{Network, Party};
-use crate::door::Admitted;
+use crate::acceptor::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
 use crate::limits::{KEY_BITS, Share};
 use crate::link::Link;
@@ -26,7 +26,7 @@ const SWEEP_REFUSALS: usize = 256;
 const MODEST_CLIENTS: usize = 16;
 
 impl Network {
-    /// With TLS, the door does this.
+    /// With TLS, the TLS acceptor does this.
     pub(super) fn accept(&mut self, broker: &mut Node) {
         self.share_files();
         self.is_knocked_at = false;
@@ -97,7 +97,7 @@ impl Network {
         Ok(true)
     }
 
-    /// Passes on what the sentry has made of an access token.
+    /// Passes on what the token checker has made of an access token.
     pub fn handle_verdict(&mut self, id: ConnectionId, verdict: Result<Verified, Error>, broker: &mut Node) {
         let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
         let Some(connection) = self.connections.get(key).filter(|it| it.party == Party::Client(id)) else {

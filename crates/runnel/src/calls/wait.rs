@@ -17,7 +17,7 @@ use super::connection::{Connection, is_denial};
 use super::status;
 use crate::output::{note, printable};
 
-/// Also how far a replica may be behind its leader. A quiet one hears of a commit with the next beat.
+/// Also how far a replica may be behind its leader. A quiet one hears of a commit with the next heartbeat.
 const GAP: Duration = Duration::from_millis(250);
 /// How long the cluster must be seen at rest.
 const STEADY: Duration = Duration::from_millis(1_500);

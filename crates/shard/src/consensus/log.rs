@@ -253,7 +253,7 @@ impl raft::Storage for EntryLog {
         Ok(self.last())
     }
 
-    /// A follower that the log no longer reaches learns so from a beat, and pulls the shard itself.
+    /// A follower that the log no longer reaches learns so from a heartbeat, and pulls the shard itself.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

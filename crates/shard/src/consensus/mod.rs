@@ -2,7 +2,7 @@
 //!
 //! A leader's messages go out at once, beside its own write. Anyone else's wait until everything that
 //! the replica has written before them is durable, except for the grant of a pre-vote. The crate's clock is never
-//! ticked: a thousand quiet shards must cost nothing, so elections and retransmission are driven by beats
+//! ticked: a thousand quiet shards must cost nothing, so elections and retransmission are driven by heartbeats
 //! between nodes.
 //!
 //! A commit needs only one of two followers. So a lightly loaded leader is *thrifty*, as in Paxos: it sends a new
@@ -95,7 +95,7 @@ impl Consensus {
             max_size_per_msg: APPEND_BYTES,
             max_inflight_msgs: APPENDS_IN_FLIGHT,
             pre_vote: true,
-            // Followers learn of a commit with the next append or beat. Nobody waits for them.
+            // Followers learn of a commit with the next append or heartbeat. Nobody waits for them.
             skip_bcast_commit: true,
             ..raft::Config::new(id.0)
         };
@@ -198,7 +198,7 @@ impl Consensus {
         }
     }
 
-    /// Steps a message that stands for something learnt from a beat.
+    /// Steps a message that stands for something learnt from a heartbeat.
     fn imply(&mut self, msg_type: MessageType, from: ReplicaId, term: u64, commit: u64) {
         self.step(Message { msg_type, from: from.0, to: self.raft.id, term, commit, ..Message::default() });
     }

@@ -12,9 +12,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use runnel_model::command::ClientId;
-use runnel_model::config::{Instant, PerConnection, TICK};
+use runnel_model::config::{PerConnection, TICK};
 use runnel_model::ids::{ConnectionId, Map, SubjectId};
 use runnel_model::shares::Shares;
+use runnel_model::time::Instant;
 use runnel_proto::grants::Grants;
 use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};

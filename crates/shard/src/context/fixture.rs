@@ -1,6 +1,7 @@
 //! A context for tests of a shard, which need no node and no worker.
 
-use runnel_model::config::{Config, Instant};
+use runnel_model::config::Config;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 

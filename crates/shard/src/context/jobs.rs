@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use std::time::Duration;
 
-use runnel_model::config::{Instant, STALL};
+use runnel_model::config::STALL;
 use runnel_model::ids::{ConnectionId, Map, ReplicaId, SubjectId};
 use runnel_model::message::Address;
 use runnel_model::read_queue::{Place, Ticket};
 use runnel_model::storage::{Job, JobId};
+use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
 
 use super::ReadKind;
@@ -78,7 +79,7 @@ pub struct Jobs {
     synced: Address,
     expected: Map<JobId, Expected>,
     last_id: u64,
-    /// How many are for followers, which are rationed so that catching up does not crowd out clients.
+    /// How many are for followers, which are rate-limited so that catching up does not crowd out clients.
     pub for_followers: usize,
     /// The chunks that are being made, each as the node that pulls, the transfer and the chunk's number.
     exports: Vec<(NodeId, u64, u64)>,

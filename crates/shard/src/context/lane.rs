@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use runnel_model::config::Instant;
+use runnel_model::time::Instant;
 
 /// Members are served in rotation, and each turn delays the next by what it has cost.
 pub struct Lane<Member> {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{Config, Instant};
+use runnel_model::config::Config;
 use runnel_model::counters::Counters;
 use runnel_model::ids::{Map, SessionId};
+use runnel_model::time::Instant;
 use runnel_proto::wire::Timings;
 use runnel_proto::{NodeId, ShardId};
 

@@ -35,18 +35,18 @@ pub use lane::Lane;
 pub use local::Local;
 pub use outbox::{NodeEvent, Outbox};
 pub use peers::{Peer, Peers};
-pub use probes::RELAY_PATIENCE;
+pub use probes::RELAY_TIMEOUT;
 pub use quotas::Quotas;
 pub use read_pace::{Deadline, ReadPace};
 pub use relay::Relay;
 pub use room::DiskRoom;
 pub use timing::{Extremes, SyncTimes};
-pub use view::{Load, NodeView, Splits};
+pub use view::{Load, NodeView, RestampProgress};
 pub use writers::{Bulk, Stock, Writers};
 
 use runnel_cluster::peer::Kind;
-use runnel_model::config::Instant;
 use runnel_model::ids::ConnectionId;
+use runnel_model::time::Instant;
 
 /// What a shard is lent for one call that may have effects.
 pub struct Context<'a> {

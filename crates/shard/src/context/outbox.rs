@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use runnel_cluster::peer::{Beat, Item, Kind, Lane};
+use runnel_cluster::peer::{Heartbeat, Item, Kind, Lane};
 use runnel_model::storage::Mark;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, frame};
@@ -23,7 +23,7 @@ pub enum NodeEvent {
     /// The first message has been sent to this peer.
     PeerAddressed(NodeId),
     /// This peer should get a heartbeat at the end of the turn.
-    BeatWanted(NodeId),
+    HeartbeatWanted(NodeId),
     /// The same, and it should answer at once.
     ProbeWanted(NodeId),
     /// The same, but at most once a tick, because every delivery that lacks a lease asks for it.
@@ -82,7 +82,7 @@ impl Outbox {
     }
 
     /// Sends a [`Kind::Time`].
-    pub fn send_time(&mut self, to: NodeId, time: Beat) {
+    pub fn send_time(&mut self, to: NodeId, time: Heartbeat) {
         let mut out = frame::Writer::default();
         out.push(&Item { kind: Some(Kind::Time(time)) });
         self.times.push((to, out.take()));

@@ -4,39 +4,40 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_cluster::clock::Reading;
-use runnel_cluster::peer::{Beat, Health, Moment, Moved, ShardRoom, TopicsInForce, Usage};
-use runnel_model::config::{BEAT, Instant, TICK};
+use runnel_cluster::peer::{Health, Heartbeat, Moment, Moved, ShardRoom, TopicsInForce, Usage};
+use runnel_model::config::{HEARTBEAT, TICK};
 use runnel_model::ids::LogTime;
 use runnel_model::storage::Mark;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 use super::timing::{Lateness, RoundTrips};
 
-/// Beats are late if none that was sent within this long has been echoed. On a quick link an echo takes two beats.
+/// Heartbeats are late if none that was sent within this long has been echoed. On a quick link an echo takes two heartbeats.
 const LATE_ECHO: Duration = Duration::from_millis(350);
 
 #[derive(Default)]
 pub struct Peer {
-    /// When its last beat came. Cleared when its connection breaks.
+    /// When its last heartbeat came. Cleared when its connection breaks.
     pub heard_at: Option<Instant>,
-    /// From that beat.
+    /// From that heartbeat.
     pub sent: Moment,
-    /// When the beat that carried `sent` arrived. Unlike `heard_at`, this outlasts the connection.
+    /// When the heartbeat that carried `sent` arrived. Unlike `heard_at`, this outlasts the connection.
     pub sent_arrived_at: Instant,
-    /// From its newest [`Kind::Time`](runnel_cluster::peer::Kind::Time), which may have overtaken its beats.
+    /// From its newest [`Kind::Time`](runnel_cluster::peer::Kind::Time), which may have overtaken its heartbeats.
     pub time_sent: Moment,
     pub lateness: Lateness,
     /// Whether a replica of this node has given it up as a silent leader since its last heartbeat.
     pub is_suspected: bool,
     pub round_trips: RoundTrips,
-    /// The newest of this node's beats that it has echoed.
+    /// The newest of this node's heartbeats that it has echoed.
     echoed: Instant,
-    /// This node's next beat must ask for an answer at once.
+    /// This node's next heartbeat must ask for an answer at once.
     pub must_probe: bool,
     next_probe_at: Instant,
     /// The last reading of its wall clock that came without delay.
     pub wall: Option<Reading>,
-    /// What its wall clock showed in its last beat, right or wrong.
+    /// What its wall clock showed in its last heartbeat, right or wrong.
     pub claimed_time: LogTime,
     /// The latest run in which it has been heard to serve.
     pub run: u64,
@@ -49,9 +50,9 @@ pub struct Peer {
     pub topics_with_excess_eras: Vec<u32>,
     pub sums: Vec<Usage>,
     pub asks_about: Vec<u32>,
-    /// It asks for beats, and for frequent ones.
-    pub needs_beats: bool,
-    pub wants_beats: bool,
+    /// It asks for heartbeats, and for frequent ones.
+    pub needs_heartbeats: bool,
+    pub wants_heartbeats: bool,
     /// Since when it has been there and willing to lead without a break.
     pub fit_since: Option<Instant>,
     /// This node must hear from it now and then, or depends on it.
@@ -59,7 +60,7 @@ pub struct Peer {
     pub close: bool,
     /// Until then this node must hear from it too, because it relays a worker that has fallen silent.
     pub needed_until: Instant,
-    pub beat_due: Instant,
+    pub heartbeat_due: Instant,
     pub cluster_sent_at: Option<Instant>,
     /// It runs on an empty folder, and has begun no run.
     pub is_provisional: bool,
@@ -74,9 +75,9 @@ impl Peer {
         self.heard_at.is_some_and(|at| now < at + span)
     }
 
-    /// Whether frequent beats take so long, in either direction, that the time of day must also go by the clock's own lane.
-    pub fn are_beats_late(&self, now: Instant) -> bool {
-        (self.close || self.wants_beats) && now > self.echoed + LATE_ECHO
+    /// Whether frequent heartbeats take so long, in either direction, that the time of day must also go by the clock's own lane.
+    pub fn are_heartbeats_late(&self, now: Instant) -> bool {
+        (self.close || self.wants_heartbeats) && now > self.echoed + LATE_ECHO
     }
 
     /// The newest moment at which it is known to have read its clock, by either lane.
@@ -89,17 +90,17 @@ impl Peer {
         sent.process == self.time_sent.process && sent.micros <= self.time_sent.micros
     }
 
-    /// Measures a new beat's lateness and round trip. `echoed` is when this node sent the beat that it echoes.
-    /// Call before anything else is taken from the beat.
-    pub fn time_beat(&mut self, beat: &Beat, echoed: Option<Instant>, now: Instant) {
-        // Only a peer that said that it depends on this node is sure to have meant to beat again so soon.
+    /// Measures a new heartbeat's lateness and round trip. `echoed` is when this node sent the heartbeat that it echoes.
+    /// Call before anything else is taken from the heartbeat.
+    pub fn time_heartbeat(&mut self, heartbeat: &Heartbeat, echoed: Option<Instant>, now: Instant) {
+        // Only a peer that said that it depends on this node is sure to have meant to send heartbeats again so soon.
         if let Some(previous) =
-            self.heard_at.filter(|_| self.wants_beats && beat.sent.process == self.sent.process)
+            self.heard_at.filter(|_| self.wants_heartbeats && heartbeat.sent.process == self.sent.process)
         {
-            self.lateness.record(previous + BEAT, now);
+            self.lateness.record(previous + HEARTBEAT, now);
         }
         if let Some(echoed) = echoed.filter(|&echoed| echoed > self.echoed) {
-            let held = Duration::from_micros(beat.echo_age_micros);
+            let held = Duration::from_micros(heartbeat.echo_age_micros);
             self.round_trips.record((now - echoed).saturating_sub(held), now);
             self.echoed = echoed;
         }
@@ -112,26 +113,26 @@ pub struct Peers {
     pub all: BTreeMap<NodeId, Peer>,
     /// This node's durable mark, once it has begun a run.
     pub mark: Mark,
-    /// Some beat may be due.
-    pub check_beats: bool,
+    /// Some heartbeat may be due.
+    pub check_heartbeats: bool,
     /// Some shard may have come to have newer topics, which the control group's leader must look into.
     pub check_topics: bool,
 }
 
 impl Peers {
-    /// Has a beat sent to a peer at the end of this turn.
-    pub fn beat_soon(&mut self, to: NodeId) {
+    /// Has a heartbeat sent to a peer at the end of this turn.
+    pub fn heartbeat_soon(&mut self, to: NodeId) {
         if let Some(peer) = self.all.get_mut(&to) {
-            peer.beat_due = Instant::ZERO;
-            self.check_beats = true;
+            peer.heartbeat_due = Instant::ZERO;
+            self.check_heartbeats = true;
         }
     }
 
-    /// Has a beat sent to a peer at the end of this turn, and answered at once.
+    /// Has a heartbeat sent to a peer at the end of this turn, and answered at once.
     pub fn probe(&mut self, to: NodeId) {
         if let Some(peer) = self.all.get_mut(&to) {
             peer.must_probe = true;
-            self.beat_soon(to);
+            self.heartbeat_soon(to);
         }
     }
 

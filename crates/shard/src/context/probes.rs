@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{Instant, PROBE_TIMEOUT, TICK};
+use runnel_model::config::{PROBE_TIMEOUT, TICK};
 use runnel_model::ids::ConnectionId;
+use runnel_model::time::Instant;
 use runnel_proto::wire::{Empty, event};
 
 use super::{Context, NodeEvent, ReadContext};
@@ -18,7 +19,7 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(1_250);
 /// A probe whose answer takes this long may have been lost in a cut, and sent again.
 const PROBE_MISSED: Duration = Duration::from_millis(400);
 /// How long a node exchanges heartbeats with a relay for the sake of one probe.
-pub const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+pub const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A probe that has not been acknowledged.
 #[derive(Clone, Copy)]
@@ -64,7 +65,7 @@ impl Context<'_> {
                 }
                 client.acknowledged_at = probe.sent_at;
             }
-            !is_answered && (!client.is_relayed || now < probe.sent_at + RELAY_PATIENCE)
+            !is_answered && (!client.is_relayed || now < probe.sent_at + RELAY_TIMEOUT)
         });
     }
 }
@@ -75,13 +76,13 @@ impl ReadContext<'_> {
         let Some(client) = self.local.clients.all.get(&id) else { return false };
         if client.is_relayed {
             // A report that has waited during this node's pause may be of any age.
-            return client.unreachable_at > client.heard_at.max(self.view.dazed_until)
+            return client.unreachable_at > client.heard_at.max(self.view.pause_grace_until)
                 && self.now <= client.unreachable_at + REPORT_LIFETIME;
         }
         let Some(probe) = self.local.clients.probes.get(&id) else { return false };
         let is_heard = |peer: &super::Peer| peer.sent_arrived_at > probe.sent_at + PROBE_TIMEOUT / 2;
         client.heard_at <= probe.sent_at
-            && probe.sent_at.max(self.view.dazed_until) + PROBE_TIMEOUT <= probe.checked_at
+            && probe.sent_at.max(self.view.pause_grace_until) + PROBE_TIMEOUT <= probe.checked_at
             && (self.view.cluster.members.len() == 1 || self.view.peers.all.values().any(is_heard))
     }
 }

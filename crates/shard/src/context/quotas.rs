@@ -3,8 +3,9 @@
 //! A shard never changes the node's state. It spends what its worker has been granted, and the node corrects each
 //! grant at its next tick, from what the disk and the shards then report. A node's only worker is granted everything.
 
-use runnel_model::config::{Instant, TICK};
+use runnel_model::config::TICK;
 use runnel_model::ids::SpaceId;
+use runnel_model::time::Instant;
 
 use super::{DiskRoom, Writers};
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use runnel_model::config::Instant;
+use runnel_model::time::Instant;
 
 /// A disk crawls if a message takes longer than this on average.
 const CRAWL: Duration = Duration::from_millis(15);

@@ -16,9 +16,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use runnel_model::config::{BEAT, Instant};
+use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::Room;
+use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
 /// Every checkpoint lists all of a shard's sessions, at up to three bytes each, and a merge comes after two dozen.
@@ -33,7 +34,7 @@ const TOPICS_BURST: Duration = Duration::from_secs(1);
 /// would hold up the deletes behind it.
 const TOPICS_MARGIN: u64 = 24;
 /// A leader that waits for its turn asks at least once a heartbeat. One that has not for this long no longer leads.
-const TOPICS_PLACE_LIFETIME: Duration = BEAT.saturating_mul(3);
+const TOPICS_PLACE_LIFETIME: Duration = HEARTBEAT.saturating_mul(3);
 
 /// The store's last report of its room, less what has been written since.
 pub struct DiskRoom {
@@ -133,7 +134,7 @@ impl DiskRoom {
     }
 
     /// Whether a checkpoint should begin now, because a third of the last room has gone since the last one began. No
-    /// ration covers the node's own notes, and only a checkpoint lets them be reclaimed.
+    /// rate limit covers the node's own notes, and only a checkpoint lets them be reclaimed.
     pub fn is_running_out(&self) -> bool {
         self.headroom() == 0 && self.room.free_bytes < self.most_free_bytes / 3 * 2
     }
@@ -172,7 +173,7 @@ impl DiskRoom {
             && !self.waiting_for_topics.values().any(goes_first);
         let fits = is_due && bytes() * TOPICS_MARGIN <= self.room.free_bytes.saturating_sub(self.debt());
         if is_due && !fits {
-            self.topics_paced_until = now + TOPICS_BURST + BEAT;
+            self.topics_paced_until = now + TOPICS_BURST + HEARTBEAT;
         }
         fits
     }
@@ -237,7 +238,7 @@ impl DiskRoom {
         self.above(self.room.reserve_bytes + self.merge_bytes())
     }
 
-    /// The room from which calls are rationed. It spares enough for a merge, and for deletes and their checkpoints.
+    /// The room from which calls are rate-limited. It spares enough for a merge, and for deletes and their checkpoints.
     #[inline]
     pub fn headroom(&self) -> u64 {
         self.above(self.room.reserve_bytes / 4 + self.merge_bytes() + self.sessions * LISTED_SESSION_BYTES)

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{BEAT, Instant, LONGEST_ROUND_TRIP, SHORTEST_SILENCE, SILENCE};
+use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, SHORTEST_SILENCE, SILENCE};
+use runnel_model::time::Instant;
 
 /// A late heartbeat lengthens the election timeout for between one and two of these periods.
 const LATENESS_PERIOD: Duration = Duration::from_secs(10);
@@ -60,7 +61,7 @@ impl Lateness {
     pub fn record(&mut self, due: Instant, now: Instant) {
         let lateness = now.saturating_sub(due);
         // No timeout would have covered a longer delay. That was an outage, and says nothing about the usual timing.
-        if BEAT + lateness < SILENCE {
+        if HEARTBEAT + lateness < SILENCE {
             self.0.record(lateness, now, LATENESS_PERIOD);
         }
     }
@@ -68,7 +69,7 @@ impl Lateness {
     /// How long a silence must last to mean a failure: twice the longest recent gap between two heartbeats.
     pub fn timeout(&self) -> Duration {
         let lateness = self.0.extremes().map_or(Duration::ZERO, |extremes| extremes.longest);
-        (2 * (BEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE)
+        (2 * (HEARTBEAT + lateness)).clamp(SHORTEST_SILENCE, SILENCE)
     }
 }
 
@@ -142,7 +143,7 @@ impl RoundTrips {
     /// is full. This is zero on a link that is quicker than a heartbeat, and it outlasts the peer's echoes.
     pub fn slow_link_allowance(&self) -> Duration {
         let shortest = self.window.extremes().map_or(Duration::ZERO, |it| it.shortest);
-        if shortest < BEAT { Duration::ZERO } else { shortest.min(LONGEST_ROUND_TRIP) }
+        if shortest < HEARTBEAT { Duration::ZERO } else { shortest.min(LONGEST_ROUND_TRIP) }
     }
 
     /// The shortest round trip shows what the link itself takes, and the longest shows what load adds.
@@ -160,7 +161,7 @@ mod tests {
     fn the_timeout_follows_late_heartbeats_between_its_floor_and_its_ceiling() {
         let (mut lateness, mut now) = (Lateness::default(), Instant::ZERO);
         let mut timeout_after = |late_ms| {
-            let due = now + BEAT;
+            let due = now + HEARTBEAT;
             now = due + Duration::from_millis(late_ms);
             lateness.record(due, now);
             lateness.timeout()

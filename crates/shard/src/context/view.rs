@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use runnel_cluster::clock::Clock;
 use runnel_cluster::peer::Health;
-use runnel_model::config::{Config, Instant};
+use runnel_model::config::Config;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 
@@ -35,7 +36,7 @@ impl Load {
 
 /// How far the shards have got with splitting stamps for new histories.
 #[derive(Default)]
-pub struct Splits {
+pub struct RestampProgress {
     /// Every shard has reported this version of the topics, or a later one.
     pub version: u64,
     /// The topics that some shard had yet to finish by that report.
@@ -44,7 +45,7 @@ pub struct Splits {
     pub done_version: u64,
 }
 
-impl Splits {
+impl RestampProgress {
     /// Whether every shard keeps to the `history` that a topic had in a version of the topics, or to a later one.
     pub fn is_done(&self, topic: u32, version: u64) -> bool {
         version <= self.done_version || version <= self.version && !self.unsplit.contains(&topic)
@@ -62,7 +63,7 @@ pub struct NodeView {
     pub config: Config,
     pub cluster: Cluster,
     /// This process has just been paused or starved, so until then its peers' silence means nothing.
-    pub dazed_until: Instant,
+    pub pause_grace_until: Instant,
     /// How late this node has been with its own timers. Whatever held it up may have held up its peers too.
     pub lateness: Lateness,
     pub timeout_floor: TimeoutFloor,
@@ -79,10 +80,10 @@ pub struct NodeView {
     /// The topics that have too many eras in one of those shards.
     pub topics_with_excess_eras: BTreeSet<u32>,
     /// Only the control group's leader keeps this up to date.
-    pub splits: Splits,
+    pub restamp_progress: RestampProgress,
     /// Sends come often enough for what is in no hurry to wait for one.
     pub is_busy: bool,
-    /// This node is reluctant to lead only because its syncs or its witnesses are slow.
+    /// This node is unwilling to lead to lead only because its syncs or its witnesses are slow.
     pub is_only_slow: bool,
     /// How long the disk's present sync has taken, if that is so long that the disk is taken to hang.
     pub hung_sync: Option<Duration>,
@@ -97,7 +98,7 @@ impl NodeView {
             node,
             config,
             cluster,
-            dazed_until: Instant::ZERO,
+            pause_grace_until: Instant::ZERO,
             lateness: Lateness::default(),
             timeout_floor: TimeoutFloor::default(),
             clock: Clock::default(),
@@ -107,7 +108,7 @@ impl NodeView {
             is_behind: false,
             leaders: 0,
             topics_with_excess_eras: BTreeSet::new(),
-            splits: Splits::default(),
+            restamp_progress: RestampProgress::default(),
             is_busy: false,
             is_only_slow: false,
             hung_sync: None,

@@ -11,8 +11,8 @@
 
 use std::time::Duration;
 
-use runnel_model::config::Instant;
 use runnel_model::ids::Map;
+use runnel_model::time::Instant;
 use runnel_proto::{Code, Error};
 
 /// The counts lose a 64th in this time.

@@ -12,12 +12,17 @@ use runnel_proto::wire::{self, Call, Topic};
 use runnel_proto::{Code, Error};
 
 use super::Leading;
-use super::asker::Asker;
 use super::batch::MAX_COMMAND_BYTES;
+use super::reply_to::ReplyTo;
 use crate::state::Subject;
 
 impl Leading<'_> {
-    pub(super) fn append(&mut self, asker: Asker, call: &Call, append: &wire::Append) -> Result<(), Error> {
+    pub(super) fn append(
+        &mut self,
+        reply_to: ReplyTo,
+        call: &Call,
+        append: &wire::Append,
+    ) -> Result<(), Error> {
         let topic = self.topic_of_channel(call)?;
         check(append, topic)?;
         let key = Key { topic: TopicId(topic.id), name: &call.channel };
@@ -30,7 +35,7 @@ impl Leading<'_> {
         if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
             self.check_intake()?;
         }
-        self.pace_append(asker.connection, call, append)?;
+        self.pace_append(reply_to.connection, call, append)?;
         let mut bytes = Vec::new();
         Append::encode(&mut bytes, key, group, self.time(), append);
         if bytes.len() > MAX_COMMAND_BYTES {
@@ -40,7 +45,7 @@ impl Leading<'_> {
             );
             return Err(Error::new(Code::MessageTooLarge, why));
         }
-        self.log(asker, call, Action::Append(&bytes))
+        self.log(reply_to, call, Action::Append(&bytes))
     }
 
     /// An append has taken effect, so its messages are the channel's last.

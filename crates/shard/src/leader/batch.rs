@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use runnel_model::command::{Command, TIME_BYTES};
-use runnel_model::config::Instant;
 use runnel_model::ids::LogTime;
 use runnel_model::storage::MAX_ENTRY_BYTES;
+use runnel_model::time::Instant;
 
 use super::queries::Query;
 

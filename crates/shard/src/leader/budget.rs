@@ -17,7 +17,7 @@ use runnel_model::shares::is_short;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Code, Error};
 
-use crate::state::{Ledger, Usage};
+use crate::state::{Usage, UsageSums};
 
 /// A subject's share is what the other subjects have left, divided by this.
 const SHARE_DIVISOR: u64 = 4;
@@ -29,7 +29,7 @@ const MODEST: Usage = Usage { sessions: 4, outcomes: 64 };
 pub struct Budget {
     bytes: u64,
     /// The sessions and calls that are on their way through the log. Each call counts as one more outcome.
-    pub proposed: Ledger,
+    pub proposed: UsageSums,
 }
 
 impl Budget {
@@ -41,7 +41,7 @@ impl Budget {
     }
 
     /// Whether a subject may have one more session.
-    pub fn admits_session(&self, applied: &Ledger, subject: SubjectId) -> bool {
+    pub fn admits_session(&self, applied: &UsageSums, subject: SubjectId) -> bool {
         let (used, share) = self.standing(applied, subject);
         let (wanted, all) = (used + Usage::SESSION, applied.total() + self.proposed.total() + Usage::SESSION);
         let is_modest = subject == SubjectId::NO_TOKEN || wanted.sessions <= MODEST.sessions;
@@ -50,7 +50,7 @@ impl Budget {
 
     /// Whether a subject may have one more outcome, beyond those that its sessions have reserved.
     #[inline]
-    pub fn admits_outcome(&self, applied: &Ledger, subject: SubjectId) -> bool {
+    pub fn admits_outcome(&self, applied: &UsageSums, subject: SubjectId) -> bool {
         let (used, share) = self.standing(applied, subject);
         let (wanted, all) = (used + Usage::OUTCOME, applied.total() + self.proposed.total() + Usage::OUTCOME);
         let is_modest = subject == SubjectId::NO_TOKEN || wanted.outcomes <= MODEST.outcomes;
@@ -62,19 +62,19 @@ impl Budget {
 
     /// Whether a session that is away should be forgotten early, because its own subject is running short of what
     /// it takes up. What other subjects do plays no part, so that they cannot push it out.
-    pub fn is_in_the_way(&self, applied: &Ledger, subject: SubjectId, session: Usage) -> bool {
+    pub fn is_in_the_way(&self, applied: &UsageSums, subject: SubjectId, session: Usage) -> bool {
         let (used, full_share) = (applied.of(subject), share_of(self.bytes, subject));
         used.session_bytes() > full_share / 2 || session.outcomes > 0 && used.outcome_bytes() > full_share / 4
     }
 
     /// Whether enough is in use that [`Budget::is_in_the_way`] could hold for any session.
-    pub fn may_be_short(&self, applied: &Ledger) -> bool {
+    pub fn may_be_short(&self, applied: &UsageSums) -> bool {
         applied.total().bytes() > self.bytes / SHARE_DIVISOR / 4
     }
 
     /// What a subject uses or has been promised, and the bytes that it may use.
     #[inline]
-    fn standing(&self, applied: &Ledger, subject: SubjectId) -> (Usage, u64) {
+    fn standing(&self, applied: &UsageSums, subject: SubjectId) -> (Usage, u64) {
         let used = applied.of(subject) + self.proposed.of(subject);
         let others = applied.total() + self.proposed.total() - used;
         (used, share_of(self.bytes.saturating_sub(others.bytes()), subject))
@@ -120,12 +120,12 @@ mod tests {
     }
 
     /// Takes all that the budget gives a subject.
-    fn fill(budget: &Budget, ledger: &mut Ledger, subject: SubjectId) {
-        while budget.admits_outcome(ledger, subject) {
-            ledger.add(subject, Usage::OUTCOME);
+    fn fill(budget: &Budget, sums: &mut UsageSums, subject: SubjectId) {
+        while budget.admits_outcome(sums, subject) {
+            sums.add(subject, Usage::OUTCOME);
         }
-        while budget.admits_session(ledger, subject) {
-            ledger.add(subject, Usage::SESSION);
+        while budget.admits_session(sums, subject) {
+            sums.add(subject, Usage::SESSION);
         }
     }
 
@@ -134,50 +134,50 @@ mod tests {
         for (nodes, subject) in
             [1, 3, 40, 200].into_iter().flat_map(|n| [(n, ALICE), (n, SubjectId::NO_TOKEN)])
         {
-            let (budget, mut ledger) = (default_budget(nodes), Ledger::default());
-            ledger.add(subject, Usage { sessions: 3_000, outcomes: MAX_AWAITED.into() });
-            assert!(budget.admits_session(&ledger, subject) && budget.admits_outcome(&ledger, subject));
+            let (budget, mut sums) = (default_budget(nodes), UsageSums::default());
+            sums.add(subject, Usage { sessions: 3_000, outcomes: MAX_AWAITED.into() });
+            assert!(budget.admits_session(&sums, subject) && budget.admits_outcome(&sums, subject));
         }
     }
 
     #[test]
     fn greedy_subjects_together_stay_within_the_budget_and_leave_room_for_a_newcomer() {
-        let (budget, mut ledger) = (default_budget(3), Ledger::default());
-        (10..30).for_each(|subject| fill(&budget, &mut ledger, SubjectId(subject)));
-        assert!(budget.admits_session(&ledger, ALICE));
-        (30..1_000).for_each(|subject| fill(&budget, &mut ledger, SubjectId(subject)));
-        fill(&budget, &mut ledger, SubjectId::NO_TOKEN);
-        assert!(ledger.total().bytes() <= budget.bytes);
+        let (budget, mut sums) = (default_budget(3), UsageSums::default());
+        (10..30).for_each(|subject| fill(&budget, &mut sums, SubjectId(subject)));
+        assert!(budget.admits_session(&sums, ALICE));
+        (30..1_000).for_each(|subject| fill(&budget, &mut sums, SubjectId(subject)));
+        fill(&budget, &mut sums, SubjectId::NO_TOKEN);
+        assert!(sums.total().bytes() <= budget.bytes);
     }
 
     #[test]
     fn hundreds_of_greedy_subjects_leave_room_for_a_newcomer_and_for_the_nodes_own_clients() {
-        let (budget, mut ledger) = (default_budget(3), Ledger::default());
-        (10..400).for_each(|subject| fill(&budget, &mut ledger, SubjectId(subject)));
-        assert!(budget.admits_session(&ledger, ALICE) && budget.admits_session(&ledger, SubjectId::NO_TOKEN));
+        let (budget, mut sums) = (default_budget(3), UsageSums::default());
+        (10..400).for_each(|subject| fill(&budget, &mut sums, SubjectId(subject)));
+        assert!(budget.admits_session(&sums, ALICE) && budget.admits_session(&sums, SubjectId::NO_TOKEN));
     }
 
     #[test]
     fn the_outcomes_of_any_number_of_subjects_leave_room_for_3000_agent_servers() {
-        let (budget, mut ledger) = (default_budget(3), Ledger::default());
+        let (budget, mut sums) = (default_budget(3), UsageSums::default());
         for subject in (10..2_000).map(SubjectId) {
-            while budget.admits_outcome(&ledger, subject) {
-                ledger.add(subject, Usage::OUTCOME);
+            while budget.admits_outcome(&sums, subject) {
+                sums.add(subject, Usage::OUTCOME);
             }
         }
-        ledger.add(ALICE, Usage { sessions: 3_000, outcomes: 0 });
-        assert!(budget.admits_session(&ledger, ALICE));
+        sums.add(ALICE, Usage { sessions: 3_000, outcomes: 0 });
+        assert!(budget.admits_session(&sums, ALICE));
     }
 
     #[test]
     fn only_its_own_subject_can_have_a_session_forgotten_early() {
-        let (budget, mut ledger) = (default_budget(3), Ledger::default());
+        let (budget, mut sums) = (default_budget(3), UsageSums::default());
         let session = Usage { sessions: 1, outcomes: 100 };
-        ledger.add(ALICE, session);
-        fill(&budget, &mut ledger, MALLORY);
-        fill(&budget, &mut ledger, SubjectId::NO_TOKEN);
-        assert!(budget.may_be_short(&ledger));
-        assert!(budget.is_in_the_way(&ledger, MALLORY, session));
-        assert!(!budget.is_in_the_way(&ledger, ALICE, session));
+        sums.add(ALICE, session);
+        fill(&budget, &mut sums, MALLORY);
+        fill(&budget, &mut sums, SubjectId::NO_TOKEN);
+        assert!(budget.may_be_short(&sums));
+        assert!(budget.is_in_the_way(&sums, MALLORY, session));
+        assert!(!budget.is_in_the_way(&sums, ALICE, session));
     }
 }

@@ -16,13 +16,13 @@ use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, Topic, call, suspend
 use runnel_proto::{Code, Error, ShardId, Token, name};
 
 use super::Leading;
-use super::asker::Asker;
 use super::budget::too_many_outcomes;
 use super::intake::Leave;
 use super::pages::{PageCall, PageKind};
 use super::pools::Scope;
 use super::queries::{Condition, Query, Wanted};
-use super::ration::{Caller, Need};
+use super::rate_limit::{Caller, Need};
+use super::reply_to::ReplyTo;
 use super::sessions::Bindings;
 use crate::context::Deadline;
 use crate::context::Load;
@@ -47,11 +47,11 @@ impl Leading<'_> {
         let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
         let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
         binding.received = binding.received.max(call.number);
-        if self.must_put_off_calls() || !self.leader.put_off.is_empty() {
-            return self.put_off(connection, generation, call);
+        if self.must_defer_calls() || !self.leader.deferred.is_empty() {
+            return self.deferred(connection, generation, call);
         }
         let deadline = Deadline::new(self.cx.now, call.timeout);
-        let asker = Asker { connection, session, generation, number: call.number, deadline };
+        let reply_to = ReplyTo { connection, session, generation, number: call.number, deadline };
         if call.number == 0 || call.awaited > MAX_AWAITED {
             return self.refuse(
                 connection,
@@ -66,10 +66,10 @@ impl Leading<'_> {
         }
         let result = match &call.kind {
             Some(kind) if is_retry && changes_something(kind) => {
-                self.repeat(asker, call, kind);
+                self.repeat(reply_to, call, kind);
                 Ok(())
             }
-            Some(kind) => self.permit(asker, call, kind).and_then(|()| self.admit(asker, call, kind)),
+            Some(kind) => self.permit(reply_to, call, kind).and_then(|()| self.admit(reply_to, call, kind)),
             None => Err(Error::new(Code::BadRequest, "this node does not know that kind of call")),
         };
         if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
@@ -77,7 +77,7 @@ impl Leading<'_> {
         {
             self.leader.pools.answered((connection, loan.member));
         }
-        if let Err(error) = result.or_else(|error| self.defer_doubtful_refusal(asker, call, error)) {
+        if let Err(error) = result.or_else(|error| self.defer_doubtful_refusal(reply_to, call, error)) {
             self.refuse(connection, call.number, error);
         }
     }
@@ -85,7 +85,7 @@ impl Leading<'_> {
     /// A leader without its lease may have been deposed, and have missed a change of topics that has been answered.
     /// A refusal that rests on the topics then waits for a new entry. Any other is given back, to be told at once.
     #[cold]
-    fn defer_doubtful_refusal(&mut self, asker: Asker, call: &Call, error: Error) -> Result<(), Error> {
+    fn defer_doubtful_refusal(&mut self, reply_to: ReplyTo, call: &Call, error: Error) -> Result<(), Error> {
         let rests_on_topics = match error.code() {
             Code::UnknownTopic | Code::UnknownGroup | Code::MessageTooLarge => true,
             // An append's ttl is checked against its topic's idle.
@@ -95,87 +95,90 @@ impl Leading<'_> {
         if !rests_on_topics || self.has_lease() {
             return Err(error);
         }
-        self.check_room_to_wait(asker.connection)?;
-        self.check_load(asker, call)?;
+        self.check_room_to_wait(reply_to.connection)?;
+        self.check_load(reply_to, call)?;
         self.leader.batches.hurry(self.cx.now);
-        self.wait(Query::Refusal(asker, error));
+        self.wait(Query::Refusal(reply_to, error));
         Ok(())
     }
 
     #[inline]
-    fn must_put_off_calls(&self) -> bool {
+    fn must_defer_calls(&self) -> bool {
         // After a pause the log's time is behind, and whatever was counted from it would end early.
-        !self.cx.view.clock.is_settled(self.cx.now) || self.leader.ration.makes_calls_wait()
+        !self.cx.view.clock.is_settled(self.cx.now) || self.leader.rate_limit.makes_calls_wait()
     }
 
-    fn put_off(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
+    fn deferred(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
         let bytes = call.encoded_len() + size_of::<Call>();
-        self.leader.put_off_bytes += bytes as u64;
-        if self.leader.put_off_bytes > self.cx.view.config.backlog_bytes {
-            self.leader.put_off_bytes -= bytes as u64;
+        self.leader.deferred_bytes += bytes as u64;
+        if self.leader.deferred_bytes > self.cx.view.config.backlog_bytes {
+            self.leader.deferred_bytes -= bytes as u64;
             let why = Error::new(Code::Unavailable, "too many calls are waiting for this shard's leader");
             self.unbind(connection);
             return self.cx.local.clients.dismiss(connection, why);
         }
-        self.spare_while_put_off(connection, call);
-        self.leader.put_off.push((connection, generation, call.clone()));
+        self.spare_while_deferred(connection, call);
+        self.leader.deferred.push((connection, generation, call.clone()));
     }
 
     /// Takes the calls that have been put off, unless their clients have opened the shard again.
-    pub(super) fn take_put_off(&mut self) {
-        if !self.must_put_off_calls() {
-            self.leader.put_off_bytes = 0;
+    pub(super) fn take_deferred(&mut self) {
+        if !self.must_defer_calls() {
+            self.leader.deferred_bytes = 0;
             // A holder's return must count before any borrow that was put off ahead of it.
-            for (connection, _, call) in &self.leader.put_off {
+            for (connection, _, call) in &self.leader.deferred {
                 if let Some((session, binding)) = self.leader.bindings.of(*connection)
                     && (matches!(call.kind, Some(call::Kind::Reattach(_))) || call.number <= binding.proposed)
                 {
                     self.leader.bindings.note_seen(session, self.cx.now);
                 }
             }
-            for (connection, generation, call) in std::mem::take(&mut self.leader.put_off) {
+            for (connection, generation, call) in std::mem::take(&mut self.leader.deferred) {
                 if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
                     self.call(connection, &call);
                 }
             }
-            if self.leader.put_off.is_empty() {
-                self.leader.holds.loans.forget_put_off();
+            if self.leader.deferred.is_empty() {
+                self.leader.holds.loans.forget_deferred();
             }
         }
     }
 
     #[inline]
-    fn permit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
-        if let Err(error) = self.check_rights(asker.connection, call, kind)
-            && !self.lets_go(asker, call, kind)
+    fn permit(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+        if let Err(error) = self.check_rights(reply_to.connection, call, kind)
+            && !self.lets_go(reply_to, call, kind)
         {
             self.cx.local.clients.forbidden += 1;
             return Err(error);
         }
-        self.check_room(asker.connection, kind)
+        self.check_room(reply_to.connection, kind)
     }
 
     /// Whether it detaches a hold from the days of a wider access token, which pools would otherwise wait for.
     /// No other detach gets by, since its refusal would tell whether the channel has a holder.
-    fn lets_go(&self, asker: Asker, call: &Call, kind: &call::Kind) -> bool {
+    fn lets_go(&self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> bool {
         let is_its_own = |target: Target| {
             let slot = self.state.table.peek(target.key).filter(|&slot| self.state.table.is_loaded(slot));
             slot.is_some_and(|slot| {
-                self.state.record(slot).held(target.group, Token(call.token), asker.session).is_ok()
+                self.state
+                    .record(slot)
+                    .check_fencing_token(target.group, Token(call.token), reply_to.session)
+                    .is_ok()
             })
         };
         matches!(kind, call::Kind::Detach(_)) && self.target(call, kind).is_ok_and(is_its_own)
     }
 
-    fn admit(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+    fn admit(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         let token = Token(call.token);
         if token != Token(0) {
-            self.recall_if_late(asker.connection, call)?;
+            self.recall_if_late(reply_to.connection, call)?;
         }
         let reason;
         let change = match kind {
-            call::Kind::Send(send) => return self.send(asker, call, send),
-            call::Kind::Append(append) => return self.append(asker, call, append),
+            call::Kind::Send(send) => return self.send(reply_to, call, send),
+            call::Kind::Append(append) => return self.append(reply_to, call, append),
             call::Kind::Commit(position) => Change::Commit(*position),
             call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
             call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
@@ -197,38 +200,38 @@ impl Leading<'_> {
             }
             call::Kind::Skip(message) => Change::Skip(*message),
             call::Kind::Delete(delete) => Change::Delete { force: delete.force },
-            call::Kind::Release(_) => return self.log(asker, call, Action::Release),
+            call::Kind::Release(_) => return self.log(reply_to, call, Action::Release),
             call::Kind::Admin(admin) => {
                 self.check_control()?;
                 control::check(&self.cx.view.cluster, admin)?;
-                if self.leader.ration.is_disk_full() && control::adds_state(admin) {
+                if self.leader.rate_limit.is_disk_full() && control::adds_state(admin) {
                     return self.shed(Code::DiskFull);
                 }
                 self.check_room_for_eras(admin)?;
                 let for_topics = self.check_room_for_topics(admin)?;
-                self.log(asker, call, Action::Admin(&admin.encode_to_vec()))?;
+                self.log(reply_to, call, Action::Admin(&admin.encode_to_vec()))?;
                 if let Some((bytes, last)) = for_topics {
-                    self.leader.topics_ration.charge(bytes, last, self.cx.now);
+                    self.leader.topics_rate_limit.charge(bytes, last, self.cx.now);
                 }
-                self.await_outcome(asker, call, Condition::of_admin(admin, &self.cx.view.cluster), None);
+                self.await_outcome(reply_to, call, Condition::of_admin(admin, &self.cx.view.cluster), None);
                 return Ok(());
             }
-            _ => return self.ask(asker, call, kind),
+            _ => return self.ask(reply_to, call, kind),
         };
         let target = self.target(call, kind)?;
         let is_loan = matches!(change, Change::Borrow { .. });
         if is_loan && (self.has_holder(target) || self.expects_holder(target.key, target.group, token)) {
             return Err(Code::NotAvailable.into());
         }
-        self.log(asker, call, Action::Change(target.key, target.group, token, change))?;
+        self.log(reply_to, call, Action::Change(target.key, target.group, token, change))?;
         if is_loan {
             self.leader.pools.take(target.key, target.group);
         }
         if matches!(change, Change::Commit(_)) {
-            self.renew_for_commit(asker, target.key, target.group, token);
+            self.renew_for_commit(reply_to, target.key, target.group, token);
         } else if change.stops_deliveries() {
             let wanted = attaches(kind).then(|| self.want(target, kind));
-            self.await_outcome(asker, call, Condition::Fence, wanted);
+            self.await_outcome(reply_to, call, Condition::Fence, wanted);
         }
         Ok(())
     }
@@ -257,7 +260,7 @@ impl Leading<'_> {
         }
     }
 
-    fn send(&mut self, asker: Asker, call: &Call, send: &Send) -> Result<(), Error> {
+    fn send(&mut self, reply_to: ReplyTo, call: &Call, send: &Send) -> Result<(), Error> {
         let topic = self.topic_of_channel(call)?;
         let (id, limit, bytes) =
             (TopicId(topic.id), topic.max_message_bytes, limits::message_bytes(&send.body, &send.headers));
@@ -271,13 +274,13 @@ impl Leading<'_> {
         self.check_intake()?;
         let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
         Stored::encode(&mut message, id, &call.channel, self.time(), send);
-        self.log(asker, call, Action::Send(&message))
+        self.log(reply_to, call, Action::Send(&message))
     }
 
     /// Whether the shard takes more messages now.
     #[inline]
     pub(super) fn check_intake(&mut self) -> Result<(), Error> {
-        if self.leader.ration.is_disk_full() {
+        if self.leader.rate_limit.is_disk_full() {
             return self.shed(Code::DiskFull);
         }
         if self.leader.is_overloaded(self.state, self.cx.read()) {
@@ -289,7 +292,7 @@ impl Leading<'_> {
 
     /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
     #[inline]
-    fn check_load(&mut self, asker: Asker, call: &Call) -> Result<(), Error> {
+    fn check_load(&mut self, reply_to: ReplyTo, call: &Call) -> Result<(), Error> {
         use call::Kind::{Admin, Delete, Describe, Extend, Follow, Inspect, Join, List, Read, Release};
         let (need, writes_record) = match &call.kind {
             Some(Delete(_)) => (Need::MakesRoom, true),
@@ -315,8 +318,8 @@ impl Leading<'_> {
         if self.is_log_overloaded() {
             return self.shed(Code::Overloaded);
         }
-        if self.leader.ration.is_in_force() {
-            self.draw_ration(asker, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
+        if self.leader.rate_limit.is_in_force() {
+            self.draw_rate_limit(reply_to, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
         }
         self.promise(for_index);
         Ok(())
@@ -325,36 +328,36 @@ impl Leading<'_> {
     /// Charges a call for the log, and for all that the next checkpoint must write because of it: its session, and the
     /// record and the unread keys of its channel in `topic`.
     #[cold]
-    fn draw_ration(
+    fn draw_rate_limit(
         &mut self,
-        asker: Asker,
+        reply_to: ReplyTo,
         call: &Call,
         need: Need,
         topic: Option<TopicId>,
         for_unread_keys: u64,
     ) -> Result<(), Error> {
-        let (binding, sessions) = (&self.leader.bindings.by_session[&asker.session], &self.state.sessions);
+        let (binding, sessions) = (&self.leader.bindings.by_session[&reply_to.session], &self.state.sessions);
         let what = (&call.topic, &call.channel, &call.group, call.kind.as_ref().map(std::mem::discriminant));
         let hash = foldhash::fast::FixedState::default().hash_one(what);
         let caller = Caller {
-            connection: asker.connection,
+            connection: reply_to.connection,
             subject: binding.subject,
             call: Some(hash),
             makes_room: false,
         };
         let oldest_awaited = call.number.saturating_sub(call.awaited.into());
         let outcomes = match call.kind.as_ref().is_some_and(changes_something) {
-            true => sessions.outcomes_from(asker.session, oldest_awaited) + binding.unapplied,
+            true => sessions.outcomes_from(reply_to.session, oldest_awaited) + binding.unapplied,
             false => 0,
         };
         if outcomes >= OUTCOMES_WITHOUT_HEADROOM && self.lacks_headroom() {
             return Err(self.refuse_without_headroom());
         }
-        let is_saved = binding.unapplied == 0 && !sessions.is_dirty(asker.session);
+        let is_saved = binding.unapplied == 0 && !sessions.is_dirty(reply_to.session);
         let for_session = if is_saved { outcomes as u64 * OUTCOME_BYTES } else { 0 };
         let for_record = topic.map_or(0, |topic| self.record_bytes(Key { topic, name: &call.channel }));
         let bytes = call.encoded_len() as u64 + for_session + for_record + for_unread_keys;
-        if self.leader.ration.admit(caller, need, bytes) { Ok(()) } else { self.shed(Code::Overloaded) }
+        if self.leader.rate_limit.admit(caller, need, bytes) { Ok(()) } else { self.shed(Code::Overloaded) }
     }
 
     /// The size of a channel's record, if that is in memory. Any other becomes a debt when it is written.
@@ -365,12 +368,12 @@ impl Leading<'_> {
 
     /// Whether the leader may log one more command of its own that writes a record. If not, that must wait.
     pub(super) fn has_room_for_upkeep(&self) -> bool {
-        !self.lacks_headroom() && self.leader.ration.allows_upkeep()
+        !self.lacks_headroom() && self.leader.rate_limit.allows_upkeep()
     }
 
     /// Counts a command of the leader's own against the room. Take `bytes` from [`Leading::upkeep_bytes`].
     pub(super) fn charge_upkeep(&mut self, bytes: u64) {
-        self.leader.ration.charge_upkeep(bytes);
+        self.leader.rate_limit.charge_upkeep(bytes);
         self.promise(bytes);
     }
 
@@ -382,8 +385,8 @@ impl Leading<'_> {
     /// Whether the disks have room only for deletes.
     #[inline]
     pub(super) fn lacks_headroom(&self) -> bool {
-        // The ration follows the room only by the heartbeat, and far more than the room can be accepted in one.
-        self.leader.ration.is_for_deletes() || self.cx.quotas.room.headroom() == 0
+        // The rate limit follows the room only by the heartbeat, and far more than the room can be accepted in one.
+        self.leader.rate_limit.is_for_deletes() || self.cx.quotas.room.headroom() == 0
     }
 
     pub(super) fn refuse_without_headroom(&mut self) -> Error {
@@ -416,16 +419,16 @@ impl Leading<'_> {
     }
 
     #[inline]
-    pub(super) fn log(&mut self, asker: Asker, call: &Call, action: Action) -> Result<(), Error> {
-        self.check_load(asker, call)?;
+    pub(super) fn log(&mut self, reply_to: ReplyTo, call: &Call, action: Action) -> Result<(), Error> {
+        self.check_load(reply_to, call)?;
         let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
         let previous = if has_messages { call.previous } else { 0 };
         // The previous send is not in the log, so this one would be written only to be refused when it is applied.
-        if previous != 0 && previous > self.leader.bindings.by_session[&asker.session].proposed {
+        if previous != 0 && previous > self.leader.bindings.by_session[&reply_to.session].proposed {
             return Err(Code::EarlierSendRefused.into());
         }
-        let leave = self.take_share(asker.connection, call, action)?;
-        self.reserve_outcome(asker.session, call)?;
+        let leave = self.take_share(reply_to.connection, call, action)?;
+        self.reserve_outcome(reply_to.session, call)?;
         let now = self.cx.now;
         let due = match action {
             Action::Change(.., Change::Commit(_) | Change::Detach { .. }) | Action::Release
@@ -435,8 +438,9 @@ impl Leading<'_> {
             }
             _ => now,
         };
-        self.leader.bindings.by_session.get_mut(&asker.session).expect("it is bound").proposed = asker.number;
-        let Asker { session, number, .. } = asker;
+        self.leader.bindings.by_session.get_mut(&reply_to.session).expect("it is bound").proposed =
+            reply_to.number;
+        let ReplyTo { session, number, .. } = reply_to;
         let origin =
             Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
         match leave {
@@ -459,7 +463,7 @@ impl Leading<'_> {
             (&mut self.leader.bindings, &self.state.sessions);
         let binding = by_session.get_mut(&session).expect("it is bound");
         let oldest_awaited = call.number.saturating_sub(call.awaited.into());
-        if !budget.admits_outcome(sessions.ledger(), binding.subject)
+        if !budget.admits_outcome(sessions.sums(), binding.subject)
             && binding.unapplied >= sessions.room_in(session, oldest_awaited)
         {
             self.cx.local.counters.shed += 1;
@@ -471,11 +475,11 @@ impl Leading<'_> {
     }
 
     /// A retry writes nothing. It is answered from its session, once all before it has been applied.
-    fn repeat(&mut self, asker: Asker, call: &Call, kind: &call::Kind) {
+    fn repeat(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) {
         // A client never sends a call that it has given up, so another copy of the client gave this one up.
-        let known = self.state.sessions.recall(asker.session, asker.number, Fingerprint::of(call));
+        let known = self.state.sessions.recall(reply_to.session, reply_to.number, Fingerprint::of(call));
         if matches!(known, Recollection::OtherCall | Recollection::GivenUp) {
-            return self.dismiss_copy(asker.connection);
+            return self.dismiss_copy(reply_to.connection);
         }
         self.cx.local.counters.repeats += 1;
         let condition = match kind {
@@ -486,14 +490,20 @@ impl Leading<'_> {
             call::Kind::Admin(admin) => Condition::of_admin(admin, &self.cx.view.cluster),
             _ => Condition::None,
         };
-        let is_forbidden = attaches(kind) && self.check_rights(asker.connection, call, kind).is_err();
+        let is_forbidden = attaches(kind) && self.check_rights(reply_to.connection, call, kind).is_err();
         let target = self.target(call, kind).ok().filter(|_| attaches(kind));
         let wanted = target.map(|target| Wanted { is_forbidden, ..self.want(target, kind) });
-        self.await_outcome(asker, call, condition, wanted);
+        self.await_outcome(reply_to, call, condition, wanted);
     }
 
-    fn await_outcome(&mut self, asker: Asker, call: &Call, condition: Condition, wanted: Option<Wanted>) {
-        self.wait(Query::Outcome { asker, fingerprint: Fingerprint::of(call), condition, wanted });
+    fn await_outcome(
+        &mut self,
+        reply_to: ReplyTo,
+        call: &Call,
+        condition: Condition,
+        wanted: Option<Wanted>,
+    ) {
+        self.wait(Query::Outcome { reply_to, fingerprint: Fingerprint::of(call), condition, wanted });
     }
 
     fn want(&mut self, target: Target, kind: &call::Kind) -> Wanted {
@@ -512,7 +522,7 @@ impl Leading<'_> {
 
     fn ask_to_join(
         &mut self,
-        asker: Asker,
+        reply_to: ReplyTo,
         call: &Call,
         &Join { member, ref prefix, room, keeps_alive }: &Join,
     ) -> Result<(), Error> {
@@ -527,23 +537,23 @@ impl Leading<'_> {
         let scope = Scope { topic: TopicId(topic.id), group, prefix: Bytes::copy_from_slice(prefix) };
         // A new pool waits for the log, which may not have brought its group yet.
         if self.leader.pools.has(&scope) {
-            self.join(asker, scope, member, room, keeps_alive);
+            self.join(reply_to, scope, member, room, keeps_alive);
         } else {
-            self.cx.charge(asker.connection, 1)?;
-            self.wait(Query::Join { asker, scope, member, room, keeps_alive });
+            self.cx.charge(reply_to.connection, 1)?;
+            self.wait(Query::Join { reply_to, scope, member, room, keeps_alive });
         }
         Ok(())
     }
 
     /// The calls that change nothing.
-    fn ask(&mut self, asker: Asker, call: &Call, kind: &call::Kind) -> Result<(), Error> {
+    fn ask(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         if let call::Kind::Reattach(reattach) = kind {
             let target =
                 self.target(call, kind).map_err(|error| Error::new(Code::HoldLost, error.message))?;
             let (wanted, taken) = (self.want(target, kind), reattach.taken.unwrap_or_default());
             let query =
-                Query::Reattach { asker, wanted, token: Token(call.token), round: reattach.round, taken };
-            self.leader.holds.loans.claim(asker.session, Token(call.token), reattach.elapsed);
+                Query::Reattach { reply_to, wanted, token: Token(call.token), round: reattach.round, taken };
+            self.leader.holds.loans.claim(reply_to.session, Token(call.token), reattach.elapsed);
             // Without its lease this node may have been deposed, and its successor may have answered a newer attach.
             if !self.has_lease() {
                 self.leader.batches.hurry(self.cx.now);
@@ -551,13 +561,13 @@ impl Leading<'_> {
             self.wait(query);
             return Ok(());
         }
-        self.check_load(asker, call)?;
+        self.check_load(reply_to, call)?;
         let query = match kind {
-            call::Kind::Join(join) => return self.ask_to_join(asker, call, join),
+            call::Kind::Join(join) => return self.ask_to_join(reply_to, call, join),
             call::Kind::Follow(follow) => {
                 let Target { key, group } = self.target(call, kind)?;
                 return self.follow(
-                    asker,
+                    reply_to,
                     key,
                     (call.token != 0).then_some((group, Token(call.token))),
                     *follow,
@@ -565,26 +575,26 @@ impl Leading<'_> {
             }
             call::Kind::Extend(_) => {
                 let (wanted, token) = (self.want(self.target(call, kind)?, kind), Token(call.token));
-                self.expect_extension(asker, wanted, token);
-                Query::Extend { asker, wanted, token }
+                self.expect_extension(reply_to, wanted, token);
+                Query::Extend { reply_to, wanted, token }
             }
             call::Kind::Describe(_) => {
                 self.check_control()?;
-                self.cx.charge(asker.connection, 1)?;
-                Query::Describe(asker)
+                self.cx.charge(reply_to.connection, 1)?;
+                Query::Describe(reply_to)
             }
             call::Kind::List(list) => {
                 let topic = self.topic(call)?;
                 let group =
                     || topic.group(&call.group).map(|group| GroupId(group.id)).ok_or(Code::UnknownGroup);
                 let unread_by = list.unread.then(group).transpose()?;
-                Query::Page(PageCall { asker, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
+                Query::Page(PageCall { reply_to, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
             }
             call::Kind::Read(read) => {
                 let slot = self.state.table.pin(self.target(call, kind)?.key);
-                Query::Page(PageCall { asker, kind: PageKind::Read(slot, *read) })
+                Query::Page(PageCall { reply_to, kind: PageKind::Read(slot, *read) })
             }
-            _ => Query::Inspect(asker, self.state.table.pin(self.target(call, kind)?.key)),
+            _ => Query::Inspect(reply_to, self.state.table.pin(self.target(call, kind)?.key)),
         };
         // Only an entry that is proposed after the call came, and is committed, shows that this is
         // still the leader. It brings the log's time up to date as well.

@@ -17,11 +17,11 @@ use runnel_proto::wire::{self, Credit, Delivery, Finished, Interrupt, answer, ev
 use runnel_proto::{Code, Position, Token};
 
 use super::Leading;
-use super::asker::Asker;
 use super::holds::{Holds, Wait};
 use super::pages::Reading;
 use super::queries::Wanted;
 use super::reads::{is_near_end, total_cost};
+use super::reply_to::ReplyTo;
 use crate::context::{ReadKind, Turn};
 use crate::state::{HoldId, Subject};
 
@@ -36,7 +36,7 @@ impl Leading<'_> {
     /// Starts or restarts the hold whose token the record has, after `taken`. `elapsed` is of a loan's deadline.
     pub(super) fn grant(
         &mut self,
-        asker: Asker,
+        reply_to: ReplyTo,
         wanted: Wanted,
         record: &Record,
         taken: Position,
@@ -48,15 +48,19 @@ impl Leading<'_> {
         // Any other token's hold ended when this one's attach was applied, and any other
         // connection's when this one opened the shard.
         let id = holds.find(&self.state.table, slot, group).unwrap_or_else(|| {
-            let id = holds.insert(&mut self.state.table, slot, group, asker.connection, cursor.token);
-            let list = &mut self.leader.bindings.of(asker.connection).expect("it is bound").1.holds;
+            let id = holds.insert(&mut self.state.table, slot, group, reply_to.connection, cursor.token);
+            let list = &mut self.leader.bindings.of(reply_to.connection).expect("it is bound").1.holds;
             holds[id].place = list.len() as u32;
             list.push(id);
-            self.cx.local.clients.count_holds(asker.connection, 1);
+            self.cx.local.clients.count_holds(reply_to.connection, 1);
             id
         });
         let hold = &mut holds[id];
-        assert_eq!((hold.connection, hold.token), (asker.connection, cursor.token), "a group has one hold");
+        assert_eq!(
+            (hold.connection, hold.token),
+            (reply_to.connection, cursor.token),
+            "a group has one hold"
+        );
         (hold.round, hold.credit) = (cursor.round, window as i32);
         hold.delivered = taken.min(record.position(record.last));
         holds.set_wait(id, Wait::Nothing);
@@ -68,7 +72,7 @@ impl Leading<'_> {
 
         let mut held = record.to_held(cursor);
         held.last_attempt = held.isolated && self.is_last_attempt(key.topic, cursor);
-        self.answer(asker.connection, asker.number, answer::Kind::Held(held));
+        self.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
         self.watch_for_abandonment(id, record);
         self.wake(id, record);
     }
@@ -96,7 +100,7 @@ impl Leading<'_> {
     /// A channel has been changed by something other than a send. `loan_end` is what to tell the member
     /// of a loan that has ended with that.
     pub(super) fn changed(&mut self, Subject { slot, record }: Subject, loan_end: Option<Code>) {
-        self.stir_follows(slot, record);
+        self.notify_follows(slot, record);
         let mut next = Holds::first(&self.state.table, slot);
         while let Some(id) = next {
             next = self.leader.holds.after(id);
@@ -133,7 +137,7 @@ impl Leading<'_> {
             && subject.record.cursor(group).is_some_and(|cursor| cursor.open_at() != 0)
         {
             // A lease's follow that waited for the end of the pause may now have to wait for the abandonment instead.
-            self.stir_follows(subject.slot, subject.record);
+            self.notify_follows(subject.slot, subject.record);
         }
     }
 
@@ -141,7 +145,7 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn appended(&mut self, subject: Subject, seq: u64, message: &[u8], entry: &Bytes) {
         let Subject { slot, record } = subject;
-        self.stir_readers(slot);
+        self.notify_readers(slot);
         let mut next = Holds::first(&self.state.table, slot);
         while let Some(id) = next {
             next = self.leader.holds.after(id);
@@ -340,7 +344,7 @@ impl Leading<'_> {
                     }
                 }
             }
-            Err(_) if record.holds(first) => {
+            Err(_) if record.retains(first) => {
                 self.leader.holds.set_wait(id, Wait::Restart);
                 return true;
             }

@@ -20,9 +20,9 @@ use std::time::Duration;
 
 use runnel_model::channel::{Evidence, Key};
 use runnel_model::command::Command;
-use runnel_model::config::Instant;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_model::summary::Verdict;
+use runnel_model::time::Instant;
 use runnel_proto::Token;
 
 use super::Leading;
@@ -196,7 +196,7 @@ impl Leading<'_> {
             return self.cx.read().has_vanished(hold.connection).then_some(Evidence::Doubtful);
         }
         // Silence during this node's own pause proves nothing.
-        let is_silent = client.heard_at.max(self.cx.view.dazed_until) + length / 2 <= now;
+        let is_silent = client.heard_at.max(self.cx.view.pause_grace_until) + length / 2 <= now;
         let has_answered =
             client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
         let may_have_lost_relay = client.is_relayed && !has_answered;
@@ -241,12 +241,14 @@ impl Leading<'_> {
 
     /// Whether a client may have given up on this node, or may have made calls that were not accepted.
     fn may_be_at_fault(&self) -> bool {
-        self.cx.now < self.cx.view.dazed_until || self.is_log_overloaded() || !self.leader.put_off.is_empty()
+        self.cx.now < self.cx.view.pause_grace_until
+            || self.is_log_overloaded()
+            || !self.leader.deferred.is_empty()
     }
 
     pub(super) fn abandon_loans_of_dead_workers(&mut self) {
         let now = self.cx.now;
-        if now < self.cx.view.dazed_until {
+        if now < self.cx.view.pause_grace_until {
             // The node has been paused, so a worker that tried to reconnect in time got no answer.
             self.leader.departures.awaited.clear();
         }

@@ -2,9 +2,9 @@
 
 use runnel_model::channel::Key;
 use runnel_model::command::{Action, Change, Command, Origin};
-use runnel_model::config::Instant;
 use runnel_model::ids::{ConnectionId, TopicId};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
+use runnel_model::time::Instant;
 use runnel_proto::grants::{Action as Right, Scope};
 use runnel_proto::wire::{self, Call, call};
 use runnel_proto::{Error, limits};
@@ -71,7 +71,7 @@ impl Leading<'_> {
         action: Action,
     ) -> Result<Leave, Error> {
         // On full disks, the log itself refuses all that would store something new.
-        if !self.cx.view.config.needs_tokens || self.leader.ration.is_disk_full() {
+        if !self.cx.view.config.needs_tokens || self.leader.rate_limit.is_disk_full() {
             return Ok(Leave::ToStore);
         }
         let Some((stock, bytes)) = self.growth(call, action) else { return Ok(Leave::ToStore) };

@@ -14,9 +14,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use runnel_model::channel::Record;
-use runnel_model::config::Instant;
 use runnel_model::ids::{ConnectionId, GroupId, Map, SessionId, TopicId};
 use runnel_model::storage::{JobId, Records};
+use runnel_model::time::Instant;
 use runnel_proto::Token;
 use runnel_proto::wire::{Invite, event};
 

@@ -12,7 +12,7 @@ use runnel_model::ids::{ConnectionId, Map, SubjectId};
 use runnel_proto::grants::Action;
 
 use super::Leading;
-use super::ration::{Caller, Need, OWN_SHARE_BYTES};
+use super::rate_limit::{Caller, Need, OWN_SHARE_BYTES};
 
 /// The most latecomers in a shard. Only the older half can be replaced, which leaves each over ten seconds for its calls.
 const MAX_LATECOMERS: usize = 512;
@@ -40,7 +40,8 @@ impl Leading<'_> {
         }
         // A replaced session leaves a tombstone in the index, so each share allows only one in a heartbeat.
         let bytes = if must_replace { OWN_SHARE_BYTES } else { client.len() as u64 };
-        if !self.leader.ration.admit(Caller { connection, subject, call: None, makes_room }, need, bytes) {
+        if !self.leader.rate_limit.admit(Caller { connection, subject, call: None, makes_room }, need, bytes)
+        {
             return false;
         }
         if must_replace {

@@ -9,14 +9,15 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use runnel_model::channel::Key;
-use runnel_model::config::{Instant, TICK};
+use runnel_model::config::TICK;
 use runnel_model::ids::{ConnectionId, GroupId, Map, SessionId};
+use runnel_model::time::Instant;
 use runnel_proto::wire::{Call, Empty, answer, call};
 use runnel_proto::{Code, Error, Token};
 
-use super::asker::Asker;
 use super::departures::end_of_loan;
 use super::queries::Wanted;
+use super::reply_to::ReplyTo;
 use super::{Leader, Leading};
 use crate::state::{HoldId, State};
 
@@ -57,7 +58,7 @@ pub struct Loans {
     extensions: Map<HoldId, u64>,
     /// For each loan with calls that the leader has put off: whether the first was made in time. The later ones
     /// always say so, because a client counts a renewal that it awaits as made.
-    put_off: Map<HoldId, bool>,
+    deferred: Map<HoldId, bool>,
     /// While the leader has only just woken from a pause, when it began to spare the overdue loans.
     spared_since: Option<Instant>,
     /// The latest loans that were recalled. The news is lost if their connection is closing.
@@ -115,7 +116,7 @@ impl Loans {
         let Some((length, end)) = self.terms.remove(&id) else { return };
         self.last_commits.remove(&id);
         self.extensions.remove(&id);
-        self.put_off.remove(&id);
+        self.deferred.remove(&id);
         if let Some(end) = end {
             self.due.remove(&(end, id));
             probe_times(length, end).into_iter().any(|at| self.probes.remove(&(at, id)));
@@ -123,8 +124,8 @@ impl Loans {
     }
 
     /// Call when no call is put off any more.
-    pub fn forget_put_off(&mut self) {
-        self.put_off.clear();
+    pub fn forget_deferred(&mut self) {
+        self.deferred.clear();
     }
 
     /// Whether a call that is read now must be taken as too late. It was made when `elapsed` milliseconds had passed.
@@ -171,7 +172,7 @@ impl Loans {
         let is_waiting =
             self.last_commits.get(&id).is_some_and(|&(session, number)| !is_applied(session, number))
                 || self.extensions.contains_key(&id)
-                || self.put_off.get(&id) == Some(&true);
+                || self.deferred.get(&id) == Some(&true);
         let Some((_, end)) = self.terms.get_mut(&id) else { return false };
         let Some(passed) = end.take() else { return false };
         self.due.remove(&(passed, id));
@@ -210,7 +211,9 @@ impl Leading<'_> {
     pub(super) fn recall_overruns(&mut self) {
         self.probe_silent_workers();
         let now = self.cx.now;
-        let Some(grace) = self.leader.holds.loans.grace(now < self.cx.view.dazed_until, now) else { return };
+        let Some(grace) = self.leader.holds.loans.grace(now < self.cx.view.pause_grace_until, now) else {
+            return;
+        };
         // Full disks refuse commits, so all loans can run out together.
         while self.has_room_for_upkeep()
             && let Some(id) = self.leader.holds.loans.next_overrun(now, grace, is_applied(self.state))
@@ -240,13 +243,13 @@ impl Leading<'_> {
     }
 
     /// Keeps a loan from being recalled while a call that will renew or end it is put off.
-    pub(super) fn spare_while_put_off(&mut self, connection: ConnectionId, call: &Call) {
+    pub(super) fn spare_while_deferred(&mut self, connection: ConnectionId, call: &Call) {
         use call::Kind::{Commit, Extend, Fail, Suspend};
         if matches!(call.kind, Some(Commit(_) | Extend(_) | Fail(_) | Suspend(_)))
             && let Some(id) = self.loan_of(connection, call)
         {
             let is_in_time = !self.leader.holds.loans.is_late(id, call.elapsed, self.cx.now);
-            self.leader.holds.loans.put_off.entry(id).or_insert(is_in_time);
+            self.leader.holds.loans.deferred.entry(id).or_insert(is_in_time);
         }
     }
 
@@ -289,52 +292,57 @@ impl Leading<'_> {
 
     /// A commit renews its loan as it goes into the log, and again when it is applied.
     #[inline]
-    pub(super) fn renew_for_commit(&mut self, asker: Asker, key: Key, group: GroupId, token: Token) {
+    pub(super) fn renew_for_commit(&mut self, reply_to: ReplyTo, key: Key, group: GroupId, token: Token) {
         let Leading { leader: Leader { holds, .. }, state, cx } = self;
-        holds.loans.take_claim(asker.session, token);
+        holds.loans.take_claim(reply_to.session, token);
         if !holds.loans.is_empty()
             && let Some(id) = state.table.peek(key).and_then(|slot| holds.find(&state.table, slot, group))
             && holds[id].token == token
             && holds.loans.contains(id)
         {
             holds.loans.renew(id, None, cx.now);
-            holds.loans.last_commits.insert(id, (asker.session, asker.number));
+            holds.loans.last_commits.insert(id, (reply_to.session, reply_to.number));
         }
     }
 
     /// Keeps a loan from being recalled until an `extend` that has just been read has had its turn.
-    pub(super) fn expect_extension(&mut self, asker: Asker, wanted: Wanted, token: Token) {
+    pub(super) fn expect_extension(&mut self, reply_to: ReplyTo, wanted: Wanted, token: Token) {
         let holds = &mut self.leader.holds;
         if let Some(id) = holds.find(&self.state.table, wanted.slot, wanted.group)
-            && (holds[id].token, holds[id].connection) == (token, asker.connection)
+            && (holds[id].token, holds[id].connection) == (token, reply_to.connection)
             && holds.loans.contains(id)
         {
-            holds.loans.extensions.insert(id, asker.number);
+            holds.loans.extensions.insert(id, reply_to.number);
         }
     }
 
     pub(super) fn extend(
         &mut self,
-        asker: Asker,
+        reply_to: ReplyTo,
         Wanted { slot, group, deadline, .. }: Wanted,
         token: Token,
     ) {
-        let is_loan =
-            self.state.record(slot).held(group, token, asker.session).map(|cursor| cursor.lent_until != 0);
+        let is_loan = self
+            .state
+            .record(slot)
+            .check_fencing_token(group, token, reply_to.session)
+            .map(|cursor| cursor.lent_until != 0);
         // Without a hold, the client is about to present its token, and names the deadline again then.
         let hold = self.leader.holds.find(&self.state.table, slot, group).filter(|_| is_loan == Ok(true));
         let extensions = &mut self.leader.holds.loans.extensions;
-        if let Some(id) = hold.filter(|id| extensions.get(id) == Some(&asker.number)) {
+        if let Some(id) = hold.filter(|id| extensions.get(id) == Some(&reply_to.number)) {
             extensions.remove(&id);
         }
         let is_in_time = hold.is_none_or(|id| self.leader.holds.loans.renew(id, deadline, self.cx.now));
         match is_loan {
-            Ok(_) if is_in_time => self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {})),
-            Ok(_) => self.refuse(asker.connection, asker.number, Code::LoanOverrun),
+            Ok(_) if is_in_time => {
+                self.answer(reply_to.connection, reply_to.number, answer::Kind::Done(Empty {}))
+            }
+            Ok(_) => self.refuse(reply_to.connection, reply_to.number, Code::LoanOverrun),
             Err(code) => {
                 // A worker that has been frozen does not extend, so this call was held up on its way.
-                self.acquit(asker.session, Bound::Included(token.0), token.0);
-                self.refuse(asker.connection, asker.number, code)
+                self.acquit(reply_to.session, Bound::Included(token.0), token.0);
+                self.refuse(reply_to.connection, reply_to.number, code)
             }
         }
     }
@@ -356,12 +364,12 @@ mod tests {
     }
 
     #[test]
-    fn a_loan_is_not_recalled_while_its_call_is_put_off() {
+    fn a_loan_is_not_recalled_while_its_call_is_deferred() {
         let (mut loans, at) = (Loans::default(), Duration::from_millis);
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
-        loans.put_off.insert(HoldId(1), true);
+        loans.deferred.insert(HoldId(1), true);
         assert_eq!(loans.next_overrun(at(8_000), Duration::ZERO, |_, _| true), None);
-        loans.forget_put_off();
+        loans.forget_deferred();
         assert_eq!(loans.next_overrun(at(8_100), Duration::ZERO, |_, _| true), Some(HoldId(1)));
     }
 

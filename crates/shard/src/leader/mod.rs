@@ -10,7 +10,6 @@
 
 mod abandonment;
 mod appends;
-mod asker;
 mod batch;
 mod budget;
 mod calls;
@@ -25,9 +24,10 @@ mod loans;
 mod pages;
 mod pools;
 mod queries;
-mod ration;
+mod rate_limit;
 mod reads;
 mod recount;
+mod reply_to;
 mod restamp;
 mod rights;
 mod service;
@@ -45,16 +45,17 @@ use prost::Message;
 use runnel_proto::wire::{Answer, Call, Cluster, Route, answer, event};
 use runnel_proto::{Error, ShardId};
 
-pub use ration::{Allowance, last_allowance, shard_allowance};
+pub use rate_limit::{Allowance, last_allowance, shard_allowance};
 pub use service::Progress;
 pub use stopwatch::Lap;
 pub use watch::Watch;
 
 use runnel_cluster::clock::drift;
-use runnel_model::census::Full;
 use runnel_model::command::Command;
-use runnel_model::config::{Instant, TICK};
+use runnel_model::config::TICK;
 use runnel_model::ids::{ConnectionId, LogTime, Map, ReplicaId, TopicId};
+use runnel_model::stats::Full;
+use runnel_model::time::Instant;
 
 use crate::consensus::Consensus;
 use crate::context::{Context, Load, NodeEvent, ReadContext};
@@ -67,7 +68,7 @@ use holds::Holds;
 use invitations::Invitations;
 use pools::Pools;
 use queries::Query;
-use ration::{Ration, TopicsRation};
+use rate_limit::{RateLimit, TopicsRateLimit};
 use reads::Reads;
 use recount::Recount;
 use restamp::{Restamp, Unsplit};
@@ -88,10 +89,10 @@ pub struct Leader {
     /// Whether that time came from the log, and was far ahead of this node's bounds.
     is_log_ahead: bool,
     /// Calls that wait for the clock to be checked or for a shortage of room to pass, each with its binding's generation.
-    put_off: Vec<(ConnectionId, u64, Call)>,
-    put_off_bytes: u64,
-    ration: Ration,
-    topics_ration: TopicsRation,
+    deferred: Vec<(ConnectionId, u64, Call)>,
+    deferred_bytes: u64,
+    rate_limit: RateLimit,
+    topics_rate_limit: TopicsRateLimit,
     /// What this leader has last said in the log about whether a disk is nearly full.
     logged_disk_full: Option<bool>,
     /// A voter may be keeping every entry in memory, so the shard should log as few as it can.
@@ -157,10 +158,10 @@ impl Leader {
             fenced_until: Some(fence),
             reached: (0, now),
             is_log_ahead: false,
-            put_off: Vec::new(),
-            put_off_bytes: 0,
-            ration: Ration::default(),
-            topics_ration: TopicsRation::default(),
+            deferred: Vec::new(),
+            deferred_bytes: 0,
+            rate_limit: RateLimit::default(),
+            topics_rate_limit: TopicsRateLimit::default(),
             logged_disk_full: None,
             has_log_only_voter: false,
             subject_share: u64::MAX,
@@ -248,9 +249,10 @@ impl Leader {
     /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
     /// If the shortage `may_pass` by itself, calls wait for that briefly.
     pub fn set_allowance(&mut self, allowance: Option<Allowance>, may_pass: bool, cx: ReadContext) {
-        self.ration.update(allowance, cx.now, |connection| cx.local.clients.all.contains_key(&connection));
+        self.rate_limit
+            .update(allowance, cx.now, |connection| cx.local.clients.all.contains_key(&connection));
         if !may_pass {
-            self.ration.stop_waiting();
+            self.rate_limit.stop_waiting();
         }
     }
 
@@ -335,8 +337,8 @@ impl Leading<'_> {
 
     /// Turns the batches that are due into entries. Their appends will ask for a lease until `lease_until` or later.
     pub fn propose(&mut self, consensus: &mut Consensus, lease_until: Instant) {
-        let (now, is_rationed) = (self.cx.now, self.leader.ration.is_in_force());
-        if is_rationed && self.leader.batches.bytes() == 0 {
+        let (now, is_rate_limited) = (self.cx.now, self.leader.rate_limit.is_in_force());
+        if is_rate_limited && self.leader.batches.bytes() == 0 {
             // Nobody is charged for an entry that holds only the time, so on full disks there is at most one in a tick.
             self.leader.batches.postpone(self.leader.proposed_at + TICK);
         }
@@ -347,10 +349,10 @@ impl Leading<'_> {
             // On full disks, a follower that lacks an entry when the leader restarts may have no room for a transfer.
             let is_thrifty = !self.cx.view.is_busy
                 && self.leader.shard != ShardId::CONTROL
-                && !self.leader.ration.is_disk_full();
+                && !self.leader.rate_limit.is_disk_full();
             let mut for_index = 0;
             let index = self.leader.batches.seal(time, doubt, |data| {
-                if is_rationed {
+                if is_rate_limited {
                     for_index = self.state.unread_key_bytes_of(&data);
                 }
                 if is_thrifty { consensus.propose_thriftily(data) } else { consensus.propose(data, false) }
@@ -398,7 +400,7 @@ impl Leading<'_> {
     /// The first call only notes where to count from. So call it as the leadership begins and ends, and in between.
     pub fn count_deaths(&mut self) {
         let time = self.cx.view.clock.confirmed(self.cx.now).max(self.state.summary.time);
-        let deaths = self.state.summary.topics.iter().map(|eras| eras.census.deaths(time)).sum();
+        let deaths = self.state.summary.topics.iter().map(|eras| eras.stats.deaths(time)).sum();
         let before = self.leader.deaths.replace((deaths, self.cx.now));
         self.cx.local.counters.deaths += before.map_or(0, |(before, _)| deaths.saturating_sub(before));
     }
@@ -406,7 +408,7 @@ impl Leading<'_> {
     /// Says in the log whether a replica's disk is nearly full, if that is news. Whether a call would create a record is
     /// known only when it is applied, and every replica must then refuse the same calls.
     fn propose_disk_full(&mut self) {
-        let is_full = self.leader.ration.is_disk_full();
+        let is_full = self.leader.rate_limit.is_disk_full();
         if self.leader.logged_disk_full.replace(is_full).unwrap_or(self.state.summary.disk_full) != is_full {
             self.leader.batches.push(Command::DiskFull(is_full), self.cx.now);
         }
@@ -416,7 +418,7 @@ impl Leading<'_> {
     pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool) {
         let takes_sends = self.leader.announced && self.leader.shard != ShardId::CONTROL;
         let Some(eras) = self.state.summary.eras(topic).filter(|_| takes_sends) else { return };
-        let said = self.leader.full.entry(topic).or_insert(eras.census.full);
+        let said = self.leader.full.entry(topic).or_insert(eras.stats.full);
         let full = if is_sure { full } else { full.or(*said) };
         if std::mem::replace(said, full) != full {
             self.leader.batches.push(Command::Full(topic, full), self.cx.now);

@@ -12,8 +12,8 @@ use runnel_proto::wire::{self, Listing, Page, answer, read};
 use runnel_proto::{Code, Error, Position};
 
 use super::Leading;
-use super::asker::{Asker, FollowId};
 use super::reads::too_late;
+use super::reply_to::{FollowId, ReplyTo};
 use super::sessions::Binding;
 use crate::context::{ReadKind, Turn};
 use crate::state::{HoldId, SlotId};
@@ -25,7 +25,7 @@ const MAX_LISTED: u32 = 256;
 
 #[derive(Debug)]
 pub struct PageCall {
-    pub asker: Asker,
+    pub reply_to: ReplyTo,
     pub kind: PageKind,
 }
 
@@ -68,12 +68,19 @@ pub enum Reading {
     /// A hold, from a position.
     Backlog(HoldId, Position),
     /// A follow, from a position.
-    Follow { id: FollowId, asker: Asker, kind: ReadKind, first: Position },
+    Follow { id: FollowId, reply_to: ReplyTo, kind: ReadKind, first: Position },
     /// A `read`, with the channel's name, the first message to consider and the channel's end.
-    Messages { asker: Asker, topic: TopicId, name: Bytes, first: Position, end: Position, gone_since: bool },
+    Messages {
+        reply_to: ReplyTo,
+        topic: TopicId,
+        name: Bytes,
+        first: Position,
+        end: Position,
+        gone_since: bool,
+    },
     /// A `list`, with the records that the index did not have yet.
     Names {
-        asker: Asker,
+        reply_to: ReplyTo,
         topic: TopicId,
         unread_by: Option<GroupId>,
         list: Box<wire::List>,
@@ -84,12 +91,12 @@ pub enum Reading {
 
 impl Reading {
     /// The call that waits for it. A hold makes none.
-    pub fn asker(&self) -> Option<Asker> {
+    pub fn reply_to(&self) -> Option<ReplyTo> {
         match *self {
             Reading::Backlog(..) => None,
-            Reading::Follow { asker, .. }
-            | Reading::Messages { asker, .. }
-            | Reading::Names { asker, .. } => Some(asker),
+            Reading::Follow { reply_to, .. }
+            | Reading::Messages { reply_to, .. }
+            | Reading::Names { reply_to, .. } => Some(reply_to),
         }
     }
 }
@@ -110,7 +117,7 @@ impl Leading<'_> {
     }
 
     pub(super) fn queue_page(&mut self, page: PageCall) {
-        let Asker { connection, number, .. } = page.asker;
+        let ReplyTo { connection, number, .. } = page.reply_to;
         let waiting = &mut self.leader.bindings.of(connection).expect("it is bound").1.pages;
         if waiting.len() < MAX_WAITING {
             waiting.push_back(page);
@@ -132,17 +139,17 @@ impl Leading<'_> {
         }
         self.cx.local.clients.count_pages(connection, -1);
         match page.kind {
-            PageKind::List(topic, unread_by, list) => self.list(page.asker, topic, unread_by, list),
+            PageKind::List(topic, unread_by, list) => self.list(page.reply_to, topic, unread_by, list),
             PageKind::Read(slot, read) => {
-                if let Err(error) = self.read(page.asker, slot, read) {
-                    self.refuse(connection, page.asker.number, error);
+                if let Err(error) = self.read(page.reply_to, slot, read) {
+                    self.refuse(connection, page.reply_to.number, error);
                 }
                 self.state.table.unpin(slot);
             }
         }
     }
 
-    fn read(&mut self, asker: Asker, slot: SlotId, read: wire::Read) -> Result<(), Error> {
+    fn read(&mut self, reply_to: ReplyTo, slot: SlotId, read: wire::Read) -> Result<(), Error> {
         let record = self.state.record(slot);
         if !record.exists() {
             return Err(Code::NoSuchChannel.into());
@@ -170,8 +177,8 @@ impl Leading<'_> {
         };
         if let Some(messages) = at_hand {
             self.answer(
-                asker.connection,
-                asker.number,
+                reply_to.connection,
+                reply_to.number,
                 answer::Kind::Page(Page { messages, end: Some(end) }),
             );
             return Ok(());
@@ -180,12 +187,12 @@ impl Leading<'_> {
             may_end_early: read.may_end_early,
             ..self.plan_read(slot, &record, first.seq, limit, since)
         };
-        if self.sheds_read(asker, &job) {
+        if self.sheds_read(reply_to, &job) {
             return Err(too_late());
         }
         let reading =
-            Reading::Messages { asker, topic: job.topic, name: job.name.clone(), first, end, gone_since };
-        self.start_read(asker.connection, ReadKind::Page, reading, job);
+            Reading::Messages { reply_to, topic: job.topic, name: job.name.clone(), first, end, gone_since };
+        self.start_read(reply_to.connection, ReadKind::Page, reading, job);
         Ok(())
     }
 
@@ -226,7 +233,7 @@ impl Leading<'_> {
                 self.backlog_read(job, id, first, result).then_some(Stranded::Hold(id))
             }
             Reading::Follow { id, first, .. } => self.follow_read(id, first, result).map(Stranded::Read),
-            Reading::Messages { asker, topic, name, first, end, gone_since } => {
+            Reading::Messages { reply_to, topic, name, first, end, gone_since } => {
                 let kind = match result {
                     // The oldest held message is late enough, so one that has gone may have been too.
                     Ok(messages)
@@ -239,14 +246,14 @@ impl Leading<'_> {
                     Err(missing) => {
                         let slot = self.state.table.peek(Key { topic, name: &name });
                         if missing != Missing::Gone
-                            || slot.is_some_and(|slot| self.state.record(slot).holds(first))
+                            || slot.is_some_and(|slot| self.state.record(slot).retains(first))
                         {
-                            return Some(Stranded::Read(asker));
+                            return Some(Stranded::Read(reply_to));
                         }
                         answer::Kind::Refused(Code::NotHeld.into())
                     }
                 };
-                self.answer(asker.connection, asker.number, kind);
+                self.answer(reply_to.connection, reply_to.number, kind);
                 None
             }
             Reading::Names { .. } => unreachable!("a listing has its own kind of result"),
@@ -261,7 +268,7 @@ impl Leading<'_> {
                 self.end_hold(id, Some(Code::Damaged));
                 self.reconsider(slot, &self.state.record(slot));
             }
-            Stranded::Read(asker) => self.refuse(asker.connection, asker.number, Code::Damaged),
+            Stranded::Read(reply_to) => self.refuse(reply_to.connection, reply_to.number, Code::Damaged),
         }
     }
 
@@ -269,15 +276,15 @@ impl Leading<'_> {
     pub fn await_repair(&mut self, stranded: Stranded) {
         match stranded {
             Stranded::Hold(id) => self.rewake(id),
-            Stranded::Read(asker) => {
+            Stranded::Read(reply_to) => {
                 let why =
                     "a damaged message is waiting for a copy from another node; see `runnel cluster status`";
-                self.refuse(asker.connection, asker.number, Error::new(Code::Unavailable, why));
+                self.refuse(reply_to.connection, reply_to.number, Error::new(Code::Unavailable, why));
             }
         }
     }
 
-    fn list(&mut self, asker: Asker, topic: TopicId, unread_by: Option<GroupId>, list: wire::List) {
+    fn list(&mut self, reply_to: ReplyTo, topic: TopicId, unread_by: Option<GroupId>, list: wire::List) {
         let wire::List { prefix, after, limit, .. } = list.clone();
         let listed = unread_by.filter(|&group| self.state.summary.lists_unread(topic, group));
         let mut unsaved = Records::default();
@@ -287,10 +294,10 @@ impl Leading<'_> {
             }
         }
         let id = self.expect(
-            asker.connection,
+            reply_to.connection,
             ReadKind::Page,
             Reading::Names {
-                asker,
+                reply_to,
                 topic,
                 unread_by,
                 list: Box::new(list),
@@ -314,7 +321,7 @@ impl Leading<'_> {
     }
 
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let Some(Reading::Names { asker, topic, unread_by, list, unsaved, began }) =
+        let Some(Reading::Names { reply_to, topic, unread_by, list, unsaved, began }) =
             self.leader.reads.remove(job)
         else {
             self.recount_page(job, stored);
@@ -336,8 +343,8 @@ impl Leading<'_> {
             if may_be_stale && record.as_ref().is_ok_and(|record| !record.is_in_use()) {
                 if began.eras != self.began(topic).eras {
                     // The connection may have closed while the disk was listing.
-                    if self.cx.local.clients.all.contains_key(&asker.connection) {
-                        self.list(asker, topic, unread_by, *list);
+                    if self.cx.local.clients.all.contains_key(&reply_to.connection) {
+                        self.list(reply_to, topic, unread_by, *list);
                     }
                     return;
                 }
@@ -348,7 +355,7 @@ impl Leading<'_> {
                     && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))
             });
             let channel =
-                record.and_then(|record| self.describe_channel(asker.connection, key, &record, slot));
+                record.and_then(|record| self.describe_channel(reply_to.connection, key, &record, slot));
             bytes += channel.as_ref().map_or(0, Message::encoded_len);
             listing.channels.extend(channel);
             if count == limit || bytes >= PAGE_BYTES {
@@ -356,7 +363,7 @@ impl Leading<'_> {
                 break;
             }
         }
-        self.answer(asker.connection, asker.number, answer::Kind::Listing(listing));
+        self.answer(reply_to.connection, reply_to.number, answer::Kind::Listing(listing));
     }
 }
 
@@ -364,7 +371,7 @@ impl Leading<'_> {
 #[derive(Clone, Copy, Debug)]
 pub enum Stranded {
     Hold(HoldId),
-    Read(Asker),
+    Read(ReplyTo),
 }
 
 pub(super) fn not_held(oldest: Position, end: Position) -> Error {

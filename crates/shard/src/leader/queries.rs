@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use runnel_cluster::control;
 use runnel_model::channel::{Key, Record};
-use runnel_model::config::SLOW_BEAT;
+use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::fingerprint::Fingerprint;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, SubjectId};
 use runnel_model::summary::Summary;
@@ -15,14 +15,14 @@ use runnel_proto::wire::{
 };
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
-use super::asker::{Asker, FollowId};
 use super::pages::PageCall;
 use super::pools::Scope;
+use super::reply_to::{FollowId, ReplyTo};
 use super::{Leader, Leading};
 use crate::state::{Outcome, Recollection, SlotId, Usage};
 
 /// A change of the description is not answered until every node that is there has heard of it, or this long has passed.
-const SPREAD_PATIENCE: Duration = Duration::from_secs(1);
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A hold that is asked for.
 #[derive(Clone, Copy, Debug)]
@@ -83,39 +83,39 @@ pub enum Query {
         proposed_for: Option<SubjectId>,
     },
     Outcome {
-        asker: Asker,
+        reply_to: ReplyTo,
         fingerprint: Fingerprint,
         condition: Condition,
         wanted: Option<Wanted>,
     },
     Reattach {
-        asker: Asker,
+        reply_to: ReplyTo,
         wanted: Wanted,
         token: Token,
         round: u64,
         taken: Position,
     },
     Extend {
-        asker: Asker,
+        reply_to: ReplyTo,
         wanted: Wanted,
         token: Token,
     },
     Join {
-        asker: Asker,
+        reply_to: ReplyTo,
         scope: Scope,
         member: u64,
         room: u32,
         keeps_alive: bool,
     },
     Follow {
-        asker: Asker,
+        reply_to: ReplyTo,
         slot: SlotId,
         id: FollowId,
     },
-    Inspect(Asker, SlotId),
-    Describe(Asker),
+    Inspect(ReplyTo, SlotId),
+    Describe(ReplyTo),
     /// It is true only if this node was still the leader when the call came.
-    Refusal(Asker, Error),
+    Refusal(ReplyTo, Error),
     Page(PageCall),
 }
 
@@ -142,7 +142,7 @@ impl Query {
     pub(super) fn connection(&self) -> ConnectionId {
         match *self {
             Query::Open { connection, .. } => connection,
-            _ => self.asker().expect("all others have one").connection,
+            _ => self.reply_to().expect("all others have one").connection,
         }
     }
 
@@ -150,16 +150,18 @@ impl Query {
         matches!(self, Query::Outcome { wanted: Some(_), .. })
     }
 
-    fn asker(&self) -> Option<Asker> {
+    fn reply_to(&self) -> Option<ReplyTo> {
         match *self {
             Query::Open { .. } => None,
-            Query::Outcome { asker, .. }
-            | Query::Reattach { asker, .. }
-            | Query::Extend { asker, .. }
-            | Query::Join { asker, .. }
-            | Query::Follow { asker, .. }
-            | Query::Page(PageCall { asker, .. }) => Some(asker),
-            Query::Inspect(asker, _) | Query::Describe(asker) | Query::Refusal(asker, _) => Some(asker),
+            Query::Outcome { reply_to, .. }
+            | Query::Reattach { reply_to, .. }
+            | Query::Extend { reply_to, .. }
+            | Query::Join { reply_to, .. }
+            | Query::Follow { reply_to, .. }
+            | Query::Page(PageCall { reply_to, .. }) => Some(reply_to),
+            Query::Inspect(reply_to, _) | Query::Describe(reply_to) | Query::Refusal(reply_to, _) => {
+                Some(reply_to)
+            }
         }
     }
 }
@@ -200,19 +202,21 @@ impl Leading<'_> {
         let (slot, since) = (query.slot(), held_since.unwrap_or(self.cx.now));
         let (connection, is_attach) = (query.connection(), query.is_attach());
         let wanted_hold = query.wanted_hold();
-        let superseded = |asker: Asker| {
+        let superseded = |reply_to: ReplyTo| {
             self.leader
                 .bindings
                 .by_session
-                .get(&asker.session)
-                .is_none_or(|binding| binding.generation != asker.generation)
+                .get(&reply_to.session)
+                .is_none_or(|binding| binding.generation != reply_to.generation)
         };
         let elapsed = match query {
-            Query::Reattach { asker, token, .. } => self.leader.holds.loans.take_claim(asker.session, token),
+            Query::Reattach { reply_to, token, .. } => {
+                self.leader.holds.loans.take_claim(reply_to.session, token)
+            }
             _ => 0,
         };
         match query {
-            _ if query.asker().is_some_and(superseded) => {}
+            _ if query.reply_to().is_some_and(superseded) => {}
             Query::Open { connection, open, returning, proposed_for } => {
                 if let Some(session) = returning {
                     self.leader.bindings.end_opening(session, self.cx.now);
@@ -223,42 +227,48 @@ impl Leading<'_> {
                 self.bind(connection, open)
             }
             // A shard may be down for long, and calls that nobody awaits must not pile up meanwhile.
-            Query::Outcome { asker, fingerprint, condition: Condition::TopicsConfirmed { .. }, .. }
-                if matches!(
-                    self.state.sessions.recall(asker.session, asker.number, fingerprint),
-                    Recollection::GivenUp
-                ) => {}
+            Query::Outcome {
+                reply_to, fingerprint, condition: Condition::TopicsConfirmed { .. }, ..
+            } if matches!(
+                self.state.sessions.recall(reply_to.session, reply_to.number, fingerprint),
+                Recollection::GivenUp
+            ) => {}
             Query::Outcome { condition, .. } if !self.is_met(condition, since) => {
                 self.cx.local.counters.fenced_answers +=
                     u64::from(held_since.is_none() && matches!(condition, Condition::Fence));
                 return self.leader.held_back.push((since, query));
             }
-            Query::Outcome { asker, fingerprint, wanted, .. } => {
-                self.tell_outcome(asker, fingerprint, wanted)
+            Query::Outcome { reply_to, fingerprint, wanted, .. } => {
+                self.tell_outcome(reply_to, fingerprint, wanted)
             }
-            Query::Reattach { asker, wanted, token, round, taken } => {
+            Query::Reattach { reply_to, wanted, token, round, taken } => {
                 let mut record = self.state.record(wanted.slot);
-                match record.held(wanted.group, token, asker.session).map(|cursor| cursor.round) {
+                match record
+                    .check_fencing_token(wanted.group, token, reply_to.session)
+                    .map(|cursor| cursor.round)
+                {
                     Ok(_)
                         if self.leader.holds.find(&self.state.table, wanted.slot, wanted.group).is_none()
                             && let Err(error) = self.check_room_to_return(connection) =>
                     {
-                        self.refuse(connection, asker.number, error)
+                        self.refuse(connection, reply_to.number, error)
                     }
                     Ok(present) => self.grant(
-                        asker,
+                        reply_to,
                         wanted,
                         &record,
                         if present == round { taken } else { Position::START },
                         elapsed,
                     ),
-                    Err(Code::Displaced) => self.refuse(asker.connection, asker.number, Code::Displaced),
-                    Err(_) => self.refuse(asker.connection, asker.number, Code::HoldLost),
+                    Err(Code::Displaced) => {
+                        self.refuse(reply_to.connection, reply_to.number, Code::Displaced)
+                    }
+                    Err(_) => self.refuse(reply_to.connection, reply_to.number, Code::HoldLost),
                 }
             }
-            Query::Extend { asker, wanted, token } => self.extend(asker, wanted, token),
-            Query::Join { asker, scope, member, room, keeps_alive } => {
-                self.join(asker, scope, member, room, keeps_alive)
+            Query::Extend { reply_to, wanted, token } => self.extend(reply_to, wanted, token),
+            Query::Join { reply_to, scope, member, room, keeps_alive } => {
+                self.join(reply_to, scope, member, room, keeps_alive)
             }
             Query::Follow { id, .. } => {
                 // It may go behind the log again, and must not count twice.
@@ -269,12 +279,12 @@ impl Leading<'_> {
             Query::Inspect(_, slot) if self.awaits_holder(slot) => {
                 return self.leader.held_back.push((since, query));
             }
-            Query::Inspect(asker, slot) => self.inspect(asker, slot),
-            Query::Describe(asker) => {
+            Query::Inspect(reply_to, slot) => self.inspect(reply_to, slot),
+            Query::Describe(reply_to) => {
                 let cluster = self.confirmed_description();
-                self.answer(asker.connection, asker.number, answer::Kind::Cluster(cluster));
+                self.answer(reply_to.connection, reply_to.number, answer::Kind::Cluster(cluster));
             }
-            Query::Refusal(asker, error) => self.refuse(asker.connection, asker.number, error),
+            Query::Refusal(reply_to, error) => self.refuse(reply_to.connection, reply_to.number, error),
             Query::Page(page) => {
                 self.waited(connection, is_attach);
                 return self.queue_page(page);
@@ -293,21 +303,22 @@ impl Leading<'_> {
             Condition::None => true,
             Condition::Fence => self.leader.fenced_until.is_none(),
             Condition::TopicsConfirmed { version, history_of } => {
-                history_of.is_none_or(|topic| self.cx.view.splits.is_done(topic, version.unwrap_or(0)))
+                history_of
+                    .is_none_or(|topic| self.cx.view.restamp_progress.is_done(topic, version.unwrap_or(0)))
                     && version <= Some(self.state.summary.topics_version)
                     && self.is_met(Condition::Spread, since)
             }
             Condition::Spread => {
                 let mut present =
-                    self.cx.view.peers.all.values().filter(|peer| peer.heard_within(now, 3 * SLOW_BEAT));
-                now >= since + SPREAD_PATIENCE
+                    self.cx.view.peers.all.values().filter(|peer| peer.heard_within(now, 3 * SLOW_HEARTBEAT));
+                now >= since + SPREAD_TIMEOUT
                     || present.all(|peer| peer.cluster_version >= self.newest_cluster().version)
             }
         }
     }
 
-    fn tell_outcome(&mut self, asker: Asker, fingerprint: Fingerprint, wanted: Option<Wanted>) {
-        let Asker { connection, session, number, .. } = asker;
+    fn tell_outcome(&mut self, reply_to: ReplyTo, fingerprint: Fingerprint, wanted: Option<Wanted>) {
+        let ReplyTo { connection, session, number, .. } = reply_to;
         let outcome = match self.state.sessions.recall(session, number, fingerprint) {
             Recollection::Applied(outcome) => outcome,
             Recollection::OtherCall => return self.dismiss_copy(connection),
@@ -320,7 +331,7 @@ impl Leading<'_> {
             }
         };
         match outcome {
-            Outcome::Attached(token) => self.tell_hold(asker, token, wanted),
+            Outcome::Attached(token) => self.tell_hold(reply_to, token, wanted),
             Outcome::Refused(Code::BadRequest) if self.leader.shard != ShardId::CONTROL => {
                 // An outcome keeps only its code, and a channel's record gives this one for nothing else.
                 let why = "a message has been skipped or deleted, so say which one failed: pass the `round` in which \
@@ -336,8 +347,8 @@ impl Leading<'_> {
 
     /// Answers an attach or a lease that took effect. Its outcome has only the fencing token, so the position comes from
     /// the record. Without one that the client may see, the call ends as unknown.
-    fn tell_hold(&mut self, asker: Asker, token: Token, wanted: Option<Wanted>) {
-        let Asker { connection, session, number, .. } = asker;
+    fn tell_hold(&mut self, reply_to: ReplyTo, token: Token, wanted: Option<Wanted>) {
+        let ReplyTo { connection, session, number, .. } = reply_to;
         let found = wanted.and_then(|wanted| {
             let record = self.state.record(wanted.slot);
             let cursor = record.cursor(wanted.group)?;
@@ -358,8 +369,8 @@ impl Leading<'_> {
             // If it is over already, its first use is told so.
             return self.answer(connection, number, answer::Kind::Held(held));
         }
-        let why_lost = match record.held(wanted.group, token, session) {
-            Ok(_) => return self.grant(asker, wanted, &record, Position::START, 0),
+        let why_lost = match record.check_fencing_token(wanted.group, token, session) {
+            Ok(_) => return self.grant(reply_to, wanted, &record, Position::START, 0),
             // An operator has paused or deleted the channel, which is no failure of a loan.
             Err(Code::HoldLost) if wanted.deadline.is_some() => Code::LoanEnded,
             // And it has been lent again since.
@@ -380,11 +391,11 @@ impl Leading<'_> {
         self.state.record(slot).cursors.iter().any(|it| it.is_held_by_session() && is_awaited(it.session))
     }
 
-    fn inspect(&mut self, asker: Asker, slot: SlotId) {
+    fn inspect(&mut self, reply_to: ReplyTo, slot: SlotId) {
         let (key, record) = (self.state.table.get(slot).0, self.state.record(slot));
-        match self.describe_channel(asker.connection, key, &record, Some(slot)) {
-            Some(info) => self.answer(asker.connection, asker.number, answer::Kind::Channel(info)),
-            None => self.refuse(asker.connection, asker.number, Code::UnknownTopic),
+        match self.describe_channel(reply_to.connection, key, &record, Some(slot)) {
+            Some(info) => self.answer(reply_to.connection, reply_to.number, answer::Kind::Channel(info)),
+            None => self.refuse(reply_to.connection, reply_to.number, Code::UnknownTopic),
         }
     }
 

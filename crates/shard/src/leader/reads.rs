@@ -5,16 +5,17 @@
 use std::time::Duration;
 
 use runnel_model::channel::Record;
-use runnel_model::config::{BEAT, Instant, STALL, TICK};
+use runnel_model::config::{HEARTBEAT, STALL, TICK};
 use runnel_model::ids::{ConnectionId, Map};
 use runnel_model::storage::{self, Job, JobId};
+use runnel_model::time::Instant;
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Code, Error, wire};
 
 use super::Leading;
-use super::asker::Asker;
 use super::holds::Wait;
 use super::pages::Reading;
+use super::reply_to::ReplyTo;
 use crate::context::{Jobs, ReadKind};
 use crate::timer::Due;
 
@@ -74,7 +75,11 @@ impl Reads {
     }
 
     pub(super) fn review_due(&self) -> Due {
-        if self.underway.is_empty() { Due::Never } else { Due::AnyTickFrom(self.reviewed_at + BEAT - TICK) }
+        if self.underway.is_empty() {
+            Due::Never
+        } else {
+            Due::AnyTickFrom(self.reviewed_at + HEARTBEAT - TICK)
+        }
     }
 
     /// The longest that any of them has now waited for the disk.
@@ -101,8 +106,8 @@ impl Leading<'_> {
     }
 
     /// Whether a caller's read that needs the disk must be refused instead. That is counted.
-    pub(super) fn sheds_read(&mut self, asker: Asker, read: &storage::Read) -> bool {
-        let is_late = self.cx.local.read_pace.is_too_late(asker.deadline, is_small(read), self.cx.now);
+    pub(super) fn sheds_read(&mut self, reply_to: ReplyTo, read: &storage::Read) -> bool {
+        let is_late = self.cx.local.read_pace.is_too_late(reply_to.deadline, is_small(read), self.cx.now);
         self.cx.local.counters.late_reads += u64::from(is_late);
         is_late
     }
@@ -145,9 +150,9 @@ impl Leading<'_> {
     pub fn read_paused(&mut self, job: JobId, rest: &Job) -> bool {
         let now = self.cx.now;
         let Some(underway) = self.leader.reads.underway.get_mut(&job) else { return false };
-        let asker = match (&underway.reading, rest) {
-            (Reading::Follow { asker, kind, .. }, _) if kind.is_page() => asker,
-            (Reading::Messages { asker, .. }, _) => asker,
+        let reply_to = match (&underway.reading, rest) {
+            (Reading::Follow { reply_to, kind, .. }, _) if kind.is_page() => reply_to,
+            (Reading::Messages { reply_to, .. }, _) => reply_to,
             (_, rest) => {
                 underway.waiting_since = now;
                 return matches!(rest, Job::Read(..));
@@ -158,10 +163,10 @@ impl Leading<'_> {
         underway.waiting_since = now;
         self.cx.local.read_pace.note_page(took, now);
         if read.may_end_early {
-            return took >= EARLY_END || asker.deadline.is_within(EARLY_END, now);
+            return took >= EARLY_END || reply_to.deadline.is_within(EARLY_END, now);
         }
         let (done, left) = (read.so_far.len() as u32, read.last + 1 - read.first.seq);
-        if asker.deadline.is_within(took / done * left.min((read.limit - done).into()) as u32, now) {
+        if reply_to.deadline.is_within(took / done * left.min((read.limit - done).into()) as u32, now) {
             self.cx.local.read_pace.note_delay(now);
         }
         false
@@ -179,8 +184,8 @@ impl Leading<'_> {
                 unreachable!("a hold has no deadline, and never waits again for the same job")
             }
             Reading::Follow { id, .. } => self.refuse_follow(id, too_late()),
-            Reading::Messages { asker, .. } | Reading::Names { asker, .. } => {
-                self.refuse(asker.connection, asker.number, too_late())
+            Reading::Messages { reply_to, .. } | Reading::Names { reply_to, .. } => {
+                self.refuse(reply_to.connection, reply_to.number, too_late())
             }
         }
     }
@@ -191,9 +196,9 @@ impl Leading<'_> {
                 self.leader.holds.get(*id).is_some_and(|hold| hold.wait() == Wait::Disk(job.0 as u32))
             }
             Reading::Follow { id, .. } => self.leader.follows.contains(*id),
-            Reading::Messages { asker, .. } | Reading::Names { asker, .. } => {
-                let binding = self.leader.bindings.by_session.get(&asker.session);
-                binding.is_some_and(|binding| binding.generation == asker.generation)
+            Reading::Messages { reply_to, .. } | Reading::Names { reply_to, .. } => {
+                let binding = self.leader.bindings.by_session.get(&reply_to.session);
+                binding.is_some_and(|binding| binding.generation == reply_to.generation)
             }
         }
     }
@@ -204,9 +209,9 @@ impl Leading<'_> {
 
         self.leader.reads.reviewed_at = now;
         for (&job, read) in &self.leader.reads.underway {
-            let is_too_late = read.reading.asker().is_some_and(|asker| match read.begun_at {
-                Some(_) => asker.deadline.is_within(Duration::ZERO, now),
-                None => self.cx.local.read_pace.is_too_late(asker.deadline, read.is_small, now),
+            let is_too_late = read.reading.reply_to().is_some_and(|reply_to| match read.begun_at {
+                Some(_) => reply_to.deadline.is_within(Duration::ZERO, now),
+                None => self.cx.local.read_pace.is_too_late(reply_to.deadline, read.is_small, now),
             });
             if is_too_late || !self.is_awaited(job, &read.reading) {
                 self.cx.local.jobs.cancel(job);

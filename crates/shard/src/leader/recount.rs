@@ -1,6 +1,6 @@
 //! Writing a topic's records again after its `idle`, `history` or groups have changed.
 //!
-//! New settings take effect without that. But the census, and the index's list of what each group has to
+//! New settings take effect without that. But the stats, and the index's list of what each group has to
 //! read, follow only records that are written. So the leader goes through the topic once, at its leisure.
 //! That can make the index many times larger, so it waits while the disks are nearly full. Until it ends, a new
 //! group's listings and pools go through all of the topic's records.
@@ -42,7 +42,7 @@ impl Leading<'_> {
     pub(super) fn tick_recount(&mut self) {
         // Only a recount ends the excess, so without one the next change must be let through to begin it.
         let topics = self.state.summary.topics.iter();
-        let excess = topics.filter(|eras| eras.count() > MAX_ERAS && eras.census.recount != 0);
+        let excess = topics.filter(|eras| eras.count() > MAX_ERAS && eras.stats.recount != 0);
         self.leader.topics_with_excess_eras = excess.map(|eras| eras.topic().id).collect();
         let Some(topic) = self.choose_recount() else { return self.leader.recount = None };
         let most_per_record =
@@ -54,7 +54,7 @@ impl Leading<'_> {
         if let Some(Recount { sweep, unsaved, .. }) = &mut self.leader.recount
             && !sweep.is_over()
             && self.cx.view.load == Load::Normal
-            && !self.leader.ration.is_in_force()
+            && !self.leader.rate_limit.is_in_force()
         {
             if unsaved.is_empty() {
                 sweep.ask(count, self.leader.shard, self.state, &mut self.cx);
@@ -72,14 +72,14 @@ impl Leading<'_> {
         if let Some(Recount { topic, version, sweep, .. }) = &self.leader.recount
             && let Some(eras) = summary.eras(*topic)
             // To begin again with every change would never let the eras be forgotten.
-            && (eras.census.recount == *version || !sweep.is_over() && self.has_many_eras(*topic))
+            && (eras.stats.recount == *version || !sweep.is_over() && self.has_many_eras(*topic))
         {
             return Some(*topic);
         }
         let last = self.leader.recount.as_ref().map_or(0, |recount| recount.topic.0);
-        let due = summary.topics.iter().filter(|eras| eras.census.recount != 0);
+        let due = summary.topics.iter().filter(|eras| eras.stats.recount != 0);
         let eras = due.min_by_key(|eras| eras.topic().id <= last)?;
-        let (topic, version, era) = (TopicId(eras.topic().id), eras.census.recount, eras.number());
+        let (topic, version, era) = (TopicId(eras.topic().id), eras.stats.recount, eras.number());
         let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, self.state);
         let uncounted = records.iter().filter(|&(key, bytes)| self.is_uncounted(key, bytes));
         let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();

@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{Instant, STALL};
+use runnel_model::config::STALL;
+use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 use runnel_proto::wire::replica_status::Service;
 
@@ -23,7 +24,7 @@ const PROBE_AFTER: Duration = Duration::from_secs(4);
 /// A refusal for overload is reported for this long, since an overloaded leader refuses in bursts.
 const SHEDDING_LINGERS: Duration = Duration::from_secs(1);
 /// A committed entry may wait this long for the index before that counts against the disk.
-const APPLY_PATIENCE: Duration = Duration::from_secs(1);
+const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How a replica's log is moving, sampled at each tick so that a message pays nothing for it.
 ///
@@ -60,7 +61,7 @@ impl Progress {
     /// also waited long, and is for a moment committed but not applied.
     pub fn cannot_apply(&self, applied: u64, committed: u64, now: Instant) -> bool {
         !is_within(self.applied_at, STALL, now)
-            && self.behind_commit_since.is_some_and(|since| now >= since + APPLY_PATIENCE)
+            && self.behind_commit_since.is_some_and(|since| now >= since + APPLY_TIMEOUT)
             && self.stall(None, applied, committed, now) == Some(Service::NotApplying)
     }
 
@@ -136,7 +137,7 @@ impl Leader {
             Service::NoLease
         } else if cx.local.jobs.is_stalled(now) && self.reads.longest_wait(&cx.local.jobs, now) >= STALL {
             Service::NotReading
-        } else if self.ration.is_disk_full() || state.summary.disk_full {
+        } else if self.rate_limit.is_disk_full() || state.summary.disk_full {
             // A leader also stops refusing when the full node dies, so the shortage is over only once the log says so.
             Service::NoRoom
         } else if is_shedding && self.shard != ShardId::CONTROL {
@@ -153,7 +154,7 @@ impl Leading<'_> {
     /// Proposes an empty entry and asks for the lease, unless there is recent evidence of each or some is on its way.
     pub fn probe(&mut self, progress: &Progress) {
         let now = self.cx.now;
-        if !self.leader.announced || self.leader.ration.is_disk_full() {
+        if !self.leader.announced || self.leader.rate_limit.is_disk_full() {
             return;
         }
         if !progress.has_applied_within(PROBE_AFTER, self.state, now) && self.state.pending_entries() == 0 {
@@ -191,7 +192,7 @@ mod tests {
         };
         assert!(!cannot_apply_after(2 * STALL, 0));
         assert!(!cannot_apply_after(2 * TICK, 1));
-        assert!(cannot_apply_after(APPLY_PATIENCE, 1));
+        assert!(cannot_apply_after(APPLY_TIMEOUT, 1));
     }
 
     type Event = fn(&mut Leader);

@@ -10,8 +10,8 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use runnel_model::command::Command;
-use runnel_model::config::Instant;
 use runnel_model::ids::{ConnectionId, Map, SessionId, SubjectId};
+use runnel_model::time::Instant;
 use runnel_proto::Code;
 use runnel_proto::wire::{Open, Opened, Placed, Route, event};
 
@@ -196,7 +196,7 @@ impl Leading<'_> {
             if self.is_log_overloaded() {
                 return self.close(connection);
             }
-            if !self.leader.bindings.budget.admits_session(self.state.sessions.ledger(), subject) {
+            if !self.leader.bindings.budget.admits_session(self.state.sessions.sums(), subject) {
                 return self.refuse_session(connection);
             }
             if !self.find_room_for_session(connection, client, subject, open.makes_room) {
@@ -321,9 +321,9 @@ impl Leading<'_> {
         let (bindings, sessions, now) =
             (&mut self.leader.bindings, &self.state.summary.sessions, self.cx.now);
         bindings.budget.resize(self.cx.view.config.session_bytes, &self.cx.view.cluster);
-        let (ledger, age) = (self.state.sessions.ledger(), self.cx.view.config.session_age);
+        let (sums, age) = (self.state.sessions.sums(), self.cx.view.config.session_age);
         let patience = |is_hurried| if is_hurried { age / HASTE } else { age };
-        if now < bindings.swept_at + patience(bindings.budget.may_be_short(ledger)) / 8 {
+        if now < bindings.swept_at + patience(bindings.budget.may_be_short(sums)) / 8 {
             return;
         }
         (bindings.swept_at, bindings.has_warned) = (now, false);
@@ -336,7 +336,7 @@ impl Leading<'_> {
                 continue;
             }
             let is_in_the_way = (self.state.sessions.usage(session))
-                .is_some_and(|(subject, usage)| bindings.budget.is_in_the_way(ledger, subject, usage));
+                .is_some_and(|(subject, usage)| bindings.budget.is_in_the_way(sums, subject, usage));
             if now >= binding.seen_at + patience(is_in_the_way) {
                 binding.forgetting = true;
                 self.leader.batches.push(Command::Forget(session), now);

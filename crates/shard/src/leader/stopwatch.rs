@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use runnel_model::config::Instant;
 use runnel_model::counters::Counters;
+use runnel_model::time::Instant;
 
 use crate::context::Context;
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use runnel_model::config::{Instant, SLOW_BEAT, TICK};
+use runnel_model::config::{SLOW_HEARTBEAT, TICK};
+use runnel_model::time::Instant;
 
 use super::{Leader, Leading};
 use crate::context::ReadContext;
@@ -23,11 +24,11 @@ struct Timer {
 const TIMERS: &[Timer] = &[
     Timer { due: |_, _, _| Due::AnyTick, fire: |it| it.propose_topics() },
     Timer {
-        due: |leader, _, _| Due::review(leader.ration.is_disk_full()),
+        due: |leader, _, _| Due::review(leader.rate_limit.is_disk_full()),
         fire: |it| it.propose_disk_full(),
     },
     Timer { due: |leader, _, cx| Due::lazy_if(leader.wants_lease(cx.now)), fire: |it| it.ask_for_lease() },
-    Timer { due: |leader, _, _| Due::urgent_if(!leader.put_off.is_empty()), fire: |it| it.take_put_off() },
+    Timer { due: |leader, _, _| Due::urgent_if(!leader.deferred.is_empty()), fire: |it| it.take_deferred() },
     Timer {
         due: |leader, _, _| Due::urgent_if(!leader.held_back.is_empty()),
         fire: |it| it.retry_held_back(),
@@ -85,12 +86,13 @@ impl Leading<'_> {
 }
 
 impl Leader {
-    /// Whether some timer would be late if there were no tick until the heartbeat at `beat_at`.
-    pub fn needs_tick_before(&self, beat_at: Instant, state: &State, cx: ReadContext) -> bool {
+    /// Whether some timer would be late if there were no tick until the heartbeat at `heartbeat_at`.
+    pub fn needs_tick_before(&self, heartbeat_at: Instant, state: &State, cx: ReadContext) -> bool {
         let (reached, at) = self.reached;
-        let log_time = cx.view.clock.latest(beat_at).max(reached + (beat_at - at).as_millis() as u64);
-        let beat = Clocks { instant: beat_at, log_time };
-        TIMERS.iter().any(|timer| (timer.due)(self, state, cx).needs_tick_before(beat))
+        let log_time =
+            cx.view.clock.latest(heartbeat_at).max(reached + (heartbeat_at - at).as_millis() as u64);
+        let heartbeat = Clocks { instant: heartbeat_at, log_time };
+        TIMERS.iter().any(|timer| (timer.due)(self, state, cx).needs_tick_before(heartbeat))
     }
 
     /// Whether the lease should be renewed by a probe, and not only by the next entry or heartbeat.
@@ -110,7 +112,7 @@ impl Leader {
     }
 
     fn death_count_due(&self) -> Due {
-        self.deaths.map_or(Due::AnyTick, |(_, at)| Due::AnyTickFrom(at + SLOW_BEAT))
+        self.deaths.map_or(Due::AnyTick, |(_, at)| Due::AnyTickFrom(at + SLOW_HEARTBEAT))
     }
 
     /// When to log an entry that holds only the time.
@@ -118,7 +120,7 @@ impl Leader {
         if state.summary.lives == 0 {
             return Due::Never;
         }
-        let quiet = if self.ration.is_disk_full() && !self.has_log_only_voter {
+        let quiet = if self.rate_limit.is_disk_full() && !self.has_log_only_voter {
             Duration::ZERO
         } else {
             self.proposed_at.saturating_sub(self.active_at)

@@ -3,8 +3,8 @@
 //! A shard that is cut off from the control group goes on under the topics that it has, and can't know that they are
 //! old. So the change must wait for the shard, in three steps:
 //!
-//! 1. The control group commits a description with a new `topics_version`, and beats spread it.
-//! 2. Each shard's leader copies the topics into its own log. Once they are applied and its fence has passed, its beats
+//! 1. The control group commits a description with a new `topics_version`, and heartbeats spread it.
+//! 2. Each shard's leader copies the topics into its own log. Once they are applied and its fence has passed, its heartbeats
 //!    tell the control group. Every later leader of that shard finds them in the log.
 //! 3. When all shards have said so, the control group copies the topics into its own log too. They are now **confirmed**.
 //!
@@ -16,7 +16,7 @@
 
 use prost::Message;
 use runnel_model::command::Command;
-use runnel_model::config::SLOW_BEAT;
+use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::ids::TopicId;
 use runnel_proto::wire::{Admin, Call, Cluster, Topic, admin};
 use runnel_proto::{Code, Error, ShardId};
@@ -101,12 +101,12 @@ impl Leading<'_> {
         }
     }
 
-    /// Call when topics have been applied, so that the change does not wait for the next slow beat.
+    /// Call when topics have been applied, so that the change does not wait for the next slow heartbeat.
     pub(super) fn report_topics(&mut self) {
         self.cx.out.emit(NodeEvent::TopicsApplied);
         for seat in self.cx.view.cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.all_node_ids())
         {
-            self.cx.out.emit(NodeEvent::BeatWanted(seat));
+            self.cx.out.emit(NodeEvent::HeartbeatWanted(seat));
         }
     }
 
@@ -152,7 +152,7 @@ impl Leading<'_> {
         let is_new =
             |name: &String| topic.group(name.as_bytes()).is_none() || change.remove_groups.contains(name);
         let leaves_era = change.idle > Some(topic.idle) || change.add_groups.iter().any(is_new);
-        let heard = peers.all.values().filter(|peer| peer.heard_within(self.cx.now, 3 * SLOW_BEAT));
+        let heard = peers.all.values().filter(|peer| peer.heard_within(self.cx.now, 3 * SLOW_HEARTBEAT));
         let mut excess = heard.flat_map(|peer| &peer.topics_with_excess_eras).chain(own);
         if leaves_era && excess.any(|&id| id == topic.id) {
             let why = "the topic's channels are still being brought up to date with many earlier changes; \
@@ -163,10 +163,10 @@ impl Leading<'_> {
     }
 
     /// Refuses a change of topics if some shard has too little room to log them all again. While any is short of room,
-    /// it gives their size and that shard's allowance, for [`TopicsRation`](super::ration::TopicsRation).
+    /// it gives their size and that shard's allowance, for [`TopicsRateLimit`](super::rate_limit::TopicsRateLimit).
     pub(super) fn check_room_for_topics(&mut self, call: &Admin) -> Result<Option<(u64, u32)>, Error> {
         let NodeView { peers, health, cluster, .. } = self.cx.view;
-        let heard = peers.all.values().filter(|peer| peer.heard_within(self.cx.now, 3 * SLOW_BEAT));
+        let heard = peers.all.values().filter(|peer| peer.heard_within(self.cx.now, 3 * SLOW_HEARTBEAT));
         let short = heard.map(|peer| &peer.health).chain([health]).filter(|it| it.is_full_and_needed);
         let Some(last) = short.map(|it| it.last_allowance).min() else { return Ok(None) };
         let (added, is_deletion) = match &call.kind {
@@ -178,7 +178,7 @@ impl Leading<'_> {
             _ => return Ok(None),
         };
         let bytes = (topics_of(cluster).encoded_len() + added) as u64;
-        match self.leader.topics_ration.allows(bytes, is_deletion, last, self.cx.now) {
+        match self.leader.topics_rate_limit.allows(bytes, is_deletion, last, self.cx.now) {
             true => Ok(Some((bytes, last))),
             false => Err(self.refuse_without_headroom()),
         }

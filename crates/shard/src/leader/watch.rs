@@ -83,7 +83,7 @@ impl Observer for Watch<'_> {
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
         if let Some(leader) = self.leader.as_deref_mut() {
             let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
-            leading.stir_all_follows();
+            leading.notify_all_follows();
             leading.note_unsplit_topics();
             leading.report_topics();
         }
@@ -126,7 +126,7 @@ impl Leading<'_> {
         if outcome.is_effective() {
             if is_birth {
                 self.cx.local.counters.births += 1;
-                self.stir_follows_at_birth(subject.slot);
+                self.notify_follows_at_birth(subject.slot);
                 self.watch_new_life_for_abandonment(subject);
             }
             self.invite_for(action, subject, displaced);

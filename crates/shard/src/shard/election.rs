@@ -1,6 +1,6 @@
 //! When a follower gives up on its leader.
 //!
-//! A broken connection, or a beat in which the leader no longer claims the shard, is acted on at
+//! A broken connection, or a heartbeat in which the leader no longer claims the shard, is acted on at
 //! once. Silence is given longer, since a busy machine is silent too. How much longer depends on how late
 //! the leader's heartbeats, and this node's own timers, have recently been. Either way a campaign begins
 //! with pre-votes, which the other follower grants only once it has given up as well.
@@ -10,9 +10,10 @@ use std::time::Duration;
 use raft::StateRole;
 use raft::eraftpb::Message;
 use runnel_cluster::peer::{Lead, Report};
-use runnel_model::config::{BEAT, Instant, SILENCE, TICK};
+use runnel_model::config::{HEARTBEAT, SILENCE, TICK};
 use runnel_model::ids::ReplicaId;
 use runnel_model::summary::LogEnd;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 use super::Shard;
@@ -30,7 +31,7 @@ const LONGEST_ELECTION: Duration = Duration::from_secs(4);
 const SLOW_VOTE: Duration = Duration::from_secs(3);
 
 /// How long a request for a pre-vote waits for this replica to give up on its leader too.
-const PRE_VOTE_LIFETIME: Duration = BEAT.saturating_mul(2);
+const PRE_VOTE_LIFETIME: Duration = HEARTBEAT.saturating_mul(2);
 
 /// A request for a pre-vote that has not been answered.
 pub struct PreVoteRequest {
@@ -39,7 +40,7 @@ pub struct PreVoteRequest {
 }
 
 #[derive(Default)]
-pub struct Vigil {
+pub struct ElectionTimer {
     leader_heard_at: Option<Instant>,
     campaign_at: Instant,
     /// Pre-votes asked for, and elections begun, since there last was a leader.
@@ -55,7 +56,7 @@ pub struct Vigil {
     has_better_rival: bool,
 }
 
-impl Vigil {
+impl ElectionTimer {
     pub fn has_leader(&self) -> bool {
         self.leader_heard_at.is_some()
     }
@@ -66,7 +67,7 @@ impl Vigil {
     }
 
     pub fn heard_leader(&mut self, now: Instant) {
-        *self = Vigil { leader_heard_at: Some(now), ..Vigil::default() };
+        *self = ElectionTimer { leader_heard_at: Some(now), ..ElectionTimer::default() };
     }
 
     /// An election is under way, and must be given time to end.
@@ -109,7 +110,10 @@ impl Shard {
         let nodes = cx.view.cluster.shard(self.shard).into_iter().flat_map(|shard| shard.node_ids());
         let rank =
             nodes.filter(|&node| Some(node) != lost).position(|node| node == cx.view.node).unwrap_or(3);
-        self.vigil = Vigil { campaign_at: cx.now + self.stagger(cx) * rank as u32, ..Vigil::default() };
+        self.election_timer = ElectionTimer {
+            campaign_at: cx.now + self.stagger(cx) * rank as u32,
+            ..ElectionTimer::default()
+        };
     }
 
     fn stagger(&self, cx: ReadContext) -> Duration {
@@ -119,7 +123,7 @@ impl Shard {
     /// What slow links and slow disks add to an election.
     pub(super) fn election_delay(&self, cx: ReadContext) -> Duration {
         match self.prompt_link_delay(cx) {
-            Some(delay) if !cx.view.health.reluctant => delay,
+            Some(delay) if !cx.view.health.declines_leadership => delay,
             _ => self.link_delay(cx) + SLOW_VOTE,
         }
     }
@@ -134,38 +138,43 @@ impl Shard {
     pub(super) fn vote_requested(&mut self, candidate: ReplicaId, cx: &mut Context) {
         let is_granted = self.consensus.vote().for_replica == candidate.0;
         if is_granted || self.has_majority_without(&[self.id()], cx.read()) {
-            self.vigil.await_election(false, self.election_delay(cx.read()), cx);
-            self.vigil.candidate = Some(candidate.node());
+            self.election_timer.await_election(false, self.election_delay(cx.read()), cx);
+            self.election_timer.candidate = Some(candidate.node());
         } else {
             // The candidate cannot win without this vote, and this replica has the better log.
-            self.vigil.campaign_now(cx.now);
+            self.election_timer.campaign_now(cx.now);
         }
     }
 
     /// Another replica stands in the same term as this one. Once that leaves no majority, the best of the candidates
     /// begins the next election at once, and the others go on waiting.
     pub(super) fn rival_stands(&mut self, rival: ReplicaId, their_log: LogEnd, cx: ReadContext) {
-        if self.vigil.has_leader() || self.consensus.leads() || self.vigil.rivals.contains(&rival) {
+        if self.election_timer.has_leader()
+            || self.consensus.leads()
+            || self.election_timer.rivals.contains(&rival)
+        {
             return;
         }
         let own_log = LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() };
-        self.vigil.rivals.push(rival);
-        self.vigil.has_better_rival |= (their_log, self.id()) > (own_log, rival);
-        if !self.vigil.has_better_rival && !self.has_majority_without(&self.vigil.rivals, cx) {
-            self.vigil.campaign_now(cx.now);
+        self.election_timer.rivals.push(rival);
+        self.election_timer.has_better_rival |= (their_log, self.id()) > (own_log, rival);
+        if !self.election_timer.has_better_rival
+            && !self.has_majority_without(&self.election_timer.rivals, cx)
+        {
+            self.election_timer.campaign_now(cx.now);
         }
     }
 
-    /// The node has just begun to serve. The beats that it has had say whether there is a leader.
+    /// The node has just begun to serve. The heartbeats that it has had say whether there is a leader.
     pub fn begin(&mut self, cx: &mut Context) {
         self.lose_leader(cx.read());
         // Nodes that start together begin to serve a moment apart, and one that is not serving yet drops a request.
-        self.vigil.campaign_at += TICK + (self.vigil.campaign_at - cx.now);
+        self.election_timer.campaign_at += TICK + (self.election_timer.campaign_at - cx.now);
     }
 
     /// When it gives up on its leader, unless it hears from it.
     pub fn gives_up_at(&self, cx: ReadContext) -> Option<Instant> {
-        let heard_at = self.vigil.leader_heard_at?;
+        let heard_at = self.election_timer.leader_heard_at?;
         let latest = heard_at + SILENCE;
         let Some((node, peer)) =
             self.consensus.leader().and_then(|it| cx.view.peers.all.get_key_value(&it.node()))
@@ -191,7 +200,7 @@ impl Shard {
     fn answer_pre_vote_request(&mut self, cx: ReadContext) {
         let Some(PreVoteRequest { message, arrived_at }) = self.pre_vote_request.take() else { return };
         // A node whose disk hangs could not follow a pre-vote with its vote, and would only spoil a running election.
-        let would_spoil = cx.view.hung_sync.is_some() && self.vigil.elections > 0;
+        let would_spoil = cx.view.hung_sync.is_some() && self.election_timer.elections > 0;
         if cx.now >= arrived_at + PRE_VOTE_LIFETIME || would_spoil {
             return;
         }
@@ -201,15 +210,16 @@ impl Shard {
         let is_late = message.term <= self.consensus.term();
         self.consensus.step(message);
         if own_log > their_log {
-            if self.vigil.elections == 0 {
-                self.vigil.campaign_at = cx.now;
+            if self.election_timer.elections == 0 {
+                self.election_timer.campaign_at = cx.now;
             }
             return;
         }
         // Two that ask at the same time grant each other's requests, and would split the vote unless one withdrew.
         // A late request from the last election must not use up the one time that this replica does so.
         let is_asking = self.consensus.role() == StateRole::PreCandidate;
-        if is_late || is_asking && goes_first || std::mem::replace(&mut self.vigil.has_yielded, true) {
+        if is_late || is_asking && goes_first || std::mem::replace(&mut self.election_timer.has_yielded, true)
+        {
             return;
         }
         let mut pause = self.stagger(cx);
@@ -218,54 +228,55 @@ impl Shard {
             // The answers to its own request must pass unused, and the link may be slower than it was last measured.
             pause = pause.max(SILENCE);
         }
-        self.vigil.campaign_at = self.vigil.campaign_at.max(cx.now + pause);
+        self.election_timer.campaign_at = self.election_timer.campaign_at.max(cx.now + pause);
     }
 
     pub(super) fn watch_leader(&mut self, cx: &mut Context) {
-        let is_dazed = cx.now < cx.view.dazed_until;
-        if !is_dazed && self.gives_up_at(cx.read()).is_some_and(|at| cx.now >= at) {
-            let silence = self.vigil.leader_heard_at.map(|at| cx.now - at).unwrap_or_default();
+        let is_in_pause_grace = cx.now < cx.view.pause_grace_until;
+        if !is_in_pause_grace && self.gives_up_at(cx.read()).is_some_and(|at| cx.now >= at) {
+            let silence = self.election_timer.leader_heard_at.map(|at| cx.now - at).unwrap_or_default();
             tracing::info!(shard = self.shard.0, ?silence, "the leader has fallen silent");
             if let Some(leader) = self.consensus.leader() {
                 cx.out.emit(NodeEvent::LeaderSuspected(leader.node()));
             }
             self.lose_leader(cx.read());
         }
-        if self.vigil.has_leader() || self.is_repairing() {
+        if self.election_timer.has_leader() || self.is_repairing() {
             return;
         }
-        if let Some(candidate) = self.vigil.candidate.filter(|&node| !is_dazed && !is_there(node, cx.read()))
+        if let Some(candidate) =
+            self.election_timer.candidate.filter(|&node| !is_in_pause_grace && !is_there(node, cx.read()))
         {
-            let patience_ends_at = self.vigil.campaign_at;
+            let patience_ends_at = self.election_timer.campaign_at;
             self.await_turn(Some(candidate), cx.read());
-            self.vigil.campaign_at = self.vigil.campaign_at.min(patience_ends_at);
+            self.election_timer.campaign_at = self.election_timer.campaign_at.min(patience_ends_at);
         }
         self.answer_pre_vote_request(cx.read());
-        if is_dazed
-            || cx.now < self.vigil.campaign_at
+        if is_in_pause_grace
+            || cx.now < self.election_timer.campaign_at
             // The sync that is under way has the replica advanced, and the campaign begins then.
             || !self.consensus.is_log_durable()
         {
             return;
         }
         self.consensus.campaign();
-        let pause = TICK * (2 << self.vigil.campaigns.min(2));
+        let pause = TICK * (2 << self.election_timer.campaigns.min(2));
         // Not at the very moment at which the next in the list begins.
-        self.vigil.campaign_at = cx.now + TICK / 2 + pause + jitter(pause, cx);
-        self.vigil.campaigns += 1;
+        self.election_timer.campaign_at = cx.now + TICK / 2 + pause + jitter(pause, cx);
+        self.election_timer.campaigns += 1;
     }
 
     /// Call when Raft may have gone on from pre-votes to an election.
     pub(super) fn note_candidacy(&mut self, before: StateRole, cx: &mut Context) {
         if before == StateRole::PreCandidate && self.consensus.role() == StateRole::Candidate {
-            self.vigil.await_election(false, self.election_delay(cx.read()), cx);
+            self.election_timer.await_election(false, self.election_delay(cx.read()), cx);
         }
     }
 
-    /// A node's connection has broken, or its beat has no claim to this shard.
+    /// A node's connection has broken, or its heartbeat has no claim to this shard.
     pub fn node_lost(&mut self, node: NodeId, cx: &mut Context) {
         if !self.consensus.leads()
-            && self.vigil.has_leader()
+            && self.election_timer.has_leader()
             && self.consensus.leader().is_some_and(|leader| leader.node() == node)
         {
             self.lose_leader(cx.read());
@@ -292,8 +303,8 @@ impl Shard {
                 let is_handing_over = self.followers.is_handing_over(term);
                 self.consensus.step_down(report.term);
                 if is_handing_over {
-                    // This is the successor's election. Its beat has overtaken its request, which waits for a sync.
-                    self.vigil.await_election(false, self.election_delay(cx.read()), cx);
+                    // This is the successor's election. Its heartbeat has overtaken its request, which waits for a sync.
+                    self.election_timer.await_election(false, self.election_delay(cx.read()), cx);
                 } else {
                     self.lose_leader(cx.read());
                 }
@@ -324,7 +335,7 @@ impl Shard {
         if is_member {
             self.demand.hear(lead.catch_up, cx.now);
         }
-        self.vigil.heard_leader(cx.now);
+        self.election_timer.heard_leader(cx.now);
         self.leases.grant(term, lead.lease_until_micros, Duration::from_micros(lead.lease_micros), cx.now);
         self.everywhere = lead.everywhere;
         if is_member && lead.starts_after != 0 {
@@ -344,10 +355,10 @@ mod tests {
     fn elections_that_fail_over_slow_links_leave_time_for_another_within_promise_11() {
         let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 1);
         let mut fixture = Fixture::new(NodeId(1), cluster, Instant::ZERO);
-        let mut vigil = Vigil::default();
+        let mut election_timer = ElectionTimer::default();
         for _ in 0..100 {
-            vigil.await_election(false, SILENCE, &mut fixture.context());
-            assert!(vigil.campaign_at <= Duration::from_secs(6), "{:?}", vigil.campaign_at);
+            election_timer.await_election(false, SILENCE, &mut fixture.context());
+            assert!(election_timer.campaign_at <= Duration::from_secs(6), "{:?}", election_timer.campaign_at);
         }
     }
 }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_cluster::peer::{Lead, Membership, Report};
-use runnel_model::config::{BEAT, Instant, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
+use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
 use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Job, Missing};
 use runnel_model::summary::LogEnd;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire;
 use smallvec::SmallVec;
@@ -20,7 +21,7 @@ use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Purpose, ReadCon
 /// How many reads for lagging followers a node has under way at once.
 const MAX_FETCHES: usize = 4;
 /// A handover that takes longer is called off.
-const HANDOVER_PATIENCE: Duration = Duration::from_millis(500);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A leader hands over no sooner than this after it began, or after its last attempt.
 const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 /// A node gets its shards back once it has been fit for this long.
@@ -37,7 +38,7 @@ const HANDOVER_GAP: Duration = Duration::from_millis(200);
 const SLOW_LINK: Duration = Duration::from_millis(200);
 /// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
 const TOO_SLOW_TO_BALANCE: Duration = Duration::from_millis(1_000);
-/// A leader whose disk hangs makes way for a reluctant node only if that one's syncs take no longer than this, or
+/// A leader whose disk hangs makes way for a unwilling to lead node only if that one's syncs take no longer than this, or
 /// twice as long once calls wait for the hung disk.
 const SYNC_OF_A_SUCCESSOR: Duration = Duration::from_millis(250);
 /// A failover that needs slower syncs than the first of these may take over 10 s, so it is begun only if calls wait for
@@ -128,7 +129,7 @@ impl Followers {
 
     /// The replica that a node has just said it has.
     pub fn replica_on(&self, node: NodeId, now: Instant) -> Option<ReplicaId> {
-        self.heard.get(&node).filter(|heard| now < heard.at + 3 * BEAT).map(|heard| heard.replica)
+        self.heard.get(&node).filter(|heard| now < heard.at + 3 * HEARTBEAT).map(|heard| heard.replica)
     }
 
     /// The replica that a node last reported in this term, and the last index of its log.
@@ -180,7 +181,7 @@ impl Followers {
 }
 
 impl Shard {
-    /// This replica's part of a beat to `node`.
+    /// This replica's part of a heartbeat to `node`.
     pub fn report(&self, node: NodeId, cx: ReadContext) -> Report {
         let lead = self.consensus.leads().then(|| {
             let known = self.followers.heard.get(&node).map(|heard| heard.replica);
@@ -296,7 +297,7 @@ impl Shard {
     /// and a leader that has just been given up for its silence will not vote at all.
     pub(super) fn prompt_link_delay(&self, cx: ReadContext) -> Option<Duration> {
         let is_prompt = |id: ReplicaId| {
-            cx.view.peers.all.get(&id.node()).is_some_and(|peer| !peer.health.reluctant)
+            cx.view.peers.all.get(&id.node()).is_some_and(|peer| !peer.health.declines_leadership)
                 && !cx.suspects(id.node())
         };
         let round_trip = self.quorum_round_trip_among(cx, |it| it.shortest, is_prompt);
@@ -310,7 +311,8 @@ impl Shard {
     fn steps_down_at(&self, cx: ReadContext) -> Instant {
         let peers = self.member_nodes().filter_map(|node| cx.view.peers.all.get(&node));
         let allowances = peers.map(|peer| {
-            let longest = peer.round_trips.extremes(cx.now).map(|it| it.longest).filter(|&it| it >= BEAT);
+            let longest =
+                peer.round_trips.extremes(cx.now).map(|it| it.longest).filter(|&it| it >= HEARTBEAT);
             (2 * peer.round_trips.slow_link_allowance()).max(longest.unwrap_or_default())
         });
         self.followers.majority_at
@@ -360,10 +362,10 @@ impl Shard {
                 self.consensus.unreachable(replica);
                 self.consensus.stop_relying_on(replica);
             }
-            // A follower is not behind before it has had time to answer, however slow its link or frequent its beats.
+            // A follower is not behind before it has had time to answer, however slow its link or frequent its heartbeats.
             let round_trips = cx.view.peers.all.get(&from).and_then(|peer| peer.round_trips.extremes(cx.now));
             let allowance =
-                BEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(LONGEST_ROUND_TRIP);
+                HEARTBEAT / 2 + round_trips.map_or(Duration::ZERO, |it| it.shortest).min(LONGEST_ROUND_TRIP);
             if matched >= heard.owed || cx.now >= heard.owed_since + allowance {
                 (heard.keeps_up, heard.matched) = (matched >= heard.owed, matched);
                 (heard.owed, heard.owed_since) = (last_index, cx.now);
@@ -412,7 +414,7 @@ impl Shard {
         let now = cx.now;
         self.fit_lease(cx.read());
         self.count_confirmations(cx);
-        if now >= cx.view.dazed_until.max(self.steps_down_at(cx.read())) {
+        if now >= cx.view.pause_grace_until.max(self.steps_down_at(cx.read())) {
             tracing::warn!(shard = self.shard.0, "a majority is out of reach: stepping down");
             return self.step_down(cx);
         }
@@ -447,13 +449,13 @@ impl Shard {
             tracing::info!(shard = self.shard.0, ?change, "changing members");
             cx.local.counters.member_changes += 1;
             self.consensus.propose(Bytes::from(change.encode()), true);
-            self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::BeatWanted(node)));
+            self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::HeartbeatWanted(node)));
         } else if let Some(successor) = self.successor_of_hung_disk(&followers, cx.read()) {
             self.followers.next_hurried_handover_at = now + HANDOVER_PAUSE;
             self.begin_handover(cx);
             self.consensus.hand_over_at_once(successor);
         } else if let Some(successor) =
-            self.successor(&followers, cx.read()).filter(|_| is_settled || cx.view.health.reluctant)
+            self.successor(&followers, cx.read()).filter(|_| is_settled || cx.view.health.declines_leadership)
         {
             self.begin_handover(cx);
             self.consensus.hand_over(successor);
@@ -463,12 +465,12 @@ impl Shard {
     fn begin_handover(&mut self, cx: &mut Context) {
         cx.local.counters.handovers += 1;
         (self.followers.handing_over_until, self.followers.handed_over_at) =
-            (Some(cx.now + HANDOVER_PATIENCE + 2 * self.link_delay(cx.read())), cx.now);
+            (Some(cx.now + HANDOVER_TIMEOUT + 2 * self.link_delay(cx.read())), cx.now);
         cx.quotas.delay_handovers(cx.now + HANDOVER_GAP);
         self.track_role(cx);
     }
 
-    /// The voter that should lead, even if it is reluctant to, because this node's disk hangs. The followers can commit
+    /// The voter that should lead, even if it is unwilling to lead to, because this node's disk hangs. The followers can commit
     /// without that disk, but no backlog can be read from it.
     ///
     /// A majority must have quicker disks, and the successor a quick one. So a shard does not go round among
@@ -481,10 +483,10 @@ impl Shard {
         let is_held_up = cx.local.jobs.has_unsynced_read() || cx.view.disk_load >= Load::High;
         let quicker = followers.iter().filter_map(|follower| {
             let peer = cx.view.peers.all.get(&follower.id.node())?;
-            let millis = if peer.health.reluctant { peer.health.longest_sync_millis? } else { 0 };
+            let millis = if peer.health.declines_leadership { peer.health.longest_sync_millis? } else { 0 };
             let (sync, is_full) = (Duration::from_millis(millis.into()), peer.health.nearly_full);
-            let is_there = peer.health.serving && peer.heard_within(cx.now, 3 * BEAT);
-            let is_quicker = sync + BEAT < hung_for
+            let is_there = peer.health.serving && peer.heard_within(cx.now, 3 * HEARTBEAT);
+            let is_quicker = sync + HEARTBEAT < hung_for
                 && (sync <= SYNC_FOR_A_FAILOVER
                     || is_held_up && sync <= SYNC_FOR_A_LATE_FAILOVER.min(hung_for / 2));
             (is_there && is_quicker).then_some((follower, sync, is_full))
@@ -510,7 +512,7 @@ impl Shard {
     fn step_down(&mut self, cx: &mut Context) {
         self.consensus.step_down(0);
         self.lose_leader(cx.read());
-        self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::BeatWanted(node)));
+        self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::HeartbeatWanted(node)));
         self.track_role(cx);
     }
 
@@ -521,7 +523,7 @@ impl Shard {
     /// log-only replica may have what it lacks, but offers that only in an election. Then the leader does step down.
     fn hand_over_for_repair(&mut self, followers: &[Follower], cx: &mut Context) {
         let is_there =
-            |node| cx.view.peers.all.get(&node).is_some_and(|peer| peer.heard_within(cx.now, 3 * BEAT));
+            |node| cx.view.peers.all.get(&node).is_some_and(|peer| peer.heard_within(cx.now, 3 * HEARTBEAT));
         let candidates = followers.iter().filter(|follower| {
             let node = follower.id.node();
             self.state.summary.voters.contains(&follower.id.0)
@@ -549,7 +551,7 @@ impl Shard {
         } else if self.followers.handing_over_until.is_none() {
             cx.local.counters.handovers += 1;
             self.followers.handing_over_until =
-                Some(cx.now + HANDOVER_PATIENCE + 2 * self.link_delay(cx.read()));
+                Some(cx.now + HANDOVER_TIMEOUT + 2 * self.link_delay(cx.read()));
             self.consensus.hand_over(successor.id);
         }
     }
@@ -596,7 +598,7 @@ impl Shard {
             |node: NodeId| cx.view.peers.all.get(&node).is_some_and(|peer| !peer.health.nearly_full);
         let placed = cx.view.cluster.shard(self.shard)?;
         let is_placed = |node: NodeId| placed.nodes.contains(&node.0);
-        let (is_unwell, is_full) = (cx.view.health.reluctant, cx.view.health.nearly_full);
+        let (is_unwell, is_full) = (cx.view.health.declines_leadership, cx.view.health.nearly_full);
         let may_stay = is_placed(cx.view.node) && !self.is_going();
         // A successor that needs this node's slow confirmations would be no quicker, and its election would wait for them.
         let is_in_vain = |node| {
@@ -624,7 +626,7 @@ impl Shard {
         cx: ReadContext,
     ) -> Option<ReplicaId> {
         let now = cx.now;
-        let pause = if must_go { HANDOVER_PATIENCE } else { HANDOVER_PAUSE };
+        let pause = if must_go { HANDOVER_TIMEOUT } else { HANDOVER_PAUSE };
         if now < self.followers.handed_over_at + pause || !must_go && now < cx.quotas.next_handover_at() {
             return None;
         }
@@ -650,8 +652,12 @@ impl Shard {
                 + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
         let is_fit = |follower: &&Follower| {
-            let peer =
-                cx.view.peers.all.get(&follower.id.node()).filter(|peer| peer.heard_within(now, 3 * BEAT));
+            let peer = cx
+                .view
+                .peers
+                .all
+                .get(&follower.id.node())
+                .filter(|peer| peer.heard_within(now, 3 * HEARTBEAT));
             self.state.summary.voters.contains(&follower.id.0)
                 && is_eligible(follower.id.node())
                 && self.followers.keeps_up(follower.id, now)

@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use runnel_cluster::peer::Report;
-use runnel_model::config::{BEAT, Instant};
+use runnel_model::config::HEARTBEAT;
+use runnel_model::time::Instant;
 
 /// An entry can take one heartbeat to reach the follower of a thrifty leader, and another to be known as committed.
-const ALLOWANCE: Duration = BEAT.saturating_mul(3);
+const ALLOWANCE: Duration = HEARTBEAT.saturating_mul(3);
 
 #[derive(Default)]
 pub struct ApplyLag {
@@ -47,9 +48,9 @@ mod tests {
     /// Whether a follower is behind at each of twenty heartbeats, if it applies entries so many heartbeats late.
     fn verdicts(late_by: u64) -> Vec<bool> {
         let mut lag = ApplyLag::default();
-        let verdict = |beat: u64| {
-            let (now, applied_index) = (BEAT * beat as u32, 100 + beat - late_by);
-            lag.observe(&Report { last_index: 100 + beat, ..Report::default() }, applied_index, now);
+        let verdict = |heartbeat: u64| {
+            let (now, applied_index) = (HEARTBEAT * heartbeat as u32, 100 + heartbeat - late_by);
+            lag.observe(&Report { last_index: 100 + heartbeat, ..Report::default() }, applied_index, now);
             lag.is_behind(applied_index, now)
         };
         (0..20).map(verdict).collect()

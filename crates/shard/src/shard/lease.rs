@@ -16,7 +16,8 @@
 use std::time::Duration;
 
 use runnel_cluster::clock::drift;
-use runnel_model::config::{Instant, LONGEST_LEASE, SHORTEST_LEASE};
+use runnel_model::config::{LONGEST_LEASE, SHORTEST_LEASE};
+use runnel_model::time::Instant;
 
 /// A lease lasts for this many round trips. One passes before it is granted, and another before it is renewed.
 const ROUND_TRIPS: u32 = 3;

@@ -3,7 +3,7 @@
 //! A paused follower falls behind for as long as the other two accept sends. If one of those then fails, the shard can
 //! commit nothing, not even the deletes that would make room. So the paused follower becomes *log-only*. It discards
 //! its copy, and begins an empty log after a committed entry that both other voters have. It confirms the entries that
-//! follow, and keeps them without applying any. The leader refuses sends meanwhile and rations the rest, so they are few.
+//! follow, and keeps them without applying any. The leader refuses sends meanwhile and rate-limits the rest, so they are few.
 //!
 //! ```text
 //! leader       ──────────────────────┬────────▶
@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use raft::eraftpb::Message;
 use runnel_cluster::peer::{Kind, RaftMessage};
-use runnel_model::config::{BEAT, CALL_BYTES};
+use runnel_model::config::{CALL_BYTES, HEARTBEAT};
 use runnel_model::ids::ReplicaId;
 use runnel_model::summary::LogEnd;
 
@@ -31,7 +31,7 @@ use crate::state::State;
 
 /// A shard must have been stopped for this long before a replica gives up its copy for it. A quick restart of
 /// another node is over by then, and commits still resume within the 10 s of promise 11.
-const STOPPED_PATIENCE: Duration = Duration::from_secs(5);
+const STOPPED_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Shard {
     /// Whether the replica has no copy of the shard, and keeps only the entries after the one that `discarded` names.
@@ -50,7 +50,7 @@ impl Shard {
     /// Whether another member's node is silent. A follower knows that before a new leader tells it that it is needed.
     pub fn lacks_a_member(&self, cx: ReadContext) -> bool {
         let is_heard =
-            |node| cx.view.peers.all.get(&node).is_some_and(|it| it.heard_within(cx.now, 3 * BEAT));
+            |node| cx.view.peers.all.get(&node).is_some_and(|it| it.heard_within(cx.now, 3 * HEARTBEAT));
         self.member_nodes().any(|node| node != cx.view.node && !is_heard(node))
     }
 
@@ -85,7 +85,7 @@ impl Shard {
         let is_due = if self.is_log_only() {
             catch_up.is_stopped || !catch_up.is_needed && self.state.pending_entries() > 0
         } else {
-            let has_stopped = self.demand.stopped_since.is_some_and(|at| cx.now >= at + STOPPED_PATIENCE);
+            let has_stopped = self.demand.stopped_since.is_some_and(|at| cx.now >= at + STOPPED_TIMEOUT);
             has_stopped && self.demand.waiting_since.is_some() && self.has_vote()
         };
         let Some(base) = self.log_only_base() else { return };
@@ -107,7 +107,7 @@ impl Shard {
 
     /// Sends a candidate whose log is behind the entries that it lacks, since this replica can neither lead nor vote for it.
     pub(super) fn offer_log(&self, request: &Message, cx: &mut Context) {
-        if self.is_log_only() && !self.vigil.has_leader() {
+        if self.is_log_only() && !self.election_timer.has_leader() {
             let offers = self.consensus.offers_for(request).into_iter();
             for offer in
                 offers.filter_map(|offer| RaftMessage::from_raft(self.shard.0, offer, Duration::ZERO))
@@ -120,7 +120,7 @@ impl Shard {
     /// Takes the entries that a log-only replica has offered, if this replica is still looking for a leader.
     pub fn log_offered(&mut self, offer: RaftMessage, cx: &mut Context) {
         let Some(offer) = offer.into_raft().filter(|offer| offer.to == self.id().0) else { return };
-        let is_wanted = self.has_copy() && !self.leads() && !self.vigil.has_leader();
+        let is_wanted = self.has_copy() && !self.leads() && !self.election_timer.has_leader();
         if is_wanted && cx.quotas.room.headroom() > 0 && self.consensus.accept_offer(offer) {
             cx.local.counters.log_offers_taken += 1;
             tracing::info!(

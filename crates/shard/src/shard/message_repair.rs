@@ -18,17 +18,18 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_cluster::peer::{Kind, MessageCopies};
-use runnel_model::config::{BEAT, Instant, SILENCE};
+use runnel_model::config::{HEARTBEAT, SILENCE};
 use runnel_model::storage::{Copies, FindCopies, Job, JobId, Positioned, Remainder, Repair, Repaired};
+use runnel_model::time::Instant;
 use runnel_proto::{NodeId, Position};
 
 use super::Shard;
 use crate::context::{Context, CopyRequest, NodeEvent, Purpose, ReadContext};
 
 /// The pause after a pass that has repaired nothing doubles from the first of these to the second.
-const PAUSES: (Duration, Duration) = (BEAT, Duration::from_secs(30));
+const PAUSES: (Duration, Duration) = (HEARTBEAT, Duration::from_secs(30));
 /// A batch goes on without the answers that take longer.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(4);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 /// For how long a disk counts as unfit for a leader.
 const UNFIT_FOR: Duration = Duration::from_secs(60);
 /// So many newly damaged messages are more than one sector's. A reader would wait for each batch of those that follow.
@@ -259,7 +260,7 @@ impl Shard {
                 false => cx.send(node, Kind::Wanted(wanted.clone())),
             }
         }
-        self.set_step(Step::Asking { id, last, awaited, until: cx.now + ANSWER_PATIENCE });
+        self.set_step(Step::Asking { id, last, awaited, until: cx.now + ANSWER_TIMEOUT });
     }
 
     /// Looks for the messages that the replica on `node` lacks.

@@ -30,19 +30,20 @@ pub use message_repair::RepairProgress;
 pub use recovery::{Replay, StartError};
 
 use runnel_cluster::peer::{Kind, RaftMessage};
-use runnel_model::config::{Instant, TICK};
+use runnel_model::config::TICK;
 use runnel_model::counters::Counters;
 use runnel_model::ids::{ReplicaId, SpaceId};
 use runnel_model::message::Address;
 use runnel_model::notes::{Identity, Note};
 use runnel_model::storage::{Job, Log};
 use runnel_model::summary::{LogEnd, Summary};
+use runnel_model::time::Instant;
 
 use crate::consensus::Consensus;
 use crate::context::{Context, Load, NodeEvent, ReadContext};
 use crate::leader::{Lap, Leader, Leading, Progress, Watch};
 use crate::state::State;
-use election::{PreVoteRequest, Vigil};
+use election::{ElectionTimer, PreVoteRequest};
 use followers::Followers;
 use lag::ApplyLag;
 use lease::Leases;
@@ -74,7 +75,7 @@ pub struct Shard {
     noted: Identity,
     repair: Repair,
     message_repair: MessageRepair,
-    vigil: Vigil,
+    election_timer: ElectionTimer,
     /// The last request for a pre-vote, if it came while this replica still trusted its leader.
     pre_vote_request: Option<PreVoteRequest>,
     leases: Leases,
@@ -144,7 +145,7 @@ impl Shard {
             noted: Identity::default(),
             repair: Repair::default(),
             message_repair: MessageRepair::default(),
-            vigil: Vigil::default(),
+            election_timer: ElectionTimer::default(),
             pre_vote_request: None,
             leases: Leases::new(cx.now),
             apply_lag: ApplyLag::default(),
@@ -209,7 +210,8 @@ impl Shard {
 
     /// Where a client should go, as far as this replica knows.
     pub fn route(&self) -> Route {
-        let leader = self.consensus.leader().filter(|_| self.leader.is_some() || self.vigil.has_leader());
+        let leader =
+            self.consensus.leader().filter(|_| self.leader.is_some() || self.election_timer.has_leader());
         Route {
             shard: self.shard.0,
             term: self.consensus.term(),
@@ -256,7 +258,7 @@ impl Shard {
         self.consensus.step(message);
         self.note_candidacy(role, cx);
         match kind {
-            MsgAppend if term == self.consensus.term() => self.vigil.heard_leader(cx.now),
+            MsgAppend if term == self.consensus.term() => self.election_timer.heard_leader(cx.now),
             MessageType::MsgAppendResponse if term == self.consensus.term() && self.consensus.leads() => {
                 self.followers.answered(from, self.consensus.last_index(), cx.now);
                 // A follower that has paused still confirms the entries that it was syncing.
@@ -273,7 +275,9 @@ impl Shard {
                     self.consensus.step_down(0);
                 }
                 match kind {
-                    MsgTimeoutNow => self.vigil.await_election(true, self.election_delay(cx.read()), cx),
+                    MsgTimeoutNow => {
+                        self.election_timer.await_election(true, self.election_delay(cx.read()), cx)
+                    }
                     _ => self.vote_requested(from, cx),
                 }
             }
@@ -300,7 +304,7 @@ impl Shard {
             self.fit_lease(cx.read());
             self.watch_disks(cx.read());
             if self.followers.begin(term, cx.now) {
-                cx.local.counters.elections += u64::from(!self.vigil.won());
+                cx.local.counters.elections += u64::from(!self.election_timer.won());
                 tracing::debug!(shard = self.shard.0, term, "leading");
                 // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
                 self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
@@ -317,7 +321,7 @@ impl Shard {
 
     /// Does everything that has become possible and that a message may be waiting for.
     pub fn advance(&mut self, cx: &mut Context, log: &mut impl Log) {
-        if !self.consensus.leads() && !self.vigil.has_leader() {
+        if !self.consensus.leads() && !self.election_timer.has_leader() {
             self.watch_leader(cx);
         }
         self.track_role(cx);
@@ -380,7 +384,7 @@ impl Shard {
     /// on a busy node it lets a few gather: their records can then be fetched from memory side by side.
     pub fn begin_chore(&mut self, cx: ReadContext) -> bool {
         let may_wait = cx.view.is_busy
-            && self.vigil.has_leader()
+            && self.election_timer.has_leader()
             && !self.consensus.leads()
             && self.shard != ShardId::CONTROL
             && cx.now < self.chore_at + TICK

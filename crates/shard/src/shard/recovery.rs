@@ -196,9 +196,9 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use prost::Message;
-    use runnel_model::config::Instant;
     use runnel_model::notes::Note;
     use runnel_model::storage::Log;
+    use runnel_model::time::Instant;
     use runnel_proto::NodeId;
     use runnel_proto::wire::Member;
 

@@ -17,9 +17,10 @@
 use std::collections::BTreeMap;
 
 use runnel_cluster::peer::{CatchUp, Report};
-use runnel_model::config::{Instant, SILENCE};
+use runnel_model::config::SILENCE;
 use runnel_model::notes::CheckpointNote;
 use runnel_model::summary::LogEnd;
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::replica_status;
 
@@ -59,7 +60,7 @@ impl Shard {
         self.repair.is_damaged = true;
         self.repair.good_peers.clear();
         cx.local.counters.damaged_replicas += 1;
-        self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::BeatWanted(node)));
+        self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::HeartbeatWanted(node)));
         self.withdraw_if_repairing(cx);
     }
 
@@ -109,7 +110,8 @@ impl Shard {
         }
         let good_copies = self.repair.good_peers.values().filter(|&&at| now < at + SILENCE).count();
         // A replica that began empty can't know what it had. A leader that is rebuilding it has a majority with all of that.
-        let is_being_rebuilt = self.vigil.has_leader() && (!self.is_empty() || self.transfer.has_source());
+        let is_being_rebuilt =
+            self.election_timer.has_leader() && (!self.is_empty() || self.transfer.has_source());
         good_copies < 2 || !(self.repair.is_damaged || is_being_rebuilt)
     }
 

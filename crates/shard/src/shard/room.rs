@@ -2,7 +2,7 @@
 //!
 //! A shard accepts sends while a majority of its voters have room. A follower without room then pauses: it takes no
 //! entries, as if it were away, but it still votes. When no such majority exists, the leader refuses sends and
-//! rations all other calls, and the followers may use more of their remaining room to take those.
+//! rate-limits all other calls, and the followers may use more of their remaining room to take those.
 //!
 //! A follower that cannot catch up beside its old copy may discard that copy. It keeps its id and its vote, and
 //! it remembers where its log ended, so that it never helps to elect a leader that lacks an entry it has confirmed.
@@ -13,10 +13,11 @@ use std::time::Duration;
 use raft::eraftpb::{EntryType, Message};
 use runnel_cluster::control::REPLICAS;
 use runnel_cluster::peer::{CatchUp, Health};
-use runnel_model::config::{Instant, SILENCE};
+use runnel_model::config::SILENCE;
 use runnel_model::ids::ReplicaId;
 use runnel_model::message::Address;
 use runnel_model::summary::{LogEnd, Summary};
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use smallvec::SmallVec;
 
@@ -69,7 +70,8 @@ impl Shard {
         };
         let health = |node: NodeId| health_within(node, SILENCE);
         let is_working = |id: ReplicaId, health: Health| {
-            health.serving && !(health.reluctant && self.followers.stuck_for(id, cx.now) >= HUNG_AFTER)
+            health.serving
+                && !(health.declines_leadership && self.followers.stuck_for(id, cx.now) >= HUNG_AFTER)
         };
         let is_full = |id: ReplicaId, health: Health| health.nearly_full || self.followers.is_log_only(id);
         // Voters that have room may soon be a majority that accepts sends, after a handover or once they have caught up.
@@ -318,7 +320,7 @@ impl Shard {
 
     /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
     pub(super) fn redundant_through(&self) -> Option<LogEnd> {
-        let is_following = self.vigil.has_leader() && !self.leads();
+        let is_following = self.election_timer.has_leader() && !self.leads();
         let is_beyond = |entry: &LogEnd| (1..entry.index).contains(&self.last_confirmable());
         self.demand.catch_up.on_all_others.filter(|entry| is_following && is_beyond(entry))
     }

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use runnel_model::config::Instant;
+use runnel_model::time::Instant;
 
 use super::Shard;
 use crate::context::{Context, ReadContext};
@@ -52,7 +52,9 @@ impl Shard {
     /// When it must be advanced again, if that cannot wait for a tick. A new campaign, the end of a commit's wait
     /// for company, the end of a fence, and a hedge are each due at their very moment.
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        let Some(leader) = &self.leader else { return self.vigil.campaign_due().filter(|&at| at > now) };
+        let Some(leader) = &self.leader else {
+            return self.election_timer.campaign_due().filter(|&at| at > now);
+        };
         let fence = leader.fenced_until().filter(|&at| at > now);
         leader.batch_due().into_iter().chain(fence).chain(self.hedge_due()).min()
     }
@@ -82,12 +84,15 @@ impl Shard {
         }
     }
 
-    /// Whether some timer would be late if there were no tick until the heartbeat at `beat_at`.
-    pub fn needs_tick_before(&self, beat_at: Instant, cx: ReadContext) -> bool {
-        let beat = Clocks { instant: beat_at, log_time: 0 };
-        self.role_deadline(cx) < beat_at
-            || TIMERS.iter().any(|timer| (timer.due)(self, cx).needs_tick_before(beat))
-            || self.leader.as_ref().is_some_and(|leader| leader.needs_tick_before(beat_at, &self.state, cx))
+    /// Whether some timer would be late if there were no tick until the heartbeat at `heartbeat_at`.
+    pub fn needs_tick_before(&self, heartbeat_at: Instant, cx: ReadContext) -> bool {
+        let heartbeat = Clocks { instant: heartbeat_at, log_time: 0 };
+        self.role_deadline(cx) < heartbeat_at
+            || TIMERS.iter().any(|timer| (timer.due)(self, cx).needs_tick_before(heartbeat))
+            || self
+                .leader
+                .as_ref()
+                .is_some_and(|leader| leader.needs_tick_before(heartbeat_at, &self.state, cx))
     }
 
     /// When the replica must next look at its leader or its followers. It is no row of [`TIMERS`], because each tick would

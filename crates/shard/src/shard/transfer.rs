@@ -10,11 +10,12 @@ use bytes::Bytes;
 use runnel_cluster::peer::{Chunk, Kind};
 use runnel_cluster::placement::REPLICAS;
 use runnel_model::codec::Malformed;
-use runnel_model::config::{Instant, SILENCE};
+use runnel_model::config::SILENCE;
 use runnel_model::ids::SpaceId;
 use runnel_model::message::Address;
 use runnel_model::notes::Note;
 use runnel_model::storage::{Import, Job, JobId, Log, Saved};
+use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
@@ -29,7 +30,7 @@ const MAX_PULLS: usize = 4;
 /// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Transfer {
@@ -97,7 +98,7 @@ impl Transfer {
             .as_mut()
             .filter(|pull| pull.importing.is_none() && !pull.is_paused && now >= pull.ask_at)?;
         self.repeat_after = self.repeat_after.max(2 * (now - *pull.asked_at.get_or_insert(now)));
-        pull.ask_at = now + self.repeat_after.clamp(REPEAT, PATIENCE / 2);
+        pull.ask_at = now + self.repeat_after.clamp(REPEAT, TIMEOUT / 2);
         Some(pull)
     }
 
@@ -172,7 +173,7 @@ impl Shard {
         let source = transfer.source();
         // A transfer outlives a change of leader, for as long as its source goes on answering.
         let patience =
-            |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { PATIENCE };
+            |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { TIMEOUT };
         transfer.pull.take_if(|pull| pull.importing.is_none() && now >= pull.progress_at + patience(pull));
         if transfer.awaits_room && !cx.view.health.nearly_full {
             (transfer.awaits_room, transfer.retry_at) = (false, now);
@@ -284,7 +285,7 @@ impl Shard {
                     shard = self.shard.0,
                     "a shard transfer does not fit on the disk, and will start again"
                 );
-                (self.transfer.awaits_room, self.transfer.retry_at) = (true, cx.now + PATIENCE);
+                (self.transfer.awaits_room, self.transfer.retry_at) = (true, cx.now + TIMEOUT);
             }
             Err(error) => {
                 tracing::warn!(shard = self.shard.0, %error, "a shard transfer failed, and will start again")
@@ -311,7 +312,7 @@ impl Shard {
             // The checkpoint lacks entries that a damaged replica has applied, and so no longer has in memory.
         } else if self.discarded.is_some_and(|end| index < end.index) {
             // The checkpoint lacks entries that this replica may have confirmed. A later one will have them.
-            self.transfer.retry_at = cx.now + PATIENCE;
+            self.transfer.retry_at = cx.now + TIMEOUT;
         } else if has_good_copy && self.consensus.has_entry(index, term) {
             // The entries after it may have been confirmed to a leader, and must not be dropped.
             self.consensus.commit_to(index);

@@ -1,11 +1,11 @@
 //! Adding messages to a channel: one by a send, or any number by an append.
 
 use runnel_model::append::{Append, Receipt};
-use runnel_model::census::with_loan_headroom;
 use runnel_model::channel::{Record, Run, is_accepted};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{SessionId, TopicId};
 use runnel_model::message::{Address, Location};
+use runnel_model::stats::with_loan_headroom;
 use runnel_model::storage::Placed;
 use runnel_proto::{Code, Position};
 
@@ -34,7 +34,7 @@ impl State {
     ) -> Result<Outcome, Code> {
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
-        eras.census.admit(eras.topic(), !record.is_in_use(), true, time)?;
+        eras.stats.admit(eras.topic(), !record.is_in_use(), true, time)?;
         let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
         self.summary.lives = lives;
         self.place(slot, topic, record, location, run);
@@ -70,10 +70,10 @@ impl State {
             let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
             if is_by_borrower {
                 let limits = with_loan_headroom(eras.topic(), record.borrowed(), terms.count);
-                eras.census.admit_borrower(eras.topic())?;
+                eras.stats.admit_borrower(eras.topic())?;
                 record.accept(terms, &limits, (time, self.latest), &mut lives)?;
             } else {
-                eras.census.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
+                eras.stats.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
                 record.accept(terms, eras.topic(), (time, self.latest), &mut lives)?;
             }
             counters.bulk += terms.count.saturating_sub(1);

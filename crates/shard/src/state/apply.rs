@@ -4,11 +4,11 @@ use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
 use runnel_cluster::control::salvage::GENERATION_LEAP;
-use runnel_model::census::Entry;
 use runnel_model::channel::{Cursor, Eras, Evidence, NO_SESSION, Record, Requester};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
+use runnel_model::stats::Entry;
 use runnel_model::storage::EntryHeader;
 use runnel_model::summary::{Doubt, Verdict};
 use runnel_proto::wire::{Admin, Cluster, Group, Paused};
@@ -150,7 +150,7 @@ impl State {
     pub fn begin_generation(&mut self, term: u64) {
         let summary = &mut self.summary;
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
-        summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds());
+        summary.topics.iter_mut().for_each(|eras| eras.stats.forget_holds());
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
             *last = term.max(*last);
         }
@@ -162,8 +162,8 @@ impl State {
         let (time, commands) = command::decode_entry(&entry.data);
         if time / 1_000 > self.summary.time / 1_000 {
             for eras in &mut self.summary.topics {
-                if eras.census.pass(time) {
-                    self.unsaved_parts.census_changed(eras);
+                if eras.stats.pass(time) {
+                    self.unsaved_parts.stats_changed(eras);
                 }
             }
         }
@@ -183,7 +183,7 @@ impl State {
                     if let Ok(at) = self.summary.sessions.binary_search(&session.0) {
                         self.summary.sessions.remove(at);
                     }
-                    self.summary.topics.iter_mut().for_each(|eras| eras.census.forget_holds_of(session));
+                    self.summary.topics.iter_mut().for_each(|eras| eras.stats.forget_holds_of(session));
                     self.summary.verdicts.retain(|verdict| verdict.session != session.0);
                     self.sessions.forget(session);
                 }
@@ -251,7 +251,7 @@ impl State {
                     observer.renewed(self, Subject { slot, record: &record });
                 }
                 Command::Swept(topic, version) => {
-                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.end_recount(version))
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.stats.end_recount(version))
                 }
                 Command::ForgetEras(topic, before) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.forget_before(before))
@@ -277,7 +277,7 @@ impl State {
                     observer.restamped(self, topic, era);
                 }
                 Command::Full(topic, full) => {
-                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.census.full = full)
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.stats.full = full)
                 }
                 Command::Doubt(millis) => {
                     self.latest = self.latest.max(time.saturating_add(millis));
@@ -393,7 +393,7 @@ impl State {
         );
     }
 
-    /// Keeps the census's count of holds after `caller` has made a change. `attached` had the group's hold before it.
+    /// Keeps the stats' count of holds after `caller` has made a change. `attached` had the group's hold before it.
     #[inline]
     fn count_holds(
         &mut self,
@@ -408,10 +408,10 @@ impl State {
         ) && let Some(eras) = self.summary.eras_mut(topic)
         {
             if let Some(session) = attached {
-                eras.census.remove_hold(session);
+                eras.stats.remove_hold(session);
             }
             if change == Change::Attach && eras.topic().max_channels != 0 {
-                eras.census.add_hold(caller);
+                eras.stats.add_hold(caller);
             }
         }
     }
@@ -426,10 +426,10 @@ impl State {
         record
     }
 
-    /// A settled record's topic, and what the census has of it.
+    /// A settled record's topic, and what the stats have of it.
     #[inline]
     fn counted(&self, topic: TopicId, record: &Record) -> (TopicId, Option<Entry>) {
-        (topic, self.summary.eras(topic).and_then(|eras| record.census_entry(eras.topic())))
+        (topic, self.summary.eras(topic).and_then(|eras| record.stats_entry(eras.topic())))
     }
 
     #[inline]
@@ -437,9 +437,9 @@ impl State {
         let now = self.summary.time;
         record.is_uncounted = false;
         if let Some(eras) = self.summary.eras_mut(topic) {
-            let after = record.census_entry(eras.topic());
-            eras.census.replace(before, after, now);
-            self.unsaved_parts.census_changed(eras);
+            let after = record.stats_entry(eras.topic());
+            eras.stats.replace(before, after, now);
+            self.unsaved_parts.stats_changed(eras);
         }
         let groups = self.summary.group_count(topic);
         self.dirty_bytes -= self.table.checkpoint_bytes(slot, groups);
@@ -465,7 +465,7 @@ impl State {
             Change::Attach => {
                 // A lease or a suspension does not excuse the attach, since either can be ended straight afterwards.
                 if !record.exists() && !record.cursors.iter().any(Cursor::is_held_by_session) {
-                    eras.census.admit_held_name(eras.topic())?;
+                    eras.stats.admit_held_name(eras.topic())?;
                 }
                 let token = Token(self.summary.tokens + 1);
                 record.attach(group, token, session, latest)?;
@@ -475,7 +475,7 @@ impl State {
             Change::Lease { span, condition } => {
                 record.check_lease(group, condition)?;
                 // A lease outlasts its caller's connection and session, so only this limit bounds leased names.
-                eras.census.admit(eras.topic(), !record.is_in_use(), false, now)?;
+                eras.stats.admit(eras.topic(), !record.is_in_use(), false, now)?;
                 let token = Token(self.summary.tokens + 1);
                 record.lease(group, token, span, latest)?;
                 self.summary.tokens = token.0;
@@ -487,7 +487,7 @@ impl State {
                 self.summary.tokens = lent.0;
                 return Ok(Outcome::Attached(lent));
             }
-            Change::Detach { untaken } => record.held(group, token, session)?.detach(untaken),
+            Change::Detach { untaken } => record.check_fencing_token(group, token, session)?.detach(untaken),
             Change::SuspendUntil(end) => return suspend(record, hold, by, end, eras, now),
             Change::SuspendFor(duration) => {
                 return suspend(record, hold, by, end_after(duration, now), eras, now);
@@ -532,11 +532,11 @@ impl State {
             Some(mut eras) => {
                 let era = eras.number();
                 if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
-                    eras.census.forget_holds();
+                    eras.stats.forget_holds();
                 }
                 let divides_stamps = eras.would_divide_stamps(topic.history);
                 let is_listed = |group: &&Group| {
-                    eras.topic().groups.contains(group) && eras.census.lists(GroupId(group.id))
+                    eras.topic().groups.contains(group) && eras.stats.lists(GroupId(group.id))
                 };
                 let new_groups = topic.groups.iter().filter(|it| !is_listed(it)).map(|it| it.id).collect();
                 eras.change(&topic, now);
@@ -544,11 +544,11 @@ impl State {
                     eras.periods_changed_in = eras.number();
                 }
                 // A shard that has never had a channel can still have names that are suspended or leased.
-                let has_names = eras.census.channels(now) != 0 || eras.census.recount != 0;
+                let has_names = eras.stats.channels(now) != 0 || eras.stats.recount != 0;
                 if self.summary.lives == 0 && !has_names {
                     eras.forget_before(eras.number());
                 } else if eras.number() != era {
-                    eras.census.reset(cluster.version, new_groups);
+                    eras.stats.reset(cluster.version, new_groups);
                 }
                 eras
             }
@@ -588,7 +588,7 @@ fn suspend(
     let until = if until > now { until } else { 0 };
     let is_new_name = until != 0 && !record.is_in_use();
     let cursors = named_cursors(record, hold)?;
-    eras.census.admit(eras.topic(), is_new_name, false, now)?;
+    eras.stats.admit(eras.topic(), is_new_name, false, now)?;
     let mut paused = Paused::default();
     for cursor in cursors {
         if hold.0 == EVERY_GROUP {
@@ -608,7 +608,7 @@ fn named_cursors(
     (group, token, session): (GroupId, Token, SessionId),
 ) -> Result<impl Iterator<Item = &mut Cursor>, Code> {
     if token != Token(0) {
-        record.held(group, token, session)?;
+        record.check_fencing_token(group, token, session)?;
     }
     let is_named = move |cursor: &Cursor| group == EVERY_GROUP || cursor.group == group;
     if !record.cursors.iter().any(is_named) {

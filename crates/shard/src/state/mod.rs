@@ -31,7 +31,7 @@ use runnel_model::storage::{
     Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes,
 };
 use runnel_model::summary::{LogEnd, Summary};
-pub use sessions::{Ledger, OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage};
+pub use sessions::{OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage, UsageSums};
 pub use table::{Eviction, HoldId, SlotId, Table};
 
 use unsaved::UnsavedParts;

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use runnel_model::channel::{RUN_LENGTH, Record, Run};
-use runnel_model::config::Instant;
 use runnel_model::message::{Address, Location, Stored};
+use runnel_model::time::Instant;
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 

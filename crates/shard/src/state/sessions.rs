@@ -132,13 +132,13 @@ impl std::ops::Sub for Usage {
 
 /// [`Usage`] summed for each subject and for the whole shard.
 #[derive(Debug, Default)]
-pub struct Ledger {
+pub struct UsageSums {
     total: Usage,
     /// Only the subjects that use something.
     by_subject: Map<SubjectId, Usage>,
 }
 
-impl Ledger {
+impl UsageSums {
     pub fn total(&self) -> Usage {
         self.total
     }
@@ -182,7 +182,7 @@ struct Session {
 pub struct Sessions {
     by_id: Map<SessionId, Session>,
     by_client: Map<ClientId, SessionId>,
-    ledger: Ledger,
+    sums: UsageSums,
     dirty: Vec<SessionId>,
     /// What the next checkpoint must write for those.
     dirty_bytes: u64,
@@ -195,7 +195,7 @@ impl Sessions {
         for (id, bytes) in saved {
             let session = Session::decode(bytes)?;
             sessions.by_client.insert(session.client, *id);
-            sessions.ledger.add(session.subject, session.usage());
+            sessions.sums.add(session.subject, session.usage());
             sessions.by_id.insert(*id, session);
         }
         Ok(sessions)
@@ -233,8 +233,8 @@ impl Sessions {
     }
 
     /// What the sessions take up, as of the last [`Sessions::settle`].
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn sums(&self) -> &UsageSums {
+        &self.sums
     }
 
     /// Whose a session is, and what it takes up.
@@ -268,7 +268,7 @@ impl Sessions {
 
     pub fn open(&mut self, id: SessionId, client: ClientId, subject: SubjectId) {
         self.dirty_bytes += SESSION_BYTES;
-        self.ledger.add(subject, Usage::SESSION);
+        self.sums.add(subject, Usage::SESSION);
         self.by_client.insert(client, id);
         self.by_id.insert(id, Session { client, subject, dirty: true, ..Session::default() });
         self.dirty.push(id);
@@ -278,7 +278,7 @@ impl Sessions {
         self.settle();
         if let Some(session) = self.by_id.remove(&id) {
             self.by_client.remove(&session.client);
-            self.ledger.remove(session.subject, session.usage());
+            self.sums.remove(session.subject, session.usage());
             self.dirty_bytes = self.dirty_bytes - session.unsaved_bytes() + INDEX_ENTRY_BYTES;
             if !session.dirty {
                 self.dirty.push(id);
@@ -323,8 +323,8 @@ impl Sessions {
             session.outcomes.shrink_to(2 * session.outcomes.len().max(RESERVED_OUTCOMES as usize));
         }
         if session.usage() != usage_before {
-            self.ledger.add(session.subject, session.usage());
-            self.ledger.remove(session.subject, usage_before);
+            self.sums.add(session.subject, session.usage());
+            self.sums.remove(session.subject, usage_before);
         }
         if !std::mem::replace(&mut session.dirty, true) {
             self.dirty.push(origin.session);

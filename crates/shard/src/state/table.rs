@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use runnel_model::channel::{Key, Record};
 use runnel_model::codec::{Malformed, Put, Reader};
-use runnel_model::config::BEAT;
+use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::TopicId;
 use runnel_model::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
 use runnel_proto::id;
@@ -298,15 +298,15 @@ impl Table {
         self.scratch.extend_from_slice(&slot.bytes[..key_bytes]);
         write(&mut self.scratch);
         self.held_bytes -= slot.held_cost();
-        slot.flags = slot.flags & !HELD | if record.is_held() { HELD } else { 0 };
+        slot.flags = slot.flags & !HELD | if record.has_holder() { HELD } else { 0 };
         let length = self.scratch.len();
-        let slack = if record.is_held() { MAX_SLACK } else { GRAIN };
+        let slack = if record.has_holder() { MAX_SLACK } else { GRAIN };
         if (length..length + slack).contains(&slot.bytes.len()) {
             slot.bytes[..length].copy_from_slice(&self.scratch);
         } else {
             // A conversation gets all the room that it will need. Step by step, it would leave a hole in
             // each of the allocator's sizes.
-            let growth = if record.is_held() && record.exists() { record.growth() } else { 0 };
+            let growth = if record.has_holder() && record.exists() { record.growth() } else { 0 };
             self.scratch.resize((length + growth).next_multiple_of(GRAIN), 0);
             self.bytes = self.bytes + self.scratch.len() as u64 - slot.bytes.len() as u64;
             slot.bytes = self.scratch[..].into();
@@ -396,11 +396,11 @@ impl Table {
         self.move_hand(commands * if is_pressed { 8 } else { 1 })
     }
 
-    /// Moves it on by a beat's share of a round, so that a shard that has fallen quiet gives its memory
+    /// Moves it on by a heartbeat's share of a round, so that a shard that has fallen quiet gives its memory
     /// back too. A round takes as long as a slot may lie unused. Says how many slots went.
     pub fn age(&mut self) -> u64 {
-        let beats = usize::from(self.eviction.age.max(1)) * (1_000 / BEAT.as_millis() as usize);
-        self.owed += self.slots.len().div_ceil(beats);
+        let heartbeats = usize::from(self.eviction.age.max(1)) * (1_000 / HEARTBEAT.as_millis() as usize);
+        self.owed += self.slots.len().div_ceil(heartbeats);
         if self.owed < STRIDE.min(self.slots.len()) {
             return 0;
         }

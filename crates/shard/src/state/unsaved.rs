@@ -12,16 +12,16 @@ use runnel_model::summary::Verdict;
 /// that make it grow, and those are counted generously.
 #[derive(Default)]
 pub struct UnsavedParts {
-    censuses: BTreeSet<TopicId>,
+    all_stats: BTreeSet<TopicId>,
     has_verdicts: bool,
     bytes: u64,
 }
 
 impl UnsavedParts {
     #[inline]
-    pub fn census_changed(&mut self, eras: &Eras) {
-        if self.censuses.insert(TopicId(eras.topic().id)) {
-            self.bytes += INDEX_ENTRY_BYTES + eras.census.encoded_len() as u64;
+    pub fn stats_changed(&mut self, eras: &Eras) {
+        if self.all_stats.insert(TopicId(eras.topic().id)) {
+            self.bytes += INDEX_ENTRY_BYTES + eras.stats.encoded_len() as u64;
         }
     }
 
@@ -51,14 +51,14 @@ mod tests {
     use crate::state::State;
 
     #[test]
-    fn a_census_that_has_changed_counts_as_unsaved_once_and_whole() {
+    fn a_stats_that_has_changed_counts_as_unsaved_once_and_whole() {
         let topic = Topic { groups: vec![Group { id: 1, name: "g".into() }], ..Topic::default() };
         let mut eras = Eras::new(topic.clone(), 0);
         for second in 10..50 {
             let mut record = Record::default();
             record.settle(&eras, 0, |_| true);
             record.lease(GroupId(1), Token(1), 1_000 * second, 0).unwrap();
-            eras.census.replace(None, record.census_entry(&topic), 0);
+            eras.stats.replace(None, record.stats_entry(&topic), 0);
         }
         let mut state = State::new(SpaceId(1), Summary { topics: vec![eras], ..Summary::default() }, 0);
         let mut unsaved_at = |second: u64| {
@@ -69,7 +69,7 @@ mod tests {
         };
         let [before_any_lapse, after_one, after_more] = [5, 15, 20].map(&mut unsaved_at);
         assert_eq!((before_any_lapse, after_more), (0, after_one));
-        assert!(after_one > state.take_changes().summary.topics[0].census.encoded_len() as u64);
+        assert!(after_one > state.take_changes().summary.topics[0].stats.encoded_len() as u64);
         assert_eq!(state.unsaved_bytes(), 0);
     }
 }

@@ -153,10 +153,10 @@ fn assert_unread_listed(
     Ok(())
 }
 
-/// The census has exactly what the records have, but that the dead and the resumed may linger in it.
+/// The stats have exactly what the records have, but that the dead and the resumed may linger in it.
 fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<Item = &'a Record>) {
     let (mut told, mut found) = (TopicCensus::default(), TopicCensus::default());
-    summary.eras(topic).expect("it is the summary's").census.add_to(&mut told, summary.time);
+    summary.eras(topic).expect("it is the summary's").stats.add_to(&mut told, summary.time);
     for record in records.filter(|record| record.is_in_use()) {
         if record.is_uncounted {
             assert!(told.is_incomplete, "a recount has missed a channel\n{record:?}");
@@ -175,7 +175,7 @@ fn assert_counted<'a>(summary: &Summary, topic: TopicId, records: impl Iterator<
     let covers = told.channels >= found.channels
         && told.suspended_channels >= found.suspended_channels
         && told.oldest_unread_age >= found.oldest_unread_age;
-    assert!(exact(&told) == exact(&found) && covers, "the census is wrong\n{told:?}\n{found:?}");
+    assert!(exact(&told) == exact(&found) && covers, "the stats are wrong\n{told:?}\n{found:?}");
 }
 
 fn list(store: &Store, space: SpaceId, topic: TopicId, unread_by: Option<GroupId>) -> Result<Records, Error> {

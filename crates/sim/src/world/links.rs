@@ -102,7 +102,9 @@ impl World {
     pub(super) fn packet_arrives(&mut self, from: NodeId, to: NodeId, items: Vec<Item>) {
         let Some(process) = self.process_mut(to) else { return };
         for item in &items {
-            if let Some(Kind::Mark(mark) | Kind::Beat(runnel_cluster::peer::Beat { mark, .. })) = item.kind {
+            if let Some(Kind::Mark(mark) | Kind::Heartbeat(runnel_cluster::peer::Heartbeat { mark, .. })) =
+                item.kind
+            {
                 let heard = process.heard.entry(from).or_default();
                 *heard = mark.max(*heard);
             }

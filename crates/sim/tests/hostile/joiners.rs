@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use runnel_cluster::control::{MAX_MEMBERS, check_applicant};
-use runnel_cluster::peer::{Applicant, Beat, Item, Kind, Moved, Report};
+use runnel_cluster::peer::{Applicant, Heartbeat, Item, Kind, Moved, Report};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Admin, Call, call, request};
 
@@ -31,19 +31,19 @@ fn applicant() -> impl Strategy<Value = Applicant> {
 
 prop_compose! {
     /// Of a node that does not claim to serve, or to have heard of this one's disk.
-    fn beat()(
+    fn heartbeat()(
         (cluster_version, witnessed_version, needed, close) in (number(), number(), any::<bool>(), any::<bool>()),
         moved in vec((small_number(), number()).prop_map(|(shard, version)| Moved { shard, version, keeps_old_copies: version % 3 == 0 }), 0..3),
         reports in vec((small_number(), number(), number()), 0..3),
-    ) -> Beat {
+    ) -> Heartbeat {
         let report = |(shard, replica, members_known_at)| Report { shard, replica, members_known_at, ..Report::default() };
         let replicas = reports.into_iter().map(report).collect();
-        Beat { cluster_version, witnessed_version, needed, close, moved, replicas, ..Beat::default() }
+        Heartbeat { cluster_version, witnessed_version, needed, close, moved, replicas, ..Heartbeat::default() }
     }
 }
 
 fn step() -> impl Strategy<Value = Step> {
-    let kind = prop_oneof![applicant().prop_map(Kind::Join), beat().prop_map(Kind::Beat)];
+    let kind = prop_oneof![applicant().prop_map(Kind::Join), heartbeat().prop_map(Kind::Heartbeat)];
     prop_oneof![
         10 => applicant().prop_map(Step::Join),
         20 => (small_number(), kind).prop_map(|(from, kind)| Step::Peer(from, kind.into())),

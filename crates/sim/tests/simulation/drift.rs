@@ -623,7 +623,7 @@ fn fill_links(world: &mut World, wait_ms: u64) {
 }
 
 #[test]
-fn a_read_since_a_time_has_what_was_sent_after_it_although_beats_wait_behind_entries() {
+fn a_read_since_a_time_has_what_was_sent_after_it_although_heartbeats_wait_behind_entries() {
     play(3, |world, client| {
         fill_links(world, 700);
         world.sent(client);
@@ -637,7 +637,7 @@ fn a_read_since_a_time_has_what_was_sent_after_it_although_beats_wait_behind_ent
 }
 
 #[test]
-fn a_drifting_clock_is_outvoted_although_beats_wait_behind_entries() {
+fn a_drifting_clock_is_outvoted_although_heartbeats_wait_behind_entries() {
     play_drifts(&[8, -8], |world, client, drift| {
         fill_links(world, 700);
         drift(world);

@@ -302,7 +302,7 @@ fn without_headroom_a_crowd_of_readers_does_not_keep_a_delete_out() {
     let readers: Vec<_> = (0..12).map(|_| world.add_client()).collect();
     readers.iter().for_each(|&reader| send_to_each(&mut world, reader, &channels));
     take_all_headroom(&mut world);
-    // The ration is renewed at each heartbeat, so the deletes come at several moments between two.
+    // The rate limit is renewed at each heartbeat, so the deletes come at several moments between two.
     for round in 0..10 {
         world.run_for(seconds(1) / 100 * round);
         for &reader in &readers {
@@ -406,7 +406,7 @@ fn on_full_disks_each_of_hundreds_of_consumers_gets_its_turn() {
         send_to_each(&mut world, consumer, std::slice::from_ref(channel));
     }
     Crowd::new(&mut world).send(&mut world, DISK);
-    // The ration has room for a few in each heartbeat. By luck alone, some would wait for much longer than this.
+    // The rate limit has room for a few in each heartbeat. By luck alone, some would wait for much longer than this.
     let mut is_served = vec![false; consumers.len()];
     for _ in 0..50 {
         let lease = |(&consumer, channel)| {
@@ -624,7 +624,7 @@ fn create_ten_topics(world: &mut World, client: ClientId) {
     }
 }
 
-/// A shard logs topics out of turn for a call that needs them, so here only the ration keeps the disks from filling.
+/// A shard logs topics out of turn for a call that needs them, so here only the rate limit keeps the disks from filling.
 #[test]
 fn without_headroom_a_flood_of_changes_of_a_topic_that_every_shard_is_serving_leaves_room_for_a_delete() {
     let (mut world, client) = start_with_shards(24);

@@ -56,7 +56,7 @@ fn a_dead_node_returns_empty_and_reaches_none_of_the_nodes_that_it_knew() {
 }
 
 #[test]
-fn an_empty_disk_hears_of_its_leaders_from_beats_that_the_time_has_overtaken() {
+fn an_empty_disk_hears_of_its_leaders_from_heartbeats_that_the_time_has_overtaken() {
     play(3, |world, client| {
         world.sent(client);
         assert!(world.wipe(C));

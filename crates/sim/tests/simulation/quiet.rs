@@ -4,19 +4,19 @@ use std::time::Duration;
 
 use runnel_client::ShardId;
 use runnel_client::protocol::{Operation, Suspension};
-use runnel_model::config::{BEAT, SILENCE};
+use runnel_model::config::{HEARTBEAT, SILENCE};
 use runnel_sim::{Setup, World};
 
 use crate::cast::*;
 
-/// Lets the cluster fall quiet, and stops so long after a beat.
-fn rest(world: &mut World, after_beat: Duration) {
-    world.run_for(seconds(5) - Duration::from_nanos((world.now().as_nanos() % BEAT.as_nanos()) as u64));
-    world.run_for(after_beat);
+/// Lets the cluster fall quiet, and stops so long after a heartbeat.
+fn rest(world: &mut World, after_heartbeat: Duration) {
+    world.run_for(seconds(5) - Duration::from_nanos((world.now().as_nanos() % HEARTBEAT.as_nanos()) as u64));
+    world.run_for(after_heartbeat);
 }
 
 #[test]
-fn a_quiet_node_ticks_only_when_it_beats() {
+fn a_quiet_node_ticks_only_when_it_heartbeats() {
     play(3, |world, client| {
         world.sent(client);
         world.run_for(seconds(20));
@@ -28,7 +28,7 @@ fn a_quiet_node_ticks_only_when_it_beats() {
 }
 
 #[test]
-fn a_suspension_that_ends_between_two_beats_does_not_wait_for_the_second() {
+fn a_suspension_that_ends_between_two_heartbeats_does_not_wait_for_the_second() {
     play_on(
         |seed| Setup { shards: 5, ..Setup::plain(6, seed) },
         |world, client| {

@@ -359,7 +359,7 @@ fn a_follow_that_goes_on_in_a_quiet_shard_gets_no_message_that_has_expired() {
         let set = world.administer(client, Operation::SetTopic(brief));
         world.outcome(set).unwrap();
         sent(world, client);
-        // Without its lease the leader waits for an entry anyway. Over quick links, a lease is too short to last from beat to beat.
+        // Without its lease the leader waits for an entry anyway. Over quick links, a lease is too short to last from heartbeat to heartbeat.
         world.slow_links(None, Duration::from_millis(80));
         // The shard logs the time after 32 s of quiet, and next after 64 s.
         world.run_for(seconds(47));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
-use runnel_model::config::BEAT;
+use runnel_model::config::HEARTBEAT;
 use runnel_sim::{ClientId, Setup, World};
 
 use crate::cast::*;
@@ -71,7 +71,7 @@ fn the_other_follower_has_every_entry_within_a_heartbeat_period() {
             world.run_for(Duration::from_millis(pause));
             let (fastest, other) = send_thriftily(world, client);
             let acknowledged = last_index(world, fastest);
-            world.run_until("the other follower has the entry", BEAT, |world| {
+            world.run_until("the other follower has the entry", HEARTBEAT, |world| {
                 last_index(world, other) >= acknowledged
             });
         }

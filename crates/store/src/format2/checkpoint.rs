@@ -1,6 +1,6 @@
 //! Reads the checkpoints of format 2, and imports them into a present store.
 //!
-//! The index has today's keys and files. But a summary lies whole under one key, and its census has other types of fields.
+//! The index has today's keys and files. But a summary lies whole under one key, and its stats have other types of fields.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -29,7 +29,7 @@ use crate::store::Store;
 use crate::transfer::Loader;
 
 const TOPICS_FIELD: u32 = 11;
-const CENSUS_FIELD: u32 = 2;
+const STATS_FIELD: u32 = 2;
 /// Each salvage began to number fencing tokens at the next multiple of this.
 const TOKENS_PER_GENERATION: u64 = 1 << 40;
 const MAX_OPEN_SEGMENTS: usize = 128;
@@ -160,9 +160,9 @@ impl Checkpoints {
 fn convert_summary(bytes: &[u8]) -> Result<Summary, Malformed> {
     let mut summary = Summary::decode(&*without_field(bytes, TOPICS_FIELD)?)?;
     for topic in EncodedTopics::decode(bytes)?.topics {
-        let mut eras = Eras::decode(&*without_field(&topic, CENSUS_FIELD)?)?;
+        let mut eras = Eras::decode(&*without_field(&topic, STATS_FIELD)?)?;
         let groups = eras.topic().groups.iter().map(|group| group.id).collect();
-        eras.census.reset(summary.topics_version, groups);
+        eras.stats.reset(summary.topics_version, groups);
         summary.topics.push(eras);
     }
     summary.cluster.iter_mut().for_each(upgrade_description);

@@ -70,7 +70,7 @@ impl<'a> OldRecord<'a> {
         }
     }
 
-    /// The present encoding, without locations, and marked as one that the topic's census has yet to count.
+    /// The present encoding, without locations, and marked as one that the topic's stats have yet to count.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
         for number in [2 * u64::from(self.era) + 1, self.life, self.last, self.active_at] {

@@ -138,5 +138,5 @@ fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u6
 /// Whether a message's record still holds it. The view must have its space.
 pub fn is_survivor(view: &View, label: &Label, item: &Item, message: &Verified) -> Result<bool, Fault> {
     let record = read::record(view, label.space, message.key())?.expect("a piece's fate needs its summary");
-    Ok(record.holds(item.position))
+    Ok(record.retains(item.position))
 }

@@ -240,7 +240,7 @@ impl Channel {
             return Ok(true);
         }
         let latest = read::record(&parts.ledger.view(), space, key)?;
-        if latest.is_some_and(|record| !record.holds(position)) {
+        if latest.is_some_and(|record| !record.retains(position)) {
             parts.counters.exports_passed_over.add(1);
             return Ok(true);
         }

@@ -3,12 +3,12 @@
 use std::fs;
 
 use runnel_model::append::Append;
-use runnel_model::census::Full;
 use runnel_model::channel::{Eras, Extent, Key, Record};
 use runnel_model::command::{Action, Change, Command, Membership, Origin};
 use runnel_model::fingerprint::Fingerprint;
 use runnel_model::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
 use runnel_model::message::{Address, Location, Stored};
+use runnel_model::stats::Full;
 use runnel_model::storage::{EntryHeader, Log, Mark};
 use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Position, Token, wire};

@@ -26,7 +26,7 @@ fn a_checkpoint_writes_only_what_has_changed_in_a_summary() {
 
     let before = rig.counter("index_bytes");
     rig.wait(1_000);
-    rig.shard.summary.topics[5].census.add_hold(SessionId(1));
+    rig.shard.summary.topics[5].stats.add_hold(SessionId(1));
     rig.shard.summary.topics.remove(9);
     rig.checkpoint().unwrap();
     let written = rig.counter("index_bytes") - before;
@@ -48,8 +48,8 @@ fn a_summary_is_recovered_whichever_of_its_parts_have_changed() {
                 3 => eras.change(&Topic { idle: round.into(), ..eras.topic().clone() }, summary.time),
                 4 => eras.periods_changed_in = round,
                 5 => eras.forget_before(eras.number()),
-                6 => eras.census.add_hold(SessionId(round.into())),
-                7 => eras.census.forget_holds(),
+                6 => eras.stats.add_hold(SessionId(round.into())),
+                7 => eras.stats.forget_holds(),
                 8 => summary.verdicts.resize(random() as usize % 3, Verdict::default()),
                 _ => {
                     summary.cluster =

@@ -134,12 +134,12 @@ proptest! {
     }
 
     #[test]
-    fn leaders_are_even_where_replicas_are_and_heirs_share(world in settled()) {
+    fn leaders_are_even_where_replicas_are_and_successors_share(world in settled()) {
         let (open, load, leads) = (open(&world), world.replicas(), world.leaders());
         if spread(open.iter().map(|node| load[node])) <= 1 {
             prop_assert!(spread(open.iter().map(|node| leads[node])) <= 1, "{:?}", leads);
         }
-        let inherits = |leader, heir| world.shards.iter().filter(|shard| shard.nodes[..2] == [leader, heir]).count();
+        let inherits = |leader, successor| world.shards.iter().filter(|shard| shard.nodes[..2] == [leader, successor]).count();
         for Placed { nodes, .. } in world.shards.iter().filter(|_| open.len() >= REPLICAS) {
             prop_assert!(leads[&nodes[0]] <= leads[&nodes[1]].min(leads[&nodes[2]]) + 1);
             prop_assert!(inherits(nodes[0], nodes[1]) <= inherits(nodes[0], nodes[2]) + 1);

@@ -3,10 +3,11 @@
 use bytes::Bytes;
 use runnel_cluster::excuse::Stage;
 use runnel_cluster::peer::{Item, Kind};
-use runnel_model::config::{BEAT, Config, Instant};
+use runnel_model::config::{Config, HEARTBEAT};
 use runnel_model::message::Address;
 use runnel_model::notes::Note;
 use runnel_model::storage::{Done, EntryHeader, Log, Logged, Mark, Recovered};
+use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
@@ -103,13 +104,13 @@ impl Machine {
         self.flush();
     }
 
-    pub fn beat_for(&mut self, node: NodeId) -> Kind {
+    pub fn heartbeat_for(&mut self, node: NodeId) -> Kind {
         self.broker.now += Instant::from_micros(1);
         self.broker.view.peers.all.entry(node).or_default();
-        let mut beat = self.broker.beat_for(node);
+        let mut heartbeat = self.broker.heartbeat_for(node);
         // Witnesses begin no runs here, so one that has heard of leaders stands for one that has begun its first.
-        beat.is_provisional &= self.volume.is_some() || !self.broker.unled_shards().is_empty();
-        Kind::Beat(beat)
+        heartbeat.is_provisional &= self.volume.is_some() || !self.broker.unled_shards().is_empty();
+        Kind::Heartbeat(heartbeat)
     }
 
     /// Stands for an entry. Gives the mark that it will be synced with.
@@ -120,11 +121,11 @@ impl Machine {
         self.broker.mark()
     }
 
-    /// Lets so much time pass that all testimony is noted, and makes everything durable.
+    /// Lets so much time pass that all record is noted, and makes everything durable.
     pub fn sync(&mut self) {
         // Without a tick, which would only cost time.
-        self.broker.now += BEAT;
-        self.broker.ticks.put_off(self.broker.now + BEAT);
+        self.broker.now += HEARTBEAT;
+        self.broker.ticks.defer(self.broker.now + HEARTBEAT);
         self.flush();
         if self.notes.0.len() > self.disk.notes.len() && self.broker.distrust().is_none() {
             self.disk.notes.extend_from_slice(&self.notes.0[self.disk.notes.len()..]);
@@ -148,7 +149,7 @@ impl Machine {
     pub fn wait(&mut self) {
         self.review_excuse();
         self.broker.now += self.broker.view.config.excuse_after;
-        self.broker.ticks.put_off(self.broker.now + BEAT);
+        self.broker.ticks.defer(self.broker.now + HEARTBEAT);
     }
 
     /// The ids of its replicas.

@@ -1,7 +1,7 @@
 //! One node's disk is wiped and rolled back at random, among witnesses that restart, change and are excused.
 //!
 //! The brokers and the control group's review are the real ones. Raft is left out, so that histories are
-//! cheap, and beats and descriptions come late, twice or never. A disk must not begin a run with its replicas
+//! cheap, and heartbeats and descriptions come late, twice or never. A disk must not begin a run with its replicas
 //! if it lacks a write that the node took for witnessed. `WITNESS_SEEDS` says how many histories to try, and
 //! `WITNESS_FIRST` from which seed.
 

@@ -4,7 +4,7 @@ use Step::*;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
-    /// A round of beats and syncs, between the node and those that it reaches.
+    /// A round of heartbeats and syncs, between the node and those that it reaches.
     Talk,
     /// One round, in which only the node syncs.
     Whisper,
@@ -24,7 +24,7 @@ pub enum Step {
     Excuse,
     /// Its disk syncs, and nobody hears.
     Sync,
-    /// A beat is sent and held up.
+    /// A heartbeat is sent and held up.
     Delay,
     /// One that was held up arrives, perhaps again.
     Deliver,
@@ -35,7 +35,7 @@ pub enum Step {
     Update,
     /// The node's reaches some of the others.
     Spread,
-    /// The node's beat reaches the control group.
+    /// The node's heartbeat reaches the control group.
     Report,
     Review,
     /// An operator drains one of its witnesses, or calls a drain off.

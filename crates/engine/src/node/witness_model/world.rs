@@ -122,12 +122,12 @@ impl World {
             Step::Delay => {
                 let other = 1 + self.chance.below(count - 1);
                 let (from, to) = if self.chance.below(2) == 0 { (0, other) } else { (other, 0) };
-                self.delayed.push((from, to, self.machines[from].beat_for(node_at(to))));
+                self.delayed.push((from, to, self.machines[from].heartbeat_for(node_at(to))));
             }
             Step::Deliver if self.delayed.is_empty() => {}
             Step::Deliver => {
-                let (from, to, beat) = self.delayed[self.chance.recent(self.delayed.len())].clone();
-                self.deliver(from, to, beat);
+                let (from, to, heartbeat) = self.delayed[self.chance.recent(self.delayed.len())].clone();
+                self.deliver(from, to, heartbeat);
             }
             Step::Write => self.write(),
             Step::Tell => {
@@ -252,13 +252,13 @@ impl World {
 
     fn talk(&mut self, do_others_sync: bool) {
         for other in self.reachable.clone() {
-            let beat = self.machines[0].beat_for(node_at(other));
-            self.deliver(0, other, beat);
+            let heartbeat = self.machines[0].heartbeat_for(node_at(other));
+            self.deliver(0, other, heartbeat);
             if do_others_sync {
                 self.machines[other].sync();
             }
-            let beat = self.machines[other].beat_for(NODE);
-            self.deliver(other, 0, beat);
+            let heartbeat = self.machines[other].heartbeat_for(NODE);
+            self.deliver(other, 0, heartbeat);
         }
         self.sync();
     }
@@ -279,7 +279,7 @@ impl World {
         let is_held = |(number, write): (usize, &Write)| {
             machine.has_written(number) && write.replicas.iter().any(|id| machine.replicas().contains(id))
         };
-        let is_outdone = matches!(&kind, Kind::Beat(beat) if to == 0 && beat.heard > machine.broker.mark())
+        let is_outdone = matches!(&kind, Kind::Heartbeat(heartbeat) if to == 0 && heartbeat.heard > machine.broker.mark())
             && self.writes.iter().enumerate().any(is_held);
         self.machines[to].receive(node_at(from), kind);
         if is_outdone || self.machines[0].broker.distrust().is_some() {
@@ -350,8 +350,8 @@ impl World {
         if node.view.health.serving && heard <= node.view.peers.mark {
             let (disk, seed) = (Disk::empty(witness.cluster(), 1), self.chance.below(usize::MAX) as u64);
             self.machines[at] = Machine::start_without_leaders(node_at(at), disk, seed);
-            let beat = self.machines[0].beat_for(node_at(at));
-            self.deliver(0, at, beat);
+            let heartbeat = self.machines[0].heartbeat_for(node_at(at));
+            self.deliver(0, at, heartbeat);
             self.machines[at].sync();
         }
     }
@@ -366,8 +366,8 @@ impl World {
                 let (volume, empty) = (witness.disk.clone(), Disk::empty(witness.broker.cluster(), 1));
                 self.machines[at].volume = Some(volume);
                 self.start(at, empty);
-                let beat = self.machines[0].beat_for(node_at(at));
-                self.deliver(0, at, beat);
+                let heartbeat = self.machines[0].heartbeat_for(node_at(at));
+                self.deliver(0, at, heartbeat);
                 self.machines[at].sync();
             }
         }

@@ -10,9 +10,9 @@ use super::parking::Concern;
 use super::{Follow, FollowId, Occasion, Wait};
 use crate::context::{ReadKind, Turn};
 use crate::leader::Leading;
-use crate::leader::asker::Asker;
 use crate::leader::pages::Reading;
 use crate::leader::reads::{is_near_end, too_late};
+use crate::leader::reply_to::ReplyTo;
 use crate::state::SlotId;
 
 /// A follow that goes on shares its connection's turns with holds, so it reads little more than they do.
@@ -27,7 +27,7 @@ impl Leading<'_> {
         first: u64,
         occasion: Occasion,
     ) -> Option<Vec<wire::Message>> {
-        let Follow { slot, asked, asker, lease, .. } = self.leader.follows.all[&id];
+        let Follow { slot, asked, reply_to, lease, .. } = self.leader.follows.all[&id];
         let (position, is_turn) = (record.position(first), matches!(occasion, Occasion::Turn));
         if let Occasion::Read(mut messages) = occasion {
             messages.retain(|message| message.position >= Some(position));
@@ -57,10 +57,10 @@ impl Leading<'_> {
                 may_end_early: true,
                 ..self.plan_read(slot, record, first, MAX_PAGE_ITEMS, 0)
             };
-            if self.sheds_read(asker, &read) {
+            if self.sheds_read(reply_to, &read) {
                 self.refuse_follow(id, too_late());
             } else {
-                self.start_read(id.0, kind, Reading::Follow { id, asker, kind, first: position }, read);
+                self.start_read(id.0, kind, Reading::Follow { id, reply_to, kind, first: position }, read);
             }
             return None;
         }
@@ -82,9 +82,9 @@ impl Leading<'_> {
         id: FollowId,
         first: Position,
         result: Result<Vec<wire::Message>, Missing>,
-    ) -> Option<Asker> {
+    ) -> Option<ReplyTo> {
         let slot = self.leader.follows.all.get(&id)?.slot;
-        if result.is_err() && self.state.record(slot).holds(first) {
+        if result.is_err() && self.state.record(slot).retains(first) {
             return Some(self.drop_follow(id));
         }
         let messages = result.ok().filter(|_| !self.cx.local.clients.is_overfed(id.0));
@@ -94,9 +94,9 @@ impl Leading<'_> {
 
     /// Call when a channel has got a message.
     #[inline]
-    pub(in crate::leader) fn stir_readers(&mut self, slot: SlotId) {
+    pub(in crate::leader) fn notify_readers(&mut self, slot: SlotId) {
         if self.state.table.is_followed(slot) {
-            self.leader.follows.parking.stir(slot, Concern::Readers);
+            self.leader.follows.parking.notify(slot, Concern::Readers);
         }
     }
 }

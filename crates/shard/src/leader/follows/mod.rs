@@ -14,15 +14,16 @@ use std::time::Duration;
 
 use runnel_model::channel::{Cursor, Key, Record, lease_slack};
 use runnel_model::command::Command;
-use runnel_model::config::{Instant, TICK};
+use runnel_model::config::TICK;
 use runnel_model::ids::{ConnectionId, GroupId};
+use runnel_model::time::Instant;
 use runnel_proto::limits::{MAX_WAIT, PAGE_BYTES};
 use runnel_proto::wire::{self, answer, follow::Start};
 use runnel_proto::{Code, Error, Token};
 
 use super::Leading;
-use super::asker::{Asker, FollowId};
 use super::queries::Query;
+use super::reply_to::{FollowId, ReplyTo};
 
 use crate::state::SlotId;
 use crate::timer::Due;
@@ -35,7 +36,7 @@ const DUE_PER_TICK: usize = 512;
 const MAX_PARKED_FOR_LEASES: usize = 256;
 
 struct Follow {
-    asker: Asker,
+    reply_to: ReplyTo,
     /// It is pinned.
     slot: SlotId,
     lease: Option<(GroupId, Token)>,
@@ -93,7 +94,7 @@ enum Occasion {
 impl Leading<'_> {
     pub(super) fn follow(
         &mut self,
-        asker: Asker,
+        reply_to: ReplyTo,
         key: Key,
         lease: Option<(GroupId, Token)>,
         mut asked: wire::Follow,
@@ -107,10 +108,10 @@ impl Leading<'_> {
         let is_touch_skipped = !asked.goes_on && self.lacks_headroom();
         let (slot, follows) = (self.state.table.pin(key), &mut self.leader.follows);
         follows.last_number = follows.last_number.wrapping_add(1);
-        let id = (asker.connection, follows.last_number);
+        let id = (reply_to.connection, follows.last_number);
         let deadline = self.cx.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
         let follow = Follow {
-            asker,
+            reply_to,
             slot,
             lease,
             asked,
@@ -121,7 +122,7 @@ impl Leading<'_> {
             wait: Wait::Job,
         };
         follows.all.insert(id, follow);
-        self.cx.local.clients.count_follows(asker.connection, 1);
+        self.cx.local.clients.count_follows(reply_to.connection, 1);
         if !asked.goes_on && !is_touch_skipped {
             self.leader.batches.push(Command::Touch(key), self.cx.now);
         }
@@ -235,10 +236,10 @@ impl Leading<'_> {
         let now = self.cx.now;
         let follow = self.follow_mut(id);
         follow.current_at = Some(now);
-        let (asker, slot) = (follow.asker, follow.slot);
+        let (reply_to, slot) = (follow.reply_to, follow.slot);
         self.state.table.pin_again(slot);
         self.leader.batches.hurry(now);
-        self.wait(Query::Follow { asker, slot, id });
+        self.wait(Query::Follow { reply_to, slot, id });
     }
 
     /// Proposes a renewal if the lease would not last for its span after an answer at `moment`, and says so.
@@ -261,15 +262,15 @@ impl Leading<'_> {
     }
 
     fn end_follow(&mut self, id: FollowId, answer: answer::Kind) {
-        let asker = self.drop_follow(id);
-        self.answer(asker.connection, asker.number, answer);
+        let reply_to = self.drop_follow(id);
+        self.answer(reply_to.connection, reply_to.number, answer);
     }
 
     pub(super) fn refuse_follow(&mut self, id: FollowId, why: Error) {
         self.end_follow(id, answer::Kind::Refused(why));
     }
 
-    fn drop_follow(&mut self, id: FollowId) -> Asker {
+    fn drop_follow(&mut self, id: FollowId) -> ReplyTo {
         let (Follows { all, parking, .. }, table) = (&mut self.leader.follows, &mut self.state.table);
         let follow = all.remove(&id).expect("it has just been looked at");
         if let Wait::Parked(spot) = follow.wait {
@@ -277,7 +278,7 @@ impl Leading<'_> {
         }
         table.unpin(follow.slot);
         self.cx.local.clients.count_follows(id.0, -1);
-        follow.asker
+        follow.reply_to
     }
 
     /// Drops a connection's follows. Its client makes them again wherever it opens the shard next.
@@ -298,29 +299,32 @@ impl Leading<'_> {
     }
 
     /// Call when a channel has been changed by something other than a send or a commit.
-    pub(super) fn stir_follows(&mut self, slot: SlotId, record: &Record) {
+    pub(super) fn notify_follows(&mut self, slot: SlotId, record: &Record) {
         if self.state.table.is_followed(slot) {
             let is_over = record.is_closed() || !record.exists();
-            self.leader.follows.parking.stir(slot, if is_over { Concern::Readers } else { Concern::Leases });
+            self.leader
+                .follows
+                .parking
+                .notify(slot, if is_over { Concern::Readers } else { Concern::Leases });
         }
     }
 
     /// Call when a channel's life has begun, with messages or without.
-    pub(super) fn stir_follows_at_birth(&mut self, slot: SlotId) {
+    pub(super) fn notify_follows_at_birth(&mut self, slot: SlotId) {
         if self.state.table.is_followed(slot) {
-            self.leader.follows.parking.stir(slot, Concern::All);
+            self.leader.follows.parking.notify(slot, Concern::All);
         }
     }
 
     /// Call when topics or groups may have gone.
-    pub(super) fn stir_all_follows(&mut self) {
-        self.leader.follows.parking.stir_all();
+    pub(super) fn notify_all_follows(&mut self) {
+        self.leader.follows.parking.notify_all();
     }
 
     /// Call after applying, so that one answer has all that the entries brought.
     #[inline]
     pub(super) fn wake_follows(&mut self) {
-        while let Some(ids) = self.leader.follows.parking.next_stirred() {
+        while let Some(ids) = self.leader.follows.parking.next_notified() {
             ids.into_iter().for_each(|id| self.advance(id, Occasion::News));
         }
     }

@@ -4,10 +4,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use runnel_model::config::Instant;
 use runnel_model::ids::{LogTime, Map};
+use runnel_model::time::Instant;
 
-use crate::leader::asker::FollowId;
+use crate::leader::reply_to::FollowId;
 use crate::state::{SlotId, Table};
 
 /// A channel counts as followed for between this and twice as long after an answer, since the next follow is
@@ -40,7 +40,7 @@ pub enum Concern {
 struct Followed {
     left_at: Instant,
     is_lingering: bool,
-    stirred: Option<Concern>,
+    notified: Option<Concern>,
 }
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ pub struct Parking {
     /// The table has a mark on each of these, which pins it and spares other channels a lookup here.
     channels: Map<SlotId, Followed>,
     lingering: VecDeque<(Instant, SlotId)>,
-    stirred: Vec<SlotId>,
+    notified: Vec<SlotId>,
     by_channel: BTreeSet<(SlotId, Concern, FollowId)>,
     by_deadline: BTreeSet<(Instant, FollowId)>,
     by_opening: BTreeSet<(LogTime, FollowId)>,
@@ -94,28 +94,28 @@ impl Parking {
     }
 
     /// Notes that a followed channel has changed.
-    pub fn stir(&mut self, slot: SlotId, concern: Concern) {
+    pub fn notify(&mut self, slot: SlotId, concern: Concern) {
         let channel = self.channels.get_mut(&slot).expect("the table says that it is followed");
-        if channel.stirred.is_none() {
-            self.stirred.push(slot);
+        if channel.notified.is_none() {
+            self.notified.push(slot);
         }
-        channel.stirred = channel.stirred.max(Some(concern));
+        channel.notified = channel.notified.max(Some(concern));
     }
 
-    pub fn stir_all(&mut self) {
+    pub fn notify_all(&mut self) {
         self.channels
             .keys()
             .copied()
             .collect::<Vec<_>>()
             .into_iter()
-            .for_each(|slot| self.stir(slot, Concern::All));
+            .for_each(|slot| self.notify(slot, Concern::All));
     }
 
     /// The follows that are parked on a channel which has changed.
     #[inline]
-    pub fn next_stirred(&mut self) -> Option<Vec<FollowId>> {
-        let slot = self.stirred.pop()?;
-        let concern = self.channels.get_mut(&slot).and_then(|channel| channel.stirred.take());
+    pub fn next_notified(&mut self) -> Option<Vec<FollowId>> {
+        let slot = self.notified.pop()?;
+        let concern = self.channels.get_mut(&slot).and_then(|channel| channel.notified.take());
         Some(concern.into_iter().flat_map(|concern| self.on(slot, concern)).collect())
     }
 

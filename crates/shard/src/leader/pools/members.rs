@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use runnel_model::config::Instant;
 use runnel_model::ids::{ConnectionId, Map};
+use runnel_model::time::Instant;
 
 use super::waiting::Isolation;
 

@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_model::channel::{Cursor, Key, Record};
-use runnel_model::config::Instant;
 use runnel_model::ids::{ConnectionId, GroupId, SubjectId, TopicId};
 use runnel_model::storage::{JobId, Records};
+use runnel_model::time::Instant;
 use runnel_proto::wire::{Empty, Offer, Pass, Rejoin, answer, event};
 use runnel_proto::{Code, Error, Token};
 
-use super::asker::Asker;
+use super::reply_to::ReplyTo;
 use super::sweep::Sweep;
 use super::{Leader, Leading};
 use crate::state::SlotId;
@@ -38,10 +38,10 @@ const MAX_IDLE_POOLS: usize = 64;
 /// How many members one connection can have in one shard.
 const MAX_MEMBERS: usize = 256;
 /// An offer that has not been answered for this long is made to another member as well.
-const OFFER_PATIENCE: Duration = Duration::from_millis(200);
+const OFFER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A new pool makes no offer while its first sweep may still find older channels, but waits no longer than this.
-const SORTING_PATIENCE: Duration = Duration::from_millis(200);
+const SORTING_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The channels that a pool is for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ pub struct Pool {
     founder: SubjectId,
     members: Members,
     waiting: Waiting,
-    /// The offers of the last [`OFFER_PATIENCE`].
+    /// The offers of the last [`OFFER_TIMEOUT`].
     offers: VecDeque<Offered>,
     sweep: Option<Sweep>,
     began_at: Instant,
@@ -193,13 +193,20 @@ impl Pools {
 
 impl Leading<'_> {
     /// Makes a member, or says that one has room again. Offers go ahead of the answer.
-    pub(super) fn join(&mut self, asker: Asker, scope: Scope, member: u64, room: u32, keeps_alive: bool) {
-        match self.admit_member((asker.connection, member), scope, room, keeps_alive) {
+    pub(super) fn join(
+        &mut self,
+        reply_to: ReplyTo,
+        scope: Scope,
+        member: u64,
+        room: u32,
+        keeps_alive: bool,
+    ) {
+        match self.admit_member((reply_to.connection, member), scope, room, keeps_alive) {
             Ok(()) => {
                 self.lend();
-                self.answer(asker.connection, asker.number, answer::Kind::Done(Empty {}));
+                self.answer(reply_to.connection, reply_to.number, answer::Kind::Done(Empty {}));
             }
-            Err(error) => self.refuse(asker.connection, asker.number, error),
+            Err(error) => self.refuse(reply_to.connection, reply_to.number, error),
         }
     }
 
@@ -254,7 +261,7 @@ impl Leading<'_> {
         let Some(pool) = self.leader.pools.of(id) else { return };
         // A member with an isolated loan keeps its room, so it would be offered the same channel again at once.
         if let Some(declined) = pool.waiting.candidate(&pass.channel).filter(|_| pass.has_isolated) {
-            pool.members.declines(id, declined.isolation, self.cx.now + OFFER_PATIENCE);
+            pool.members.declines(id, declined.isolation, self.cx.now + OFFER_TIMEOUT);
         }
         self.cx.local.counters.offers_withdrawn +=
             u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
@@ -385,8 +392,9 @@ impl Leading<'_> {
         candidate.session.is_some_and(|session| {
             let is_requested = self.state.table.peek(key).is_some_and(|slot| holds.is_requested(slot, group));
             // After a pause, the holder may only be waiting to be heard.
-            let until =
-                invitations.expected_until(session, bindings, self.cx.read()).max(self.cx.view.dazed_until);
+            let until = invitations
+                .expected_until(session, bindings, self.cx.read())
+                .max(self.cx.view.pause_grace_until);
             is_requested || self.cx.now < until
         })
     }
@@ -400,7 +408,7 @@ impl Leading<'_> {
             let Leader { shard, pools: Pools { all, offers, .. }, invitations, bindings, .. } =
                 &mut *self.leader;
             let pool = &mut all[at];
-            if pool.waiting.is_sorting && now.instant < pool.began_at + SORTING_PATIENCE {
+            if pool.waiting.is_sorting && now.instant < pool.began_at + SORTING_TIMEOUT {
                 continue;
             }
             while pool.members.in_turn().next().is_some() && pool.waiting.has_any(|_| true) {
@@ -444,12 +452,12 @@ impl Leading<'_> {
         self.leader.pools.drop_idle();
         let (both, now) = (self.now(), self.cx.now);
         for pool in &mut self.leader.pools.all {
-            while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_PATIENCE) {
+            while let Some(offer) = pool.offers.pop_front_if(|offer| now >= offer.at + OFFER_TIMEOUT) {
                 self.cx.local.counters.offers_withdrawn +=
                     u64::from(pool.waiting.withdraw(&offer.channel, offer.number));
             }
             // After a pause, absent holders may only be waiting to be heard.
-            if now >= self.cx.view.dazed_until {
+            if now >= self.cx.view.pause_grace_until {
                 pool.waiting.wake(both);
             }
         }

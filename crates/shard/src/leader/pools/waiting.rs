@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_model::config::Instant;
 use runnel_model::ids::{LogTime, Map, SessionId};
+use runnel_model::time::Instant;
 use runnel_proto::Token;
 
 /// Isolated channels that do not fit wait this long for a sweep, or sweeps would follow each other without a pause.

@@ -68,7 +68,7 @@ pub enum Phase {
     Ended,
 }
 
-pub struct Roster {
+pub struct ConnectionTable {
     limit: usize,
     sockets: Arc<Sockets>,
     stop: Arc<AtomicBool>,
@@ -119,15 +119,15 @@ pub struct Figures {
 
 /// A connection's place.
 pub struct Seat {
-    pub roster: Arc<Roster>,
+    pub connection_table: Arc<ConnectionTable>,
     key: usize,
     /// Of the whole connection.
     pub(super) cutter: AbortHandle,
 }
 
-impl Roster {
-    pub fn new(limit: usize, sockets: Arc<Sockets>, stop: Arc<AtomicBool>) -> Roster {
-        Roster {
+impl ConnectionTable {
+    pub fn new(limit: usize, sockets: Arc<Sockets>, stop: Arc<AtomicBool>) -> ConnectionTable {
+        ConnectionTable {
             limit,
             sockets,
             stop,
@@ -199,7 +199,7 @@ impl Roster {
         if !std::mem::replace(&mut state.is_swept, true) {
             tokio::spawn(self.clone().sweep());
         }
-        (Arc::new(Seat { roster: self.clone(), key, cutter: task.cutter() }), task)
+        (Arc::new(Seat { connection_table: self.clone(), key, cutter: task.cutter() }), task)
     }
 
     /// Runs for as long as anyone is connected. Each round looks at a quarter of the exchanges.
@@ -287,7 +287,7 @@ impl State {
 impl Seat {
     /// `make` is given the exchange's key.
     pub(super) fn begin(&self, make: impl FnOnce(usize) -> Exchange) -> Arc<Exchange> {
-        let mut state = self.roster.state.lock();
+        let mut state = self.connection_table.state.lock();
         state.change(self.key, |connection| connection.requests += 1);
         let Connection { requests, reads, is_trusted, .. } = state.connections[self.key];
         let most = if is_trusted { MAX_REQUESTS } else { MAX_STRANGERS_REQUESTS };
@@ -302,7 +302,7 @@ impl Seat {
 
     /// The caller has sent its first bytes, and is a stranger until it is trusted.
     pub(super) fn has_spoken(&self, host: IpAddr) {
-        let mut state = self.roster.state.lock();
+        let mut state = self.connection_table.state.lock();
         state.connections[self.key].stranger = Some(state.strangers.enter(host, |_| self.key));
         if let Some(displaced) = state.strangers.displace_beyond(MAX_STRANGERS) {
             state.cut(displaced);
@@ -310,18 +310,19 @@ impl Seat {
     }
 
     pub(super) fn trust(&self) {
-        let mut state = self.roster.state.lock();
+        let mut state = self.connection_table.state.lock();
         state.connections[self.key].is_trusted = true;
         state.forget_stranger(self.key);
     }
 
     pub(super) fn begin_read(&self, subject: SubjectId) -> Result<(), Error> {
-        let mut state = self.roster.state.lock();
+        let mut state = self.connection_table.state.lock();
         let places = state.room - state.spare();
         let needs_place = state.connections[self.key].reads == 0;
         let is_modest = state.readers.is_modest(subject, 1, MODEST_READS);
         let has_place = state.kept < places && (is_modest || !is_short(state.kept + 1, places));
-        let has_room = state.readers.admits(subject, 1, READS_PER_PLACE * self.roster.limit, MODEST_READS);
+        let has_room =
+            state.readers.admits(subject, 1, READS_PER_PLACE * self.connection_table.limit, MODEST_READS);
         if (needs_place && !has_place) || !has_room {
             let message = "the node has all the live readers that it can, in all or for this token's subject; try another, or raise \
                            --max-http-connections and the limit on open files";
@@ -334,7 +335,7 @@ impl Seat {
 
     /// `reader` is the subject of an exchange that was a live read.
     pub(super) fn end(&self, exchange: usize, reader: Option<SubjectId>) {
-        let mut state = self.roster.state.lock();
+        let mut state = self.connection_table.state.lock();
         state.exchanges.remove(exchange);
         state.change(self.key, |connection| {
             connection.requests -= 1;
@@ -348,11 +349,11 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        let mut state = self.roster.state.lock();
+        let mut state = self.connection_table.state.lock();
         state.delist(self.key);
         state.forget_stranger(self.key);
         state.connections.remove(self.key);
-        self.roster.sockets.set_http(state.connections.len());
+        self.connection_table.sockets.set_http(state.connections.len());
     }
 }
 
@@ -360,13 +361,13 @@ impl Drop for Seat {
 mod tests {
     use super::*;
 
-    fn roster() -> Arc<Roster> {
-        Arc::new(Roster::new(200, Arc::default(), Arc::default()))
+    fn connection_table() -> Arc<ConnectionTable> {
+        Arc::new(ConnectionTable::new(200, Arc::default(), Arc::default()))
     }
 
     /// A connection that begins so many requests, and finishes none.
-    fn connect(roster: &Arc<Roster>, requests: usize, is_trusted: bool) -> AbortHandle {
-        let (seat, task) = roster.admit();
+    fn connect(connection_table: &Arc<ConnectionTable>, requests: usize, is_trusted: bool) -> AbortHandle {
+        let (seat, task) = connection_table.admit();
         let cutter = task.cutter();
         task.spawn(async move {
             is_trusted.then(|| seat.trust());
@@ -378,9 +379,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_connection_lasts_longer_if_its_caller_has_been_let_in() {
-        let roster = roster();
-        let all =
-            [(0, false), (0, true), (1, false)].map(|(requests, trust)| connect(&roster, requests, trust));
+        let connection_table = connection_table();
+        let all = [(0, false), (0, true), (1, false)]
+            .map(|(requests, trust)| connect(&connection_table, requests, trust));
         tokio::time::sleep(PATIENCE + 2 * SWEEP_EVERY).await;
         assert_eq!(all.each_ref().map(AbortHandle::is_aborted), [true, false, false]);
         tokio::time::sleep(KEEP_ALIVE).await;
@@ -389,9 +390,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn strangers_that_have_spoken_are_few_and_a_flood_of_them_displaces_itself() {
-        let roster = Arc::new(Roster::new(50_000, Arc::default(), Arc::default()));
+        let connection_table = Arc::new(ConnectionTable::new(50_000, Arc::default(), Arc::default()));
         let speak = |host: u8| {
-            let (seat, _) = roster.admit();
+            let (seat, _) = connection_table.admit();
             seat.has_spoken(IpAddr::from([10, 0, 0, host]));
             seat
         };
@@ -400,7 +401,7 @@ mod tests {
         let flood: Vec<_> = (0..MAX_STRANGERS + 100).map(|_| speak(1)).collect();
         assert!(flood.iter().filter(|seat| !seat.cutter.is_aborted()).count() < MAX_STRANGERS);
         // With a low limit on open files, the flood has displaced these two for want of places.
-        if roster.state.lock().room > 2 * MAX_STRANGERS {
+        if connection_table.state.lock().room > 2 * MAX_STRANGERS {
             assert!(!trusted.cutter.is_aborted() && !other_host.cutter.is_aborted());
         }
     }
@@ -408,25 +409,25 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_subject_leaves_live_reads_and_their_places_for_another() {
         for reads_per_connection in [1, 256] {
-            let roster = roster();
+            let connection_table = connection_table();
             let fill = |_| {
-                let (seat, _) = roster.admit();
+                let (seat, _) = connection_table.admit();
                 let reads =
                     (0..reads_per_connection).filter(|_| seat.begin_read(SubjectId(1)).is_ok()).count();
                 (reads > 0).then_some(seat)
             };
             let greedy: Vec<_> = (0..200).filter_map(fill).collect();
-            assert!(greedy.len() < 200 && roster.admit().0.begin_read(SubjectId(2)).is_ok());
+            assert!(greedy.len() < 200 && connection_table.admit().0.begin_read(SubjectId(2)).is_ok());
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn strangers_with_many_requests_each_are_bounded_and_hinder_no_other() {
-        let roster = roster();
-        (0..100).for_each(|_| drop(connect(&roster, 256, false)));
-        let others = [connect(&roster, 1, false), connect(&roster, 256, true)];
+        let connection_table = connection_table();
+        (0..100).for_each(|_| drop(connect(&connection_table, 256, false)));
+        let others = [connect(&connection_table, 1, false), connect(&connection_table, 256, true)];
         tokio::time::sleep(SWEEP_EVERY).await;
-        assert_eq!(roster.state.lock().exchanges.len(), MAX_STRANGERS_REQUESTS + 1 + 256);
+        assert_eq!(connection_table.state.lock().exchanges.len(), MAX_STRANGERS_REQUESTS + 1 + 256);
         assert!(!others.iter().any(AbortHandle::is_aborted));
     }
 }

@@ -44,7 +44,7 @@ pub struct Admitted {
 }
 
 /// The threads end when this is dropped, and the handshakes under way with them.
-pub struct Door {
+pub struct Acceptor {
     _threads: Runtime,
 }
 
@@ -58,22 +58,22 @@ struct Keeper {
     admit: Box<dyn Fn(Admitted) + Send + Sync>,
 }
 
-impl Door {
+impl Acceptor {
     pub fn open(
         listener: std::net::TcpListener,
         credentials: Arc<Credentials>,
         limits: Limits,
         sockets: Arc<Sockets>,
         admit: impl Fn(Admitted) + Send + Sync + 'static,
-    ) -> io::Result<Door> {
+    ) -> io::Result<Acceptor> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = tokio::runtime::Builder::new_multi_thread()
             .worker_threads((cores / CORES_PER_THREAD).clamp(1, MAX_THREADS))
             .thread_name("handshake")
             .enable_all()
             .build()?;
-        // An earlier door's handshakes have ended with it.
-        sockets.door.store(0, Relaxed);
+        // An earlier TLS acceptor's handshakes have ended with it.
+        sockets.acceptor.store(0, Relaxed);
         let keeper = Keeper {
             credentials,
             limits,
@@ -85,7 +85,7 @@ impl Door {
         };
         let listener = threads.block_on(async { TcpListener::from_std(listener) })?;
         threads.spawn(Arc::new(keeper).accept(listener));
-        Ok(Door { _threads: threads })
+        Ok(Acceptor { _threads: threads })
     }
 }
 
@@ -120,13 +120,13 @@ impl Keeper {
                 }
                 let mut lobby = keeper.lobby.lock();
                 lobby.leave(ticket);
-                keeper.sockets.door.store(lobby.len(), Relaxed);
+                keeper.sockets.acceptor.store(lobby.len(), Relaxed);
             };
             tokio::spawn(handshake).abort_handle()
         });
         // There may be several too many, since the room shrinks as the HTTP server takes files.
         let displaced: Vec<_> = (most..lobby.len()).filter_map(|_| lobby.displace()).collect();
-        self.sockets.door.store(lobby.len(), Relaxed);
+        self.sockets.acceptor.store(lobby.len(), Relaxed);
         drop(lobby);
         for displaced in displaced {
             displaced.abort();

@@ -26,7 +26,7 @@ const MIN_HOLDS: u64 = 2_048;
 
 /// One topic in one shard. It is part of the shard's replicated state.
 #[derive(Clone, PartialEq, prost::Message)]
-pub struct Census {
+pub struct Stats {
     /// The channels with nothing unread, by when they will die.
     #[prost(message, required, tag = "1")]
     dying: Deadlines,
@@ -131,7 +131,7 @@ impl Full {
     }
 }
 
-/// What one channel adds to its topic's census. Time alone changes only the parts of it that have passed.
+/// What one channel adds to its topic's stats. Time alone changes only the parts of it that have passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub(crate) kind: EntryKind,
@@ -152,7 +152,7 @@ impl Entry {
     }
 }
 
-/// The state in which the census counts a name.
+/// The state in which the stats count a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EntryKind {
     /// A channel that every group has read to its end.
@@ -164,7 +164,7 @@ pub(crate) enum EntryKind {
     Name,
 }
 
-impl Census {
+impl Stats {
     /// A record has changed.
     #[inline]
     pub fn replace(&mut self, before: Option<Entry>, after: Option<Entry>, now: LogTime) {
@@ -217,10 +217,10 @@ impl Census {
         deaths + self.suspended.pass(now) + self.ending.pass(now) > 0
     }
 
-    /// Begins again under new settings. `new_groups` are the groups that [`Census::lists`] must deny until a recount ends.
+    /// Begins again under new settings. `new_groups` are the groups that [`Stats::lists`] must deny until a recount ends.
     pub fn reset(&mut self, version: u64, new_groups: Vec<u32>) {
-        let Census { deaths, full, holds, .. } = std::mem::take(self);
-        *self = Census { recount: version, deaths, full, holds, new_groups, ..Census::default() };
+        let Stats { deaths, full, holds, .. } = std::mem::take(self);
+        *self = Stats { recount: version, deaths, full, holds, new_groups, ..Stats::default() };
     }
 
     /// Every record in use has been written under the settings of `version`.

@@ -6,20 +6,21 @@ use std::time::Duration;
 
 use runnel_cluster::control::{self, MAX_MEMBERS, News, Sighting};
 use runnel_cluster::peer::{Applicant, Kind, Moved, TopicsInForce};
-use runnel_model::config::{BEAT, Instant, SLOW_BEAT, TICK};
+use runnel_model::config::{HEARTBEAT, SLOW_HEARTBEAT, TICK};
+use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
-use runnel_shard::context::Splits;
+use runnel_shard::context::RestampProgress;
 use runnel_shard::shard::Shard;
 
 use super::Node;
 
 /// Every change goes to every node and into its log, so changes are gathered for this long.
 const REVIEW: Duration = Duration::from_millis(200);
-/// A node that has missed two slow beats is taken to be away, and a new leader listens for as long.
-const AWAY: Duration = SLOW_BEAT.saturating_mul(3);
+/// A node that has missed two slow heartbeats is taken to be away, and a new leader listens for as long.
+const AWAY: Duration = SLOW_HEARTBEAT.saturating_mul(3);
 
 #[derive(Default)]
-pub struct Steward {
+pub struct Controller {
     ticked_at: Instant,
     /// For how long each member has not served, not counting this node's own pauses.
     silence: BTreeMap<NodeId, Duration>,
@@ -34,7 +35,7 @@ pub struct Steward {
     reviewed: (u64, News),
 }
 
-impl Steward {
+impl Controller {
     /// Whether this node led the control group at its last tick.
     pub fn leads(&self) -> bool {
         self.leads_since.is_some()
@@ -70,13 +71,13 @@ impl Node {
     pub fn handle_first_join(&mut self, address: String, zone: String) {
         self.note_joiner(&address, String::new());
         let has_only_founders = self.view.cluster.members.iter().all(|member| member.founding_disk != 0);
-        if has_only_founders && self.steward.applicants.is_empty() && !self.is_describing() {
+        if has_only_founders && self.controller.applicants.is_empty() && !self.is_describing() {
             self.applicant_arrived(Applicant { address, zone, member: 0 });
         }
     }
 
     pub(super) fn applicant_arrived(&mut self, Applicant { address, zone, member }: Applicant) {
-        let Steward { applicants, zones, leads_since, .. } = &mut self.steward;
+        let Controller { applicants, zones, leads_since, .. } = &mut self.controller;
         if leads_since.is_none() || control::check_applicant(&address, &zone).is_err() {
             return;
         }
@@ -106,7 +107,7 @@ impl Node {
         let awaits_shards = |seat: &Shard| {
             seat.leader().is_some_and(|leader| leader.is_established())
                 && (seat.state.summary.topics_version < self.view.cluster.topics_version
-                    || !self.view.splits.are_all_done(self.view.cluster.topics_version))
+                    || !self.view.restamp_progress.are_all_done(self.view.cluster.topics_version))
         };
         if !std::mem::take(&mut self.view.peers.check_topics)
             || !self.worker.shards.get(ShardId::CONTROL).is_some_and(awaits_shards)
@@ -132,29 +133,37 @@ impl Node {
         let oldest = shards.iter().skip(1).map(|it| it.version).min().unwrap_or(0);
         let unsplit = shards.into_iter().flat_map(|it| it.unsplit).collect();
         let done_version = split_versions.into_iter().skip(1).min().unwrap_or(0);
-        self.view.splits = Splits { version: oldest, unsplit, done_version };
+        self.view.restamp_progress = RestampProgress { version: oldest, unsplit, done_version };
         self.with_leader(ShardId::CONTROL, |mut seat| seat.confirm_topics(oldest));
     }
 
-    pub(super) fn tick_steward(&mut self) {
+    pub(super) fn tick_controller(&mut self) {
         let now = self.now;
         let Some(seat) = self.worker.shards.get(ShardId::CONTROL) else {
-            return self.steward = Steward::default();
+            return self.controller = Controller::default();
         };
         let leads = seat.leader().is_some_and(|leader| leader.is_established());
         self.view.peers.check_topics = true;
-        let elapsed = (now - std::mem::replace(&mut self.steward.ticked_at, now)).min(BEAT + TICK);
+        let elapsed = (now - std::mem::replace(&mut self.controller.ticked_at, now)).min(HEARTBEAT + TICK);
         let silence = self.view.cluster.members.iter().map(|member| NodeId(member.id)).map(|node| {
-            let before = self.steward.silence.get(&node).copied().unwrap_or_default();
-            (node, if self.is_serving(node, SLOW_BEAT + BEAT) { Duration::ZERO } else { before + elapsed })
+            let before = self.controller.silence.get(&node).copied().unwrap_or_default();
+            (
+                node,
+                if self.is_serving(node, SLOW_HEARTBEAT + HEARTBEAT) {
+                    Duration::ZERO
+                } else {
+                    before + elapsed
+                },
+            )
         });
-        self.steward.silence = silence.collect();
-        self.steward.leads_since = leads.then(|| self.steward.leads_since.unwrap_or(now));
+        self.controller.silence = silence.collect();
+        self.controller.leads_since = leads.then(|| self.controller.leads_since.unwrap_or(now));
         if !leads {
-            self.steward.applicants.clear();
-            self.steward.zones.clear();
-        } else if now >= self.steward.review_due.max(self.view.dazed_until) && !self.is_describing() {
-            self.steward.review_due = now + REVIEW;
+            self.controller.applicants.clear();
+            self.controller.zones.clear();
+        } else if now >= self.controller.review_due.max(self.view.pause_grace_until) && !self.is_describing()
+        {
+            self.controller.review_due = now + REVIEW;
             self.review();
         }
     }
@@ -171,10 +180,10 @@ impl Node {
 
     /// Whether this node leads the control group, and has found nothing to do although nothing held it back.
     pub(super) fn has_nothing_planned(&self) -> bool {
-        let (cluster, (version, news)) = (&self.view.cluster, &self.steward.reviewed);
+        let (cluster, (version, news)) = (&self.view.cluster, &self.controller.reviewed);
         let staying = cluster.members.iter().filter(|member| !member.dead && !member.draining);
         let mut sightings = staying.map(|member| news.nodes.get(&NodeId(member.id)));
-        self.steward.leads_since.is_some()
+        self.controller.leads_since.is_some()
             && *version == cluster.version
             && news.is_calm
             && sightings.all(|sighting| sighting.is_some_and(|it| it.is_serving && it.has_room))
@@ -182,11 +191,11 @@ impl Node {
 
     fn review(&mut self) {
         let heard = (self.view.cluster.version, self.news());
-        if heard == self.steward.reviewed {
+        if heard == self.controller.reviewed {
             return;
         }
         let Some(next) = control::review(&self.view.cluster, &heard.1) else {
-            return self.steward.reviewed = heard;
+            return self.controller.reviewed = heard;
         };
         for member in &next.members {
             match self.view.cluster.member(NodeId(member.id)).map(|before| (before.dead, member.dead)) {
@@ -209,7 +218,7 @@ impl Node {
     fn news(&mut self) -> News {
         let now = self.now;
         // This node may itself have been the one that was cut off.
-        let has_listened = self.steward.leads_since.is_some_and(|since| now >= since + AWAY);
+        let has_listened = self.controller.leads_since.is_some_and(|since| now >= since + AWAY);
         let sighting = |(&node, &silence): (&NodeId, &Duration)| {
             let (health, witnessed_version) = match self.view.peers.all.get(&node) {
                 Some(peer) if node != self.view.node => (peer.health, peer.witnessed_version),
@@ -218,25 +227,25 @@ impl Node {
             };
             let sighting = Sighting {
                 is_serving: self.is_serving(node, AWAY),
-                has_room: !health.nearly_full && !health.reluctant,
+                has_room: !health.nearly_full && !health.declines_leadership,
                 is_overdue: has_listened && silence >= Duration::from_millis(self.view.cluster.heal_after),
                 witnessed_version,
             };
             (node, sighting)
         };
-        let nodes: BTreeMap<NodeId, Sighting> = self.steward.silence.iter().map(sighting).collect();
+        let nodes: BTreeMap<NodeId, Sighting> = self.controller.silence.iter().map(sighting).collect();
         let reported = self.view.peers.all.values().flat_map(|peer| peer.moved.iter().copied());
         let (kept, moved): (Vec<_>, Vec<_>) =
             reported.chain(self.finished_moves()).partition(|moved| moved.keeps_old_copies);
         let [arrived, moved] = [kept, moved].map(|all| all.iter().map(|it| (it.shard, it.version)).collect());
 
         let serving: Vec<_> = nodes.iter().map(|(&node, sighting)| (node, sighting.is_serving)).collect();
-        if serving != self.steward.serving.0 {
-            self.steward.serving = (serving, now);
+        if serving != self.controller.serving.0 {
+            self.controller.serving = (serving, now);
         }
-        let is_calm = now >= self.steward.serving.1 + self.view.config.calm;
-        let mut applicants = std::mem::take(&mut self.steward.applicants);
-        let zones = std::mem::take(&mut self.steward.zones).into_iter();
+        let is_calm = now >= self.controller.serving.1 + self.view.config.calm;
+        let mut applicants = std::mem::take(&mut self.controller.applicants);
+        let zones = std::mem::take(&mut self.controller.zones).into_iter();
         applicants.extend(
             zones.filter_map(|(node, zone)| Some((self.view.cluster.member(node)?.address.clone(), zone))),
         );

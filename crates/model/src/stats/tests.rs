@@ -1,4 +1,4 @@
-//! The census of one record, through changes that nothing writes.
+//! The stats of one record, through changes that nothing writes.
 
 use runnel_proto::Token;
 use runnel_proto::wire::{Group, Topic};
@@ -12,12 +12,12 @@ fn a_lease_that_outlasts_its_channel_is_counted_once_until_it_lapses() {
     let topic = Topic { idle: 5_000, groups, ..Topic::default() };
     let (mut eras, mut record) = (Eras::new(topic.clone(), 0), Record::default());
     let mut write = |now, change: &dyn Fn(&mut Record)| {
-        eras.census.pass(now);
+        eras.stats.pass(now);
         record.settle(&eras, now, |_| true);
-        let before = record.census_entry(&topic);
+        let before = record.stats_entry(&topic);
         change(&mut record);
-        eras.census.replace(before, record.census_entry(&topic), now);
-        [0, 10_000, 60_000].map(|later| (eras.census.channels(now + later), eras.census.deaths(now + later)))
+        eras.stats.replace(before, record.stats_entry(&topic), now);
+        [0, 10_000, 60_000].map(|later| (eras.stats.channels(now + later), eras.stats.deaths(now + later)))
     };
     let lease = |record: &mut Record| record.lease(GroupId(1), Token(1), 20_000, 1_000).unwrap();
     assert_eq!(write(1_000, &lease), [(1, 0), (1, 0), (0, 0)]);

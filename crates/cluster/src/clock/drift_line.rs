@@ -19,7 +19,7 @@ const SAVED_SPAN: Micros = 1_000_000;
 
 /// The line that the wall clock's offset from the monotonic clock has followed.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Pace {
+pub struct DriftLine {
     /// The last sample that was on the line.
     offset: Micros,
     at: Micros,
@@ -30,15 +30,20 @@ pub struct Pace {
     is_confirmed: bool,
 }
 
-impl Pace {
-    pub fn new(offset: Micros, now: Micros) -> Pace {
-        Pace { offset, at: now, ..Pace::default() }
+impl DriftLine {
+    pub fn new(offset: Micros, now: Micros) -> DriftLine {
+        DriftLine { offset, at: now, ..DriftLine::default() }
     }
 
-    /// Continues a line with a [`Pace::rate`] that an earlier process has saved.
-    pub fn restore(rate: Option<i64>, offset: Micros, at: Micros) -> Pace {
-        let line = Pace::new(offset, at);
-        rate.map_or(line, |rate| Pace { gained: rate / 1_000, over: SAVED_SPAN, is_confirmed: true, ..line })
+    /// Continues a line with a [`DriftLine::rate`] that an earlier process has saved.
+    pub fn restore(rate: Option<i64>, offset: Micros, at: Micros) -> DriftLine {
+        let line = DriftLine::new(offset, at);
+        rate.map_or(line, |rate| DriftLine {
+            gained: rate / 1_000,
+            over: SAVED_SPAN,
+            is_confirmed: true,
+            ..line
+        })
     }
 
     /// The line's slope in billionths, if it has been measured well enough to be saved.
@@ -68,7 +73,7 @@ impl Pace {
             (self.gained, self.over) = (self.gained + offset - self.offset, self.over + span);
             self.jump_to(offset, now);
         } else if !self.is_confirmed || span > MEMORY {
-            *self = Pace::new(offset, now);
+            *self = DriftLine::new(offset, now);
         }
     }
 

@@ -26,13 +26,16 @@ pub enum Finding {
 }
 
 /// The thread ends when this is dropped.
-pub struct Sentry {
+pub struct TokenChecker {
     hellos: Sender<Credential>,
     renewals: Sender<Credential>,
 }
 
-impl Sentry {
-    pub fn post(verifier: Arc<Verifier>, report: impl Fn(Finding) + Send + 'static) -> io::Result<Sentry> {
+impl TokenChecker {
+    pub fn post(
+        verifier: Arc<Verifier>,
+        report: impl Fn(Finding) + Send + 'static,
+    ) -> io::Result<TokenChecker> {
         let ((hellos, new_hellos), (renewals, new_renewals)) = (bounded(MAX_QUEUED), bounded(MAX_QUEUED));
         let watch = move || {
             // The file may have changed while the node was starting.
@@ -59,8 +62,8 @@ impl Sentry {
                 report(Finding::Verdict(connection, verdict));
             }
         };
-        std::thread::Builder::new().name("sentry".into()).spawn(watch)?;
-        Ok(Sentry { hellos, renewals })
+        std::thread::Builder::new().name("token_checker".into()).spawn(watch)?;
+        Ok(TokenChecker { hellos, renewals })
     }
 
     /// Takes what the broker wants verified.

@@ -35,15 +35,15 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// The search rests once nobody has looked for so long.
 const UNWATCHED: Duration = Duration::from_secs(10);
 
-/// The node's lookout, if it has one just now.
+/// The node's poller, if it has one just now.
 #[derive(Clone)]
-pub struct Lookouts {
+pub struct Pollers {
     builder: Arc<Builder>,
     vitals: Arc<Vitals>,
-    present: Arc<Mutex<Option<Arc<Lookout>>>>,
+    present: Arc<Mutex<Option<Arc<Poller>>>>,
 }
 
-pub struct Lookout {
+pub struct Poller {
     pub client: Client,
     pub recent: Recent,
     pub lagging: Mutex<Lagging>,
@@ -58,23 +58,23 @@ pub struct Picture {
     pub written: Written,
 }
 
-impl Lookouts {
-    pub fn new(builder: Builder, vitals: Arc<Vitals>) -> Lookouts {
-        Lookouts {
+impl Pollers {
+    pub fn new(builder: Builder, vitals: Arc<Vitals>) -> Pollers {
+        Pollers {
             builder: Arc::new(builder.name("console").deadline(CALL_PATIENCE)),
             vitals,
             present: Arc::default(),
         }
     }
 
-    pub(super) fn visit(&self) -> Result<Arc<Lookout>, Problem> {
+    pub(super) fn visit(&self) -> Result<Arc<Poller>, Problem> {
         let mut present = self.present.lock();
-        if let Some(lookout) = &*present {
-            *lookout.visited_at.lock() = Instant::now();
-            return Ok(lookout.clone());
+        if let Some(poller) = &*present {
+            *poller.visited_at.lock() = Instant::now();
+            return Ok(poller.clone());
         }
         let cluster_id = self.vitals.cluster_id();
-        let lookout = Arc::new(Lookout {
+        let poller = Arc::new(Poller {
             client: Builder::clone(&self.builder).cluster_id(cluster_id).build().map_err(Failure::Refused)?,
             recent: Recent::default(),
             lagging: Mutex::default(),
@@ -82,24 +82,24 @@ impl Lookouts {
             visited_at: Mutex::new(Instant::now()),
             picture: watch::Sender::default(),
         });
-        tokio::spawn(self.clone().keep(lookout.clone(), cluster_id));
-        Ok(present.insert(lookout).clone())
+        tokio::spawn(self.clone().keep(poller.clone(), cluster_id));
+        Ok(present.insert(poller).clone())
     }
 
-    async fn keep(self, lookout: Arc<Lookout>, cluster_id: Option<u64>) {
-        let search = tokio::spawn(look_for_lagging(lookout.clone()));
+    async fn keep(self, poller: Arc<Poller>, cluster_id: Option<u64>) {
+        let search = tokio::spawn(look_for_lagging(poller.clone()));
         let mut history = History::default();
-        // An empty node may first hear of a cluster that a restore has replaced. The next visit then makes another lookout.
-        while lookout.unvisited() < LINGER && self.vitals.cluster_id() == cluster_id {
+        // An empty node may first hear of a cluster that a restore has replaced. The next visit then makes another poller.
+        while poller.unvisited() < LINGER && self.vitals.cluster_id() == cluster_id {
             let (began, mut pause) = (Instant::now(), ROUND);
-            if let Ok(cluster) = lookout.client.ready().await {
+            if let Ok(cluster) = poller.client.ready().await {
                 pause = period(&cluster);
                 // A client is not told of every step of a move, so the last survey may have found a newer description.
                 let surveyed =
-                    lookout.picture.borrow().as_ref().map(|picture| picture.health.0.cluster.clone());
+                    poller.picture.borrow().as_ref().map(|picture| picture.health.0.cluster.clone());
                 let cluster = surveyed.filter(|it| it.version > cluster.version).unwrap_or(cluster);
                 let survey = Builder::clone(&self.builder).deadline(NODE_PATIENCE).survey(cluster).await;
-                lookout.show(Health(survey), &mut history);
+                poller.show(Health(survey), &mut history);
             }
             tokio::time::sleep_until(began + pause).await;
         }
@@ -108,7 +108,7 @@ impl Lookouts {
     }
 }
 
-impl Lookout {
+impl Poller {
     pub fn unvisited(&self) -> Duration {
         self.visited_at.lock().elapsed()
     }
@@ -156,31 +156,31 @@ fn period(cluster: &Cluster) -> Duration {
     ROUND + ROUND_PER_NODE * cluster.members.len() as u32
 }
 
-async fn look_for_lagging(lookout: Arc<Lookout>) {
+async fn look_for_lagging(poller: Arc<Poller>) {
     loop {
         tokio::time::sleep(PAUSE).await;
-        let Ok(picture) = lookout.picture().await else { continue };
-        if lookout.unvisited() > UNWATCHED {
+        let Ok(picture) = poller.picture().await else { continue };
+        if poller.unvisited() > UNWATCHED {
             continue;
         }
-        lookout.lagging.lock().follow(&picture.health);
+        poller.lagging.lock().follow(&picture.health);
 
-        let next = lookout.lagging.lock().next_page();
+        let next = poller.lagging.lock().next_page();
         if let Some((place, after)) = next {
-            let listing = lookout.client.list(&place.topic, "").unread_by(&place.group);
-            let listed = lookout.paced(place.shard, |_| listing.page(ShardId(place.shard), after.clone()));
+            let listing = poller.client.list(&place.topic, "").unread_by(&place.group);
+            let listed = poller.paced(place.shard, |_| listing.page(ShardId(place.shard), after.clone()));
             if let Ok((channels, next)) = listed.await {
-                lookout.lagging.lock().listed(&place, &after, channels, next);
+                poller.lagging.lock().listed(&place, &after, channels, next);
             }
             tokio::time::sleep(PAUSE).await;
         }
 
         // A long walk would otherwise go on showing a channel that has long caught up.
-        let stalest = lookout.lagging.lock().next_check(&picture.health);
+        let stalest = poller.lagging.lock().next_check(&picture.health);
         if let Some((shard, topic, name)) = stalest {
             let channel = Channel::new(name).in_topic(topic.clone());
-            if let Ok(channel) = lookout.paced(shard, |client| client.inspect(channel)).await {
-                lookout.lagging.lock().note(&topic, [channel]);
+            if let Ok(channel) = poller.paced(shard, |client| client.inspect(channel)).await {
+                poller.lagging.lock().note(&topic, [channel]);
             }
         }
     }

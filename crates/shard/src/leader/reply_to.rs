@@ -6,7 +6,7 @@ use crate::context::Deadline;
 
 /// One call. Its answer is dropped if the session has been bound again since, as `generation` shows.
 #[derive(Clone, Copy, Debug)]
-pub struct Asker {
+pub struct ReplyTo {
     pub connection: ConnectionId,
     pub session: SessionId,
     pub generation: u64,

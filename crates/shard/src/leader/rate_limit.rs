@@ -13,8 +13,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use runnel_model::config::{BEAT, CALL_BYTES, Instant};
+use runnel_model::config::{CALL_BYTES, HEARTBEAT};
 use runnel_model::ids::{ConnectionId, Map, SubjectId};
+use runnel_model::time::Instant;
 
 /// In one heartbeat, a node's shards may together use its headroom divided by this, which is 4% of it a second.
 /// The room that a call takes comes back only seconds later, after a checkpoint and the end of its log segment.
@@ -39,7 +40,7 @@ const TOPICS_PERIOD: Duration = Duration::from_secs(1);
 /// A deletion of a topic that does not fit keeps the next such one waiting for at most so many periods.
 const MAX_TOPICS_OVERDRAFT: u32 = 5;
 /// A large call keeps its share closed for at most so many heartbeats.
-const MAX_OVERDRAFT_BEATS: u64 = 20;
+const MAX_OVERDRAFT_HEARTBEATS: u64 = 20;
 /// A queue that is this long gives places only to connections. A share remembers at least as many refusals.
 const MAX_CALLS_QUEUED: usize = 1_024;
 /// Room that has been set aside for a connection waits this long for its next call.
@@ -148,7 +149,7 @@ impl Share {
     /// Begins a heartbeat of an own share. That saves up, so that calls can be rarer than heartbeats.
     fn refill(&mut self, bytes: u64, now: Instant, is_connected: &impl Fn(ConnectionId) -> bool) {
         let bytes = bytes.clamp(LEAST_REFILL_BYTES, OWN_SHARE_BYTES);
-        let owed = self.overdraft.min(MAX_OVERDRAFT_BEATS * bytes);
+        let owed = self.overdraft.min(MAX_OVERDRAFT_HEARTBEATS * bytes);
         self.overdraft = owed.saturating_sub(bytes);
         self.renew((self.left + bytes.saturating_sub(owed)).min(OWN_SHARE_BYTES), now, is_connected);
     }
@@ -224,7 +225,7 @@ impl Share {
 
 /// What a shard may still log in the present heartbeat.
 #[derive(Default)]
-pub struct Ration {
+pub struct RateLimit {
     /// For any call. `None` while every replica has room.
     allowance: Option<Share>,
     /// The allowance was zero to begin with.
@@ -240,7 +241,7 @@ pub struct Ration {
     calls_wait_until: Option<Instant>,
 }
 
-impl Ration {
+impl RateLimit {
     /// Takes the lowest allowance among the shard's nearly full replicas, or `None` if there are none.
     pub fn update(
         &mut self,
@@ -250,7 +251,7 @@ impl Ration {
     ) {
         let Some((bytes, last)) = allowance.map(|it| (u64::from(it.common), u64::from(it.last))) else {
             if self.is_in_force() {
-                *self = Ration::default();
+                *self = RateLimit::default();
             }
             return;
         };
@@ -261,7 +262,7 @@ impl Ration {
             return;
         }
         self.calls_wait_until.take_if(|until| now >= *until);
-        (self.is_for_deletes, self.for_upkeep, self.renews_at) = (bytes == 0, bytes, now + BEAT);
+        (self.is_for_deletes, self.for_upkeep, self.renews_at) = (bytes == 0, bytes, now + HEARTBEAT);
         self.allowance.get_or_insert_default().renew(bytes, now, &is_connected);
         let less = last / DELETES_PRECEDENCE;
         for (share, bytes) in [
@@ -291,7 +292,7 @@ impl Ration {
         self.allowance.is_some() && !self.makes_calls_wait()
     }
 
-    /// Whether calls are rationed, because the shard has no majority with room at present.
+    /// Whether calls are rate-limited, because the shard has no majority with room at present.
     pub fn is_in_force(&self) -> bool {
         self.allowance.is_some()
     }
@@ -342,14 +343,14 @@ impl Ration {
 ///
 /// Its methods take `last`, the lowest [`last_allowance`] among the nearly full nodes that some shard cannot do without.
 #[derive(Default)]
-pub struct TopicsRation {
+pub struct TopicsRateLimit {
     used: u64,
     renews_at: Instant,
     /// Until then, a deletion too must fit.
     overdrawn_until: Instant,
 }
 
-impl TopicsRation {
+impl TopicsRateLimit {
     fn per_period(last: u32) -> u64 {
         u64::from(last) * LAST_ROOM_DIVISOR / TOPICS_DIVISOR
     }
@@ -387,12 +388,12 @@ mod tests {
 
     #[test]
     fn a_deletion_of_a_topic_that_does_not_fit_keeps_the_next_one_waiting() {
-        let (mut ration, last, now) = (TopicsRation::default(), 100, Instant::from_millis(10_000));
-        let bytes = 3 * TopicsRation::per_period(last);
-        assert!(!ration.allows(bytes, false, last, now) && ration.allows(bytes, true, last, now));
-        ration.charge(bytes, last, now);
-        assert!(!ration.allows(bytes, true, last, now + 2 * TOPICS_PERIOD));
-        assert!(ration.allows(bytes, true, last, now + 3 * TOPICS_PERIOD));
+        let (mut rate_limit, last, now) = (TopicsRateLimit::default(), 100, Instant::from_millis(10_000));
+        let bytes = 3 * TopicsRateLimit::per_period(last);
+        assert!(!rate_limit.allows(bytes, false, last, now) && rate_limit.allows(bytes, true, last, now));
+        rate_limit.charge(bytes, last, now);
+        assert!(!rate_limit.allows(bytes, true, last, now + 2 * TOPICS_PERIOD));
+        assert!(rate_limit.allows(bytes, true, last, now + 3 * TOPICS_PERIOD));
     }
 
     fn caller(connection: u64) -> Caller {
@@ -401,19 +402,19 @@ mod tests {
 
     /// The heartbeat in which `victim` is admitted. It always asks last, after 300 connections of another subject or of its own.
     fn heartbeats_until_admitted(victim: Caller, need: Need) -> Option<u32> {
-        let mut ration = Ration::default();
-        (0..100).find(|&beat| {
-            ration.update(allowing(10 * (CALL_BYTES as u32 + 72)), BEAT * beat, |_| true);
-            let admitted = (0..300).filter(|&id| ration.admit(caller(id), need, 72)).count();
+        let mut rate_limit = RateLimit::default();
+        (0..100).find(|&heartbeat| {
+            rate_limit.update(allowing(10 * (CALL_BYTES as u32 + 72)), HEARTBEAT * heartbeat, |_| true);
+            let admitted = (0..300).filter(|&id| rate_limit.admit(caller(id), need, 72)).count();
             assert!(admitted <= 16, "{admitted} calls were admitted");
-            ration.admit(victim, need, 72)
+            rate_limit.admit(victim, need, 72)
         })
     }
 
     #[test]
     fn connections_that_are_refused_take_turns_and_so_do_subjects() {
         for need in [Need::TakesRoom, Need::Reads, Need::Connects, Need::MakesRoom] {
-            assert!(heartbeats_until_admitted(caller(300), need).is_some_and(|beat| beat <= 60));
+            assert!(heartbeats_until_admitted(caller(300), need).is_some_and(|heartbeat| heartbeat <= 60));
             assert_eq!(
                 heartbeats_until_admitted(Caller { subject: SubjectId(7), ..caller(300) }, need),
                 Some(1)
@@ -424,12 +425,15 @@ mod tests {
     #[test]
     fn floods_of_every_kind_leave_some_of_the_last_room_even_if_nothing_is_reclaimed_for_five_seconds() {
         const LAST_ROOM: u64 = 1 << 20;
-        let (mut ration, mut left) = (Ration::default(), LAST_ROOM);
-        for beat in 0..50 {
-            ration
-                .update(Some(Allowance { common: 0, last: last_allowance(left, 10) }), BEAT * beat, |_| true);
+        let (mut rate_limit, mut left) = (RateLimit::default(), LAST_ROOM);
+        for heartbeat in 0..50 {
+            rate_limit.update(
+                Some(Allowance { common: 0, last: last_allowance(left, 10) }),
+                HEARTBEAT * heartbeat,
+                |_| true,
+            );
             for need in [Need::Reads, Need::Connects, Need::AdminConnects, Need::MakesRoom] {
-                let admitted = (0..100).filter(|&id| ration.admit(caller(id), need, 72)).count() as u64;
+                let admitted = (0..100).filter(|&id| rate_limit.admit(caller(id), need, 72)).count() as u64;
                 left = left.saturating_sub(10 * admitted * (CALL_BYTES + 72));
             }
         }
@@ -438,12 +442,12 @@ mod tests {
 
     #[test]
     fn calls_that_share_a_connection_take_turns_if_they_are_repeated() {
-        let (mut ration, mut served) = (Ration::default(), BTreeSet::new());
-        for beat in 0..50 {
-            ration.update(allowing(10 * (CALL_BYTES as u32 + 72)), BEAT * beat, |_| true);
-            let never_repeated = (1..=100).map(|number| 1_000 * u64::from(beat + 1) + number);
+        let (mut rate_limit, mut served) = (RateLimit::default(), BTreeSet::new());
+        for heartbeat in 0..50 {
+            rate_limit.update(allowing(10 * (CALL_BYTES as u32 + 72)), HEARTBEAT * heartbeat, |_| true);
+            let never_repeated = (1..=100).map(|number| 1_000 * u64::from(heartbeat + 1) + number);
             for call in never_repeated.chain(0..300) {
-                if ration.admit(Caller { call: Some(call), ..caller(1) }, Need::TakesRoom, 72) {
+                if rate_limit.admit(Caller { call: Some(call), ..caller(1) }, Need::TakesRoom, 72) {
                     served.insert(call);
                 }
             }
@@ -453,52 +457,53 @@ mod tests {
 
     #[test]
     fn a_connection_that_has_closed_gets_no_turn() {
-        let mut ration = Ration::default();
-        ration.update(allowing(1), Instant::ZERO, |_| true);
-        assert_eq!((0..100).filter(|&id| ration.admit(caller(id), Need::TakesRoom, 72)).count(), 1);
-        ration.update(allowing(1), BEAT, |connection| connection == ConnectionId(99));
+        let mut rate_limit = RateLimit::default();
+        rate_limit.update(allowing(1), Instant::ZERO, |_| true);
+        assert_eq!((0..100).filter(|&id| rate_limit.admit(caller(id), Need::TakesRoom, 72)).count(), 1);
+        rate_limit.update(allowing(1), HEARTBEAT, |connection| connection == ConnectionId(99));
         assert!(
-            !ration.admit(caller(1), Need::TakesRoom, 72) && ration.admit(caller(99), Need::TakesRoom, 72)
+            !rate_limit.admit(caller(1), Need::TakesRoom, 72)
+                && rate_limit.admit(caller(99), Need::TakesRoom, 72)
         );
     }
 
     #[test]
     fn a_flood_stays_within_the_allowance_and_leaves_some_for_others() {
         const ALLOWANCE: u32 = 100 * (CALL_BYTES as u32 + 72);
-        let admitted = |ration: &mut Ration, connection| {
-            (0..1_000).filter(|_| ration.admit(caller(connection), Need::TakesRoom, 72)).count()
+        let admitted = |rate_limit: &mut RateLimit, connection| {
+            (0..1_000).filter(|_| rate_limit.admit(caller(connection), Need::TakesRoom, 72)).count()
         };
-        let mut ration = Ration::default();
-        assert_eq!(admitted(&mut ration, 1), 1_000);
+        let mut rate_limit = RateLimit::default();
+        assert_eq!(admitted(&mut rate_limit, 1), 1_000);
 
-        ration.update(allowing(ALLOWANCE), Instant::ZERO, |_| true);
-        assert_eq!([1, 2, 1].map(|connection| admitted(&mut ration, connection)), [50, 25, 0]);
-        assert_eq!((3..100).map(|connection| admitted(&mut ration, connection)).sum::<usize>(), 25);
-        ration.update(allowing(ALLOWANCE), BEAT / 2, |_| true);
-        assert_eq!(admitted(&mut ration, 100), 0);
+        rate_limit.update(allowing(ALLOWANCE), Instant::ZERO, |_| true);
+        assert_eq!([1, 2, 1].map(|connection| admitted(&mut rate_limit, connection)), [50, 25, 0]);
+        assert_eq!((3..100).map(|connection| admitted(&mut rate_limit, connection)).sum::<usize>(), 25);
+        rate_limit.update(allowing(ALLOWANCE), HEARTBEAT / 2, |_| true);
+        assert_eq!(admitted(&mut rate_limit, 100), 0);
 
         // Even a node with little headroom, and with very many shards, lets one call through.
-        ration.update(allowing(shard_allowance(1 << 10, usize::MAX)), BEAT, |_| true);
-        assert_eq!(admitted(&mut ration, 1), 1);
-        ration.update(None, BEAT, |_| true);
-        assert_eq!(admitted(&mut ration, 1), 1_000);
+        rate_limit.update(allowing(shard_allowance(1 << 10, usize::MAX)), HEARTBEAT, |_| true);
+        assert_eq!(admitted(&mut rate_limit, 1), 1);
+        rate_limit.update(None, HEARTBEAT, |_| true);
+        assert_eq!(admitted(&mut rate_limit, 1), 1_000);
     }
 
     #[test]
     fn without_headroom_only_calls_that_make_room_go_on() {
-        let mut ration = Ration::default();
-        ration.update(allowing(shard_allowance(0, 3)), Instant::ZERO, |_| true);
-        assert!(!ration.admit(caller(1), Need::TakesRoom, 1));
-        assert!(ration.admit(caller(1), Need::MakesRoom, 1));
+        let mut rate_limit = RateLimit::default();
+        rate_limit.update(allowing(shard_allowance(0, 3)), Instant::ZERO, |_| true);
+        assert!(!rate_limit.admit(caller(1), Need::TakesRoom, 1));
+        assert!(rate_limit.admit(caller(1), Need::MakesRoom, 1));
     }
 
     #[test]
     fn no_flood_of_other_calls_uses_up_what_a_delete_and_its_session_need() {
         for allowance in [0, 1, 10_000] {
-            let mut ration = Ration::default();
-            ration.update(allowing(allowance), Instant::ZERO, |_| true);
+            let mut rate_limit = RateLimit::default();
+            rate_limit.update(allowing(allowance), Instant::ZERO, |_| true);
             for need in [Need::TakesRoom, Need::Reads, Need::Connects, Need::MakesRoom] {
-                let admitted = (0..1_000).filter(|&id| ration.admit(caller(id), need, 72)).count();
+                let admitted = (0..1_000).filter(|&id| rate_limit.admit(caller(id), need, 72)).count();
                 assert!(admitted < 100, "{admitted} calls were admitted");
                 assert!(admitted > 0 || need == Need::TakesRoom && allowance == 0);
             }

@@ -1,24 +1,25 @@
-//! The node's dealings with other nodes as nodes: beats, witnesses, clocks and the cluster's description.
+//! The node's dealings with other nodes as nodes: heartbeats, witnesses, clocks and the cluster's description.
 //!
-//! A node beats often with the few that it shares shards with or is a witness for, and once a second
+//! A node sends heartbeats often with the few that it shares shards with or is a witness for, and once a second
 //! with the control group. So what an idle node does depends on neither its channels nor the cluster's size.
 
 use std::mem::take;
 use std::time::Duration;
 
 use runnel_cluster::control::MAX_MEMBERS;
-use runnel_cluster::peer::{Beat, Item, Kind, MessageCopies};
+use runnel_cluster::peer::{Heartbeat, Item, Kind, MessageCopies};
 use runnel_cluster::witness::Answer;
-use runnel_model::config::{BEAT, Instant};
+use runnel_model::config::HEARTBEAT;
 use runnel_model::notes::{Note, Witnessed};
 use runnel_model::storage::{Log, Mark};
+use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::context::Peer;
 use runnel_shard::shard::Shard;
 
 use super::Node;
 
-/// A peer that has been silent this long gets no beats that it asked for.
+/// A peer that has been silent this long gets no heartbeats that it asked for.
 const FORGOTTEN: Duration = Duration::from_secs(3);
 
 impl Node {
@@ -29,7 +30,7 @@ impl Node {
             return;
         }
         if cluster.has_removed(from) {
-            if matches!(item.kind, Some(Kind::Beat(_))) {
+            if matches!(item.kind, Some(Kind::Heartbeat(_))) {
                 self.send(from, Kind::Cluster(cluster.clone()));
             }
             return;
@@ -44,7 +45,7 @@ impl Node {
         }
         match item.kind {
             Some(Kind::Mark(mark)) => self.witnessing.hear(from, mark),
-            Some(Kind::Beat(beat)) => self.beat_arrived(from, beat),
+            Some(Kind::Heartbeat(heartbeat)) => self.heartbeat_arrived(from, heartbeat),
             Some(Kind::Time(time)) => self.time_arrived(from, &time),
             Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
             _ if !self.view.health.serving => {}
@@ -65,10 +66,10 @@ impl Node {
         match item.kind {
             // A node without witnesses begins a run at each start, so its mark may have overtaken all that the others
             // know. That one which it has never admitted knows any mark of it is proof enough.
-            Some(Kind::Beat(beat)) if beat.heard != Mark::default() => {
+            Some(Kind::Heartbeat(heartbeat)) if heartbeat.heard != Mark::default() => {
                 self.contradict(format!("it is from before node {from} joined, when its node was alone"));
             }
-            // Nobody sends beats to a removed node, so nothing else would stop it.
+            // Nobody sends heartbeats to a removed node, so nothing else would stop it.
             Some(Kind::Cluster(cluster)) if cluster.has_removed(self.view.node) => {
                 self.description_arrived(&cluster);
             }
@@ -85,7 +86,7 @@ impl Node {
 
     /// A connection to a node has been made, and what was polled for it before may have been lost.
     pub fn handle_peer_connected(&mut self, node: NodeId) {
-        self.view.peers.beat_soon(node);
+        self.view.peers.heartbeat_soon(node);
     }
 
     /// The last connection to a node has broken. This only hastens things.
@@ -98,34 +99,35 @@ impl Node {
         }
     }
 
-    /// When this process sent what a beat echoes, unless another process did.
-    pub(super) fn echoed_moment(&self, beat: &Beat) -> Option<Instant> {
-        (beat.echo.process == self.process).then(|| Instant::from_micros(beat.echo.micros).min(self.now))
+    /// When this process sent what a heartbeat echoes, unless another process did.
+    pub(super) fn echoed_moment(&self, heartbeat: &Heartbeat) -> Option<Instant> {
+        (heartbeat.echo.process == self.process)
+            .then(|| Instant::from_micros(heartbeat.echo.micros).min(self.now))
     }
 
-    fn beat_arrived(&mut self, from: NodeId, mut beat: Beat) {
+    fn heartbeat_arrived(&mut self, from: NodeId, mut heartbeat: Heartbeat) {
         let now = self.now;
-        let moment = self.echoed_moment(&beat);
+        let moment = self.echoed_moment(&heartbeat);
         // An old description may have named witnesses that knew nothing. No second rebuild need follow from that.
-        if beat.heard > self.witnessing.mark
+        if heartbeat.heard > self.witnessing.mark
             && self.worker.shards.iter().all(Shard::is_empty)
-            && self.witnessing.outrun(beat.heard)
+            && self.witnessing.outrun(heartbeat.heard)
         {
             self.must_drop_replicas = true;
             self.start_afresh();
         }
         // One that has a newer description may no longer be a witness.
-        let is_answer = moment.is_some() && beat.cluster_version <= self.followed.version;
-        let answer = (is_answer && !self.view.health.serving).then(|| self.weigh(from, &beat));
+        let is_answer = moment.is_some() && heartbeat.cluster_version <= self.followed.version;
+        let answer = (is_answer && !self.view.health.serving).then(|| self.weigh(from, &heartbeat));
         // A record that goes if the witness's former disk returns would expose no copy of this disk, so it counts for
         // nothing. It is enough for a start only if an operator has chosen this disk.
         let is_chosen = self.witnessing.is_vouched_for() || self.is_salvage_source;
-        let recorded = match beat.is_provisional {
-            true if is_chosen => Mark { writes: 0, ..beat.recorded },
+        let recorded = match heartbeat.is_provisional {
+            true if is_chosen => Mark { writes: 0, ..heartbeat.recorded },
             true => Mark::default(),
-            false => beat.recorded,
+            false => heartbeat.recorded,
         };
-        if let Err(why) = self.witnessing.testimony(from, beat.heard, recorded, answer) {
+        if let Err(why) = self.witnessing.disk_record(from, heartbeat.heard, recorded, answer) {
             return self.contradict(why);
         }
         self.must_note_start |= self.witnessing.entrust();
@@ -133,68 +135,68 @@ impl Node {
             self.witnessing.answered(from, moment);
         }
         if is_answer {
-            self.hearsay_arrived(from, &beat);
+            self.relayed_marks_arrived(from, &heartbeat);
         }
-        self.witnessing.hear(from, beat.mark);
+        self.witnessing.hear(from, heartbeat.mark);
         let peer = self.view.peers.all.entry(from).or_default();
-        let is_same_process = beat.sent.process == peer.sent.process;
+        let is_same_process = heartbeat.sent.process == peer.sent.process;
         // A node that has not begun a run yet may have any disk, and has nothing to say of replicas.
-        let is_overtaken = beat.health.serving && beat.mark.run < peer.run;
-        if is_overtaken || is_same_process && beat.sent.micros <= peer.sent.micros {
+        let is_overtaken = heartbeat.health.serving && heartbeat.mark.run < peer.run;
+        if is_overtaken || is_same_process && heartbeat.sent.micros <= peer.sent.micros {
             return;
         }
         let is_back = !is_same_process
             || !peer.heard_within(now, FORGOTTEN)
-            || beat.health.serving != peer.health.serving;
-        let is_fit = beat.health.serving && !beat.health.reluctant;
-        let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * BEAT));
+            || heartbeat.health.serving != peer.health.serving;
+        let is_fit = heartbeat.health.serving && !heartbeat.health.declines_leadership;
+        let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * HEARTBEAT));
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
         let floor = &mut self.view.timeout_floor;
         if take(&mut peer.is_suspected) && is_same_process {
             floor.learn_from_mistake(now - peer.heard_at.unwrap_or(now), now);
         }
         floor.adopt(
-            Duration::from_millis(beat.timeout_floor_millis.into()),
-            Duration::from_secs(beat.timeout_floor_remaining_seconds.into()),
+            Duration::from_millis(heartbeat.timeout_floor_millis.into()),
+            Duration::from_secs(heartbeat.timeout_floor_remaining_seconds.into()),
             now,
         );
-        peer.time_beat(&beat, moment, now);
-        (peer.heard_at, peer.sent) = (Some(now), beat.sent);
-        self.witnessing.informed(from, beat.durable_version);
-        (peer.health, peer.cluster_version, peer.wants_beats) =
-            (beat.health, beat.cluster_version, beat.close);
-        (peer.needs_beats, peer.witnessed_version, peer.moved) =
-            (beat.needed, beat.witnessed_version, take(&mut beat.moved));
-        (peer.sums, peer.asks_about) = (take(&mut beat.sums), take(&mut beat.asks_about));
-        let has_newer_topics = peer.topics_in_force != beat.topics_in_force;
-        peer.topics_in_force = take(&mut beat.topics_in_force);
-        peer.topics_with_excess_eras = take(&mut beat.topics_with_excess_eras);
-        peer.is_provisional = beat.is_provisional;
-        peer.shard_rooms.clone_from(&beat.shard_rooms);
-        peer.run = if beat.health.serving { beat.mark.run } else { peer.run };
-        let has_newest_time = !peer.has_told_time_of(beat.sent);
+        peer.time_heartbeat(&heartbeat, moment, now);
+        (peer.heard_at, peer.sent) = (Some(now), heartbeat.sent);
+        self.witnessing.informed(from, heartbeat.durable_version);
+        (peer.health, peer.cluster_version, peer.wants_heartbeats) =
+            (heartbeat.health, heartbeat.cluster_version, heartbeat.close);
+        (peer.needs_heartbeats, peer.witnessed_version, peer.moved) =
+            (heartbeat.needed, heartbeat.witnessed_version, take(&mut heartbeat.moved));
+        (peer.sums, peer.asks_about) = (take(&mut heartbeat.sums), take(&mut heartbeat.asks_about));
+        let has_newer_topics = peer.topics_in_force != heartbeat.topics_in_force;
+        peer.topics_in_force = take(&mut heartbeat.topics_in_force);
+        peer.topics_with_excess_eras = take(&mut heartbeat.topics_with_excess_eras);
+        peer.is_provisional = heartbeat.is_provisional;
+        peer.shard_rooms.clone_from(&heartbeat.shard_rooms);
+        peer.run = if heartbeat.health.serving { heartbeat.mark.run } else { peer.run };
+        let has_newest_time = !peer.has_told_time_of(heartbeat.sent);
         self.view.peers.check_topics |= has_newer_topics;
-        if is_back || beat.is_probe {
-            self.view.peers.beat_soon(from);
+        if is_back || heartbeat.is_probe {
+            self.view.peers.heartbeat_soon(from);
         }
         // Only an echo shows that a reading of the time is not an old one.
         if let Some(since) = moment.filter(|_| has_newest_time) {
-            self.hear_time(from, &beat, since);
+            self.hear_time(from, &heartbeat, since);
         }
         if let Some(since) = moment {
-            self.note_leaders(&beat.replicas, since);
-            self.note_voters(from, &beat);
+            self.note_leaders(&heartbeat.replicas, since);
+            self.note_voters(from, &heartbeat);
         }
         self.check_time();
         self.witnesses_changed();
-        self.usage_arrived(&beat.usage);
+        self.usage_arrived(&heartbeat.usage);
 
         if self.view.health.serving {
             // The sender will give up its replica of a shard when it hears that the shard was salvaged.
-            let mut reports = beat.replicas;
+            let mut reports = heartbeat.replicas;
             reports.retain(|report| {
                 let shard = self.view.cluster.shard(ShardId(report.shard));
-                shard.is_none_or(|shard| shard.salvaged_version <= beat.cluster_version)
+                shard.is_none_or(|shard| shard.salvaged_version <= heartbeat.cluster_version)
             });
             // A leader that ignores a follower's confirmations must not stay in office on its heartbeats.
             let moment = moment.filter(|_| !self.witnessing.has_excused(from));
@@ -209,13 +211,13 @@ impl Node {
         }
     }
 
-    fn weigh(&self, from: NodeId, beat: &Beat) -> Answer {
+    fn weigh(&self, from: NodeId, heartbeat: &Heartbeat) -> Answer {
         // An empty disk may wait long for its first run, which would add nothing to what it has learnt of this node.
-        let has_relearnt = beat.at_start == Mark::default() && beat.heard != Mark::default();
-        let unproven = (beat.mark == Mark::default() && !has_relearnt).then_some(beat.at_start);
+        let has_relearnt = heartbeat.at_start == Mark::default() && heartbeat.heard != Mark::default();
+        let unproven = (heartbeat.mark == Mark::default() && !has_relearnt).then_some(heartbeat.at_start);
         // A node without replicas has nothing to be wrong about.
         let has_replicas = self.worker.shards.iter().next().is_some();
-        match has_replicas && self.witnessing.has_forgotten(from, beat.heard, unproven) {
+        match has_replicas && self.witnessing.has_forgotten(from, heartbeat.heard, unproven) {
             false => Answer::Sound,
             true => Answer::Forgetful,
         }
@@ -272,15 +274,18 @@ impl Node {
     /// Records the start of this run, which witnesses know of it, and what has been heard of other nodes' disks.
     pub(super) fn write_notes(&mut self, log: &mut impl Log) {
         self.must_note_start |= self.witnessing.mark_change();
-        let unnoted =
-            self.witnessing.others.iter_mut().filter(|(_, testimony)| testimony.heard > testimony.noted);
+        let unnoted = self
+            .witnessing
+            .others
+            .iter_mut()
+            .filter(|(_, disk_record)| disk_record.heard > disk_record.noted);
         // Under load every packet brings a new mark, and a note for each would double the syncs.
-        let due = unnoted.filter(|(_, testimony)| {
-            self.now >= testimony.noted_at + BEAT || testimony.heard.run != testimony.noted.run
+        let due = unnoted.filter(|(_, disk_record)| {
+            self.now >= disk_record.noted_at + HEARTBEAT || disk_record.heard.run != disk_record.noted.run
         });
-        let witnessed = due.map(|(node, testimony)| {
-            (testimony.noted, testimony.noted_at) = (testimony.heard, self.now);
-            Witnessed { node: node.0, mark: testimony.heard }
+        let witnessed = due.map(|(node, disk_record)| {
+            (disk_record.noted, disk_record.noted_at) = (disk_record.heard, self.now);
+            Witnessed { node: node.0, mark: disk_record.heard }
         });
         let witnessed: Vec<Witnessed> = witnessed.collect();
         let excuse = take(&mut self.witnessing.must_note_excuse).then(|| self.witnessing.excuse().to_note());
@@ -304,32 +309,34 @@ impl Node {
         for node in self.witnessing.witnesses() {
             self.worker.out.tell_mark(node, self.view.peers.mark);
         }
-        self.view.peers.check_beats = true;
+        self.view.peers.check_heartbeats = true;
     }
 
-    pub(super) fn send_beats(&mut self) {
-        if !take(&mut self.view.peers.check_beats) {
+    pub(super) fn send_heartbeats(&mut self) {
+        if !take(&mut self.view.peers.check_heartbeats) {
             return;
         }
         let now = self.now;
         let is_listening =
-            |peer: &Peer| peer.is_needed(now) || peer.needs_beats && peer.heard_within(now, FORGOTTEN);
-        let due = self.view.peers.all.iter().filter(|(_, peer)| peer.beat_due <= now && is_listening(peer));
+            |peer: &Peer| peer.is_needed(now) || peer.needs_heartbeats && peer.heard_within(now, FORGOTTEN);
+        let due =
+            self.view.peers.all.iter().filter(|(_, peer)| peer.heartbeat_due <= now && is_listening(peer));
         for node in due.map(|(node, _)| *node).collect::<Vec<_>>() {
-            let (beat, awaits_move) = (self.beat_for(node), self.awaits_move(node));
-            self.usages.told(node, &beat.usage);
+            let (heartbeat, awaits_move) = (self.heartbeat_for(node), self.awaits_move(node));
+            self.usages.told(node, &heartbeat.usage);
             let peer = self.view.peers.all.get_mut(&node).expect("it was due");
             peer.must_probe = false;
             let is_there = peer.heard_within(now, FORGOTTEN);
-            let is_often = peer.close || (peer.wants_beats || awaits_move) && is_there;
-            peer.beat_due = if is_often { self.ticks.beat_at() } else { self.ticks.slow_beat_at() };
-            let time_echo = (is_there && peer.are_beats_late(now)).then(|| peer.newest_moment());
+            let is_often = peer.close || (peer.wants_heartbeats || awaits_move) && is_there;
+            peer.heartbeat_due =
+                if is_often { self.ticks.heartbeat_at() } else { self.ticks.slow_heartbeat_at() };
+            let time_echo = (is_there && peer.are_heartbeats_late(now)).then(|| peer.newest_moment());
             let is_behind = is_there && peer.cluster_version < self.view.cluster.version;
-            if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * BEAT) {
+            if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * HEARTBEAT) {
                 peer.cluster_sent_at = Some(now);
                 self.send(node, Kind::Cluster(self.view.cluster.clone()));
             }
-            self.send(node, Kind::Beat(beat));
+            self.send(node, Kind::Heartbeat(heartbeat));
             if let Some(echo) = time_echo {
                 let time = self.time_of_day(echo);
                 self.worker.out.send_time(node, time);
@@ -350,16 +357,16 @@ impl Node {
             && self.worker.shards.iter().any(is_moving)
     }
 
-    pub(super) fn beat_for(&self, node: NodeId) -> Beat {
+    pub(super) fn heartbeat_for(&self, node: NodeId) -> Heartbeat {
         let peer = &self.view.peers.all[&node];
-        let testimony = self.witnessing.others.get(&node).copied().unwrap_or_default();
+        let disk_record = self.witnessing.others.get(&node).copied().unwrap_or_default();
         let concerns = |replica: &&Shard| {
             let is_placed = self.view.cluster.shard(replica.shard).is_some_and(|shard| shard.is_on(node));
             self.view.health.serving && (is_placed || replica.member_nodes().any(|member| member == node))
         };
         let has_seat = self.view.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node));
         let (usage, sums) = self.usage_for(node);
-        Beat {
+        Heartbeat {
             usage,
             sums,
             needed: peer.is_needed(self.now),
@@ -379,9 +386,9 @@ impl Node {
             awaits_record: peer.is_provisional && self.witnessing.awaits_record_by(node),
             memberships: self.memberships_for(node),
             asks_about: self.questions_for(node),
-            hearsay: self.hearsay_for(node),
-            heard: testimony.heard,
-            recorded: testimony.recorded,
+            relayed_marks: self.relayed_marks_for(node),
+            heard: disk_record.heard,
+            recorded: disk_record.recorded,
             cluster_version: self.view.cluster.version,
             close: peer.close,
             replicas: self
