@@ -38,4 +38,4 @@ wins the first election, and commits its message in the old generation. The read
 | The first leader appends `Redate` after its first entry | That first entry begins the generation, and may be committed alone. If the leader dies then, its successor cannot tell which entries had been in doubt. The two would have to be one entry, which changes the path of every election. |
 | Salvage a doubted shard from one copy | After a loss of power all survivors wait, so this would delete sound copies of every shard. |
 
-The second is the one to build. It is neither small nor plainly safe, so this is a [known issue](../docs/known-issues.md).
+The second is the one to build. It seemed neither small nor plainly safe, so this was a known issue until [1420](1420-a-doubted-shard-s-first-entry.md).

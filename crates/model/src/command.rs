@@ -37,6 +37,8 @@ pub enum Command<'a> {
     EnterGeneration,
     /// The last so many messages of a channel count as written in the present generation.
     Redate(Key<'a>, u64),
+    /// No offset of an earlier generation counts any more. It stands for more `Redate`s than one entry can hold.
+    VoidEarlierOffsets,
     /// Ends a session that has been away for long, and with it its holds.
     Forget(SessionId),
     /// A description of the cluster of which only the version and the topics are filled in.
@@ -154,6 +156,7 @@ mod tag {
     pub const APPEND: u8 = 16;
     pub const ENTER_GENERATION: u8 = 20;
     pub const REDATE: u8 = 21;
+    pub const VOID_EARLIER_OFFSETS: u8 = 22;
     pub const DOUBT: u8 = 25;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
@@ -183,6 +186,7 @@ impl<'a> Command<'a> {
                 out.number(subject.0);
             }
             Command::EnterGeneration => out.push(tag::ENTER_GENERATION),
+            Command::VoidEarlierOffsets => out.push(tag::VOID_EARLIER_OFFSETS),
             Command::Forget(session) => {
                 out.push(tag::FORGET);
                 out.number(session.0);
@@ -303,6 +307,7 @@ impl<'a> Command<'a> {
         match tag {
             tag::OPEN => return Ok(Command::Open(reader.array()?, SubjectId(reader.number()?))),
             tag::ENTER_GENERATION => return Ok(Command::EnterGeneration),
+            tag::VOID_EARLIER_OFFSETS => return Ok(Command::VoidEarlierOffsets),
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
@@ -601,6 +606,7 @@ mod tests {
                 Command::DiskFull(a % 2 == 0),
                 Command::EnterGeneration,
                 Command::Redate(key, a),
+                Command::VoidEarlierOffsets,
                 Command::Doubt(a),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),

@@ -77,6 +77,9 @@ pub struct Summary {
     /// reaches can tell which of its entries are committed.
     #[prost(message, repeated, tag = "19")]
     pub ended_terms: Vec<LogEnd>,
+    /// Every offset that was given out before this generation is refused. It is 0 if there is no such generation.
+    #[prost(uint64, tag = "27")]
+    pub offsets_void_before: u64,
     /// The latest that the true time may have been at any entry whose time was in doubt, or 0.
     #[prost(uint64, tag = "25")]
     pub doubted_until: LogTime,
@@ -233,6 +236,8 @@ impl Summary {
         match position.life {
             0 => true,
             _ if !is_ancestor => false,
+            // An offset of a life's own generation names none, but lives are numbered from above their generation.
+            life if generation.max(life - 1) < self.offsets_void_before => false,
             life if is_beyond_end => generation >= self.generation_shown(life),
             life => life != record.life || record.generation_of(position.seq) <= generation,
         }

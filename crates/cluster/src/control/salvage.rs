@@ -13,7 +13,8 @@
 //! A survivor that waits for its witnesses may have been rolled back, and the lost nodes may be the only ones that knew.
 //! Its shards are *doubted*: they may have lost their last writes although they have a majority. They begin the new
 //! generation too, but keep every replica, since after a loss of power all survivors wait and all their copies are sound.
-//! Each replica merely raises its term, which Raft allows at any time, and the next leader's first entry does the rest.
+//! Each replica merely raises its term, which Raft allows at any time, and the next leader's first entry begins the generation
+//! and redates the messages that were in doubt.
 
 use std::collections::BTreeSet;
 

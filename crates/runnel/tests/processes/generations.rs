@@ -240,9 +240,7 @@ async fn a_salvage_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_
     diverged.assert_reader_is_told().await;
 }
 
-/// A known issue: a shard that keeps its majority elects a leader as usual, which redates nothing.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the reader has skipped a message")]
 async fn a_doubted_shard_does_not_pass_an_uncommitted_message_off_as_the_one_that_was_read() {
     let (mut cluster, _) = watched_cluster(5);
     let (client, description) = (cluster.client().await, cluster.description().await);

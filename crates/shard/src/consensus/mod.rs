@@ -343,9 +343,26 @@ impl Consensus {
         }
     }
 
-    /// Commits all that this replica has, and then an entry that makes it the only member, and the entries
+    /// If this replica has just been elected and its first entry is still empty and unwritten: the term of the entry before.
+    pub fn term_before_first_entry(&self) -> Option<u64> {
+        let log = &self.raft.raft_log;
+        let first = log.unstable.entries.last().filter(|last| self.leads() && last.data.is_empty())?;
+        log.term(first.index - 1).ok().filter(|&term| term < self.raft.term)
+    }
+
+    /// Puts commands into the empty entry with which the crate begins a term, and into the appends that are to carry it.
+    pub fn fill_first_entry(&mut self, data: Bytes) {
+        assert!(self.term_before_first_entry().is_some(), "the entry has been neither written nor sent");
+        let (term, Raft { r: core, msgs, .. }) = (self.raft.term, &mut self.raft);
+        let unsent = msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
+        for entry in core.raft_log.unstable.entries.iter_mut().chain(unsent).filter(|it| it.term == term) {
+            entry.data = data.clone();
+        }
+    }
+
+    /// Commits all that this replica has, and then an entry that makes it the only member, and any entry
     /// `afterwards`, as though a leader of `term` had said so.
-    pub fn salvage(&mut self, term: u64, afterwards: Vec<Vec<u8>>) {
+    pub fn salvage(&mut self, term: u64, afterwards: Option<Vec<u8>>) {
         let (id, term, index) = (self.raft.id, term.max(self.raft.term + 1), self.last_index());
         let all = [Membership::Salvage(self.id()).encode()].into_iter().chain(afterwards);
         let entry = |(at, data): (u64, Vec<u8>)| {

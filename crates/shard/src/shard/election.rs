@@ -260,6 +260,7 @@ impl Shard {
             return;
         }
         self.consensus.campaign();
+        self.redate_if_first_of_generation();
         let pause = TICK * (2 << self.election_timer.campaigns.min(2));
         // Not at the very moment at which the next in the list begins.
         self.election_timer.campaign_at = cx.now + TICK / 2 + pause + jitter(pause, cx);

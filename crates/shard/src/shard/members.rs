@@ -6,6 +6,7 @@
 //! removed, so there are never fewer copies than before.
 
 use runnel_cluster::control::REPLICAS;
+use runnel_cluster::control::salvage::GENERATION_LEAP;
 use runnel_cluster::peer::Moved;
 use runnel_model::command::Membership;
 use runnel_model::ids::ReplicaId;
@@ -35,7 +36,7 @@ impl Shard {
         (self.transfer, self.repair) = Default::default();
         // The state learns of entries only when they are written.
         self.write(cx, log);
-        self.consensus.salvage(term, self.state.redating_entries(self.consensus.committed()));
+        self.consensus.salvage(term, self.state.redating_entry(self.consensus.committed()));
         self.track_role(cx);
         self.lose_leader(cx.read());
         self.write(cx, log);
@@ -47,6 +48,18 @@ impl Shard {
             self.consensus.step_down(term);
             self.track_role(cx);
             self.lose_leader(cx.read());
+        }
+    }
+
+    /// Call at once whenever Raft may have won an election. The first leader of a doubted shard commits entries whose places
+    /// the lost replicas may have given to others. Its first entry begins the generation, so that very entry must redate
+    /// them: were it committed alone, a successor could not tell which entries had been in doubt.
+    pub(super) fn redate_if_first_of_generation(&mut self) {
+        let Some(before) = self.consensus.term_before_first_entry() else { return };
+        if self.consensus.term() >= before + GENERATION_LEAP
+            && let Some(entry) = self.state.redating_entry(self.consensus.committed())
+        {
+            self.consensus.fill_first_entry(entry.into());
         }
     }
 

@@ -256,6 +256,7 @@ impl Shard {
         }
         let (vote, role) = (self.consensus.vote(), self.consensus.role());
         self.consensus.step(message);
+        self.redate_if_first_of_generation();
         self.note_candidacy(role, cx);
         match kind {
             MsgAppend if term == self.consensus.term() => self.election_timer.heard_leader(cx.now),

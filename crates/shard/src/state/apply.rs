@@ -179,6 +179,7 @@ impl State {
                     self.sessions.open(SessionId(self.summary.last_session), client, subject);
                 }
                 Command::EnterGeneration => self.summary.enter_generation(),
+                Command::VoidEarlierOffsets => self.summary.offsets_void_before = self.summary.generation(),
                 Command::Forget(session) => {
                     if let Ok(at) = self.summary.sessions.binary_search(&session.0) {
                         self.summary.sessions.remove(at);

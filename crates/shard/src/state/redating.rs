@@ -1,4 +1,4 @@
-//! The messages that a salvage commits without a majority.
+//! The messages that are committed after a salvage, although nobody knows that a majority had them before it.
 //!
 //! The lost replicas may have given their positions to other messages, and a reader may have had those. So they count as
 //! written in the salvage's [generation](runnel_model::channel::Record::generation_of), and that reader's position is refused.
@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use runnel_model::append::Append;
 use runnel_model::channel::Key;
 use runnel_model::command::{self, Action, Command};
+use runnel_model::storage::MAX_ENTRY_BYTES;
 
 use super::State;
 
-const ENTRY_BYTES: usize = 256 << 10;
-
 impl State {
-    /// The entries that must follow a salvage's own, if the replica's log was known to be committed up to `committed`.
-    pub fn redating_entries(&self, committed: u64) -> Vec<Vec<u8>> {
+    /// The entry that redates the messages after `committed`, up to which this replica's log is known to be committed, if
+    /// there are any. It must be committed together with the beginning of the generation.
+    pub fn redating_entry(&self, committed: u64) -> Option<Vec<u8>> {
         let (mut counts, mut time) = (BTreeMap::<_, u64>::new(), self.summary.time);
         for entry in self.pending.iter().filter(|it| it.header.index > committed && !it.header.membership) {
             let (entry_time, commands) = command::decode_entry(&entry.data);
@@ -34,16 +34,74 @@ impl State {
                 }
             }
         }
-        let mut entries = Vec::<Vec<u8>>::new();
-        for ((topic, name), count) in counts {
-            if entries.last().is_none_or(|entry| entry.len() >= ENTRY_BYTES) {
-                let mut entry = time.to_le_bytes().to_vec();
-                Command::EnterGeneration.encode(&mut entry);
-                entries.push(entry);
-            }
-            Command::Redate(Key { topic, name }, count)
-                .encode(entries.last_mut().expect("there is one by now"));
+        if counts.is_empty() {
+            return None;
         }
-        entries
+        let mut entry = time.to_le_bytes().to_vec();
+        Command::EnterGeneration.encode(&mut entry);
+        let head_bytes = entry.len();
+        for ((topic, name), count) in counts {
+            Command::Redate(Key { topic, name }, count).encode(&mut entry);
+        }
+        if entry.len() > MAX_ENTRY_BYTES {
+            entry.truncate(head_bytes);
+            Command::VoidEarlierOffsets.encode(&mut entry);
+        }
+        Some(entry)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::channel::Record;
+    use runnel_model::command::Origin;
+    use runnel_model::counters::Counters;
+    use runnel_model::fingerprint::Fingerprint;
+    use runnel_model::ids::{SessionId, SpaceId, TopicId};
+    use runnel_model::message::{Address, Stored};
+    use runnel_model::storage::EntryHeader;
+    use runnel_model::summary::Summary;
+    use runnel_proto::Position;
+
+    use super::*;
+
+    const GENERATION: u64 = 1 << 40;
+
+    fn with_entry(term: u64, data: Vec<u8>) -> State {
+        let mut state = State::new(SpaceId(1), Summary::default(), 0);
+        let header = EntryHeader { space: state.space, index: 1, term, commit: 0, membership: false };
+        state.append(header, Address(1), data.into());
+        state
+    }
+
+    #[test]
+    fn more_channels_in_doubt_than_an_entry_can_name_void_all_earlier_offsets_and_no_later_one() {
+        let origin = Origin {
+            session: SessionId(1),
+            number: 1,
+            awaited: 0,
+            fingerprint: Fingerprint([0; 4]),
+            previous: 0,
+        };
+        let mut sends = 0_u64.to_le_bytes().to_vec();
+        for channel in 0..=MAX_ENTRY_BYTES / 200 {
+            let name = format!("{channel:200}");
+            let mut message = Vec::new();
+            Stored::encode(&mut message, TopicId(1), name.as_bytes(), 0, &Default::default());
+            Command::Call(origin, Action::Send(&message)).encode(&mut sends);
+        }
+        let before = with_entry(1, sends);
+        assert_eq!(before.redating_entry(1), None);
+        let entry = before.redating_entry(0).unwrap();
+        assert!(entry.len() <= MAX_ENTRY_BYTES);
+
+        let mut after = with_entry(GENERATION, entry);
+        after.apply_unwatched(1, &mut Counters::default());
+        let counts = |life, generation| {
+            let mut record = Record::default();
+            (record.life, record.last) = (life, 1);
+            after.summary.has_kept(&record, Position::new(life, 1), generation)
+        };
+        assert_eq!([counts(7, 0), counts(7, GENERATION), counts(GENERATION + 1, 0)], [false, true, true]);
     }
 }

@@ -193,7 +193,7 @@ impl Replay {
                     }
                 })
             }
-            Command::EnterGeneration | Command::Redate(..) => {}
+            Command::EnterGeneration | Command::Redate(..) | Command::VoidEarlierOffsets => {}
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0
