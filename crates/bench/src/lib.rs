@@ -6,6 +6,7 @@
 
 mod audit;
 pub mod cluster;
+mod cold;
 mod command;
 mod faults;
 mod load;

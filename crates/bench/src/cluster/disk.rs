@@ -66,20 +66,24 @@ pub fn truncate(path: &Path, random: &mut impl Rng) -> Result<Damage> {
 }
 
 /// Drops the files at or under `path` from the page cache. The node may be running.
-#[cfg(target_os = "linux")]
 pub fn evict(path: &Path) -> Result<()> {
     for file in files(path).iter().filter_map(|file| File::open(file).ok()) {
-        // Only clean pages can be dropped.
         file.sync_data()?;
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        evict_clean_pages(&file)?;
     }
     Ok(())
 }
 
+/// Drops what has been synced of a file from the page cache.
+#[cfg(target_os = "linux")]
+pub fn evict_clean_pages(file: &File) -> Result<()> {
+    Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+}
+
 /// Only Linux can drop files from the page cache.
 #[cfg(not(target_os = "linux"))]
-pub fn evict(path: &Path) -> Result<()> {
-    anyhow::bail!("only Linux can drop {} from the page cache", path.display())
+pub fn evict_clean_pages(_: &File) -> Result<()> {
+    anyhow::bail!("only Linux can drop a file from the page cache")
 }
 
 /// The space that the files at or under `path` take up. The node may be running. A file without length, such

@@ -32,6 +32,7 @@ pub struct Measurements {
     pub faults: Vec<Record>,
     pub placement: Option<Placement>,
     pub tally: Tally,
+    pub cold: Option<crate::cold::Seen>,
     /// For each second, or empty where there is no `/proc`.
     pub usage: Vec<Usage>,
     pub counters: Counters,

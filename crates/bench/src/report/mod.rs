@@ -3,7 +3,7 @@
 //! `docs/benchmarks.md` defines each. `None` means that the run had no such event.
 
 mod measurements;
-mod summary;
+pub mod summary;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -62,6 +62,8 @@ pub struct Report {
     attach_max_ms: Option<f64>,
     attach_max_ms_by_kind: BTreeMap<FaultKind, f64>,
     restart_ms: Option<f64>,
+    #[serde(flatten)]
+    cold: crate::cold::Report,
     capacity_per_s: Option<f64>,
     broker_cores: Option<f64>,
     broker_cpu_us_per_msg: Option<f64>,
@@ -205,6 +207,7 @@ impl Report {
             attach_max_ms: attaches.quantile_ms(1.0),
             attach_max_ms_by_kind: highest_by_kind(&fault_log, |fault| fault.attach_max_ms),
             restart_ms: highest(fault_log.iter().map(|fault| fault.restart_ms)),
+            cold: crate::cold::Report::new(run.cold.as_ref(), &run.faults),
             capacity_per_s: highest(held.map(|step| Some(step.offered_per_s))),
             broker_cores: whole.broker_cores,
             broker_cpu_us_per_msg: ratio(whole.broker_cores.map(|cores| cores * 1e6), whole.delivered_per_s),

@@ -19,6 +19,7 @@ impl fmt::Display for Report {
             "{scenario}, seed {seed}: {nodes} nodes, {agents} agent servers, {measured_s} s measured\n"
         )?;
         self.write_load(f)?;
+        self.cold.fmt(f)?;
         self.write_machine(f)?;
         self.write_placement(f)?;
         self.write_tables(f)?;
@@ -171,12 +172,12 @@ impl Report {
     }
 }
 
-fn row(f: &mut Formatter<'_>, label: &str, text: String) -> fmt::Result {
+pub fn row(f: &mut Formatter<'_>, label: &str, text: String) -> fmt::Result {
     writeln!(f, "  {label:<13}{text}")
 }
 
 /// Leaves out the figures that the run does not have, and the row if that is all of them.
-fn times(f: &mut Formatter<'_>, label: &str, figures: &[(&str, Option<f64>)]) -> fmt::Result {
+pub fn times(f: &mut Formatter<'_>, label: &str, figures: &[(&str, Option<f64>)]) -> fmt::Result {
     let present = figures.iter().filter(|(_, millis)| millis.is_some());
     let parts: Vec<String> = present.map(|(name, millis)| format!("{name} {}", time(*millis))).collect();
     if parts.is_empty() { Ok(()) } else { row(f, label, parts.join(", ")) }
@@ -214,6 +215,6 @@ fn time(millis: Option<f64>) -> String {
     }
 }
 
-fn count(number: f64) -> HumanCount {
+pub fn count(number: f64) -> HumanCount {
     HumanCount(number.round() as u64)
 }

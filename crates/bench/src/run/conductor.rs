@@ -106,6 +106,7 @@ impl Conductor<'_> {
             faults,
             placement: self.director.as_mut().and_then(|director| director.placement.take()),
             tally,
+            cold: None,
             counters: counters(&readings.first, &readings.last, &restarted),
             usage: readings.usage,
             judgments: vec![],

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use runnel_check::history::Event;
 
 use crate::cluster::LocalCluster;
+use crate::cold::{Cold, SlowReads};
 use crate::faults::network::Network;
 use crate::faults::{Director, Disturbance, Plan};
 use crate::load::{self, Share};
@@ -61,6 +62,7 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         "`consoles` needs a cluster of the run's own, without TLS or faults of nodes"
     );
     ensure!(local || !scenario.judges_availability, "with --servers, give --set judges_availability=false");
+    ensure!(local || scenario.cold.is_none(), "`cold` needs a cluster of the run's own");
     let has_partitions = plan.of_nodes.iter().map(|fault| fault.kind).any(FaultKind::hits_network);
     let network = has_partitions.then(Network::enter).transpose()?;
     let brokers = if local { scenario.cores.brokers } else { 0 };
@@ -75,13 +77,20 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
 
     let mut display = Display::new();
     display.show("starting", 0, 1, scenario.name.clone());
-    let cluster = setup::start_cluster(&scenario, &options, &cores)?;
+    let slow_reads = SlowReads::build(scenario.cold.as_ref())?;
+    let cluster = setup::start_cluster(&scenario, &options, &cores, slow_reads.as_ref())?;
     let stage = Arc::new(setup::set_stage(scenario, &options, cluster.as_ref())?);
     let connections = (agents * stage.description.members.len()) as u64;
     ensure!(
         connections < open_files,
         "the agents need {connections} connections; raise `ulimit -Hn` above that"
     );
+
+    let cold = stage.scenario.cold.as_ref().zip(cluster.as_ref()).map(|(spec, cluster)| {
+        display.show("storing", 0, 1, "cold conversations".into());
+        Cold::start(spec, &stage, cluster, slow_reads, cores.generator.len())
+    });
+    let cold = cold.transpose()?;
 
     let disturbance = Arc::new(Disturbance::new(&stage.description));
     let threads = cores.generator.len().min(agents / 2);
@@ -107,7 +116,13 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         director,
         display,
     };
-    let outcome = conductor.conduct(&cores);
+    let outcome = conductor.conduct(&cores).and_then(|mut measurements| {
+        if let Some((cold, director)) = cold.zip(conductor.director.as_ref()) {
+            let seen = measurements.cold.insert(cold.finish(&director.cluster)?);
+            seen.violations.drain(..).for_each(|violation| measurements.tally.violation(violation));
+        }
+        Ok(measurements)
+    });
     let watched = watchers.map_or(Ok(()), Watchers::stop);
     let Conductor { director, mut display, .. } = conductor;
     if let (Some(director), Brokers::Local { logs: Some(folder), .. }) = (director, &options.brokers) {

@@ -9,6 +9,7 @@ use runnel_client::{Client, Cluster, Code, Outcome, TopicChange};
 
 use super::{Brokers, Options};
 use crate::cluster::{self, LocalCluster};
+use crate::cold::SlowReads;
 use crate::faults::Errand;
 use crate::machine::CoreSplit;
 use crate::scenario::Scenario;
@@ -20,6 +21,7 @@ pub fn start_cluster(
     scenario: &Scenario,
     options: &Options,
     cores: &CoreSplit,
+    slow_reads: Option<&SlowReads>,
 ) -> Result<Option<LocalCluster>> {
     let Brokers::Local { binary, .. } = &options.brokers else { return Ok(None) };
     let addresses = cluster::free_addresses(scenario.nodes)?;
@@ -29,6 +31,7 @@ pub fn start_cluster(
         http,
         serve_args: scenario.serve_args.iter().map(Into::into).collect(),
         cores: cores.brokers.clone(),
+        environment: slow_reads.map(SlowReads::environment).unwrap_or_default(),
         zones: scenario.zones,
         tls: scenario.tls,
         uses_init: scenario.all_nodes() > scenario.nodes,

@@ -28,6 +28,10 @@ impl Scenario {
             class.channels = (class.channels as f64 * scale).ceil() as u64;
             class.activities.values_mut().for_each(|activity| activity.per_s *= scale);
         }
+        if let Some(cold) = &mut scenario.cold {
+            cold.scale(scale);
+            cold.validate().with_context(|| format!("in `cold` of {}", path.display()))?;
+        }
         scenario.validate().with_context(|| format!("in {}", path.display()))?;
         Ok(scenario)
     }

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use serde::Deserialize;
 
-pub use class::{Action, Activity, Arrivals, Class, Conversation, Pick, PoolTerms, Preload, Span, Suspender};
+pub use class::{
+    Action, Activity, Arrivals, Class, Conversation, Pick, PoolTerms, Preload, Size, Span, Suspender,
+};
 pub use fault::{Draw, Fault, FaultKind, OutsideFault, Target};
 
 #[derive(Clone, Debug, Deserialize)]
@@ -65,6 +67,7 @@ pub struct Scenario {
     #[serde(default)]
     pub faults: Vec<Fault>,
     pub draw: Option<Draw>,
+    pub cold: Option<crate::cold::Spec>,
     /// In the order of their times.
     #[serde(default)]
     pub outside: Vec<OutsideFault>,

@@ -152,3 +152,46 @@ async fn files_that_are_missing_are_named() {
     run(&mut runnel("bench missing.toml")).await.failed(1, "missing.toml");
     run(&mut runnel("check missing.history")).await.failed(1, "missing.history");
 }
+
+/// Runs a tiny version of a cold scenario, with 8,100 messages in 200 conversations and a delay for each read.
+#[cfg(target_os = "linux")]
+fn bench_cold(scenario: &str, groups: &[&str]) -> Value {
+    let _turn = Turn::wait();
+    let mut bench = runnel("bench --scale 0.001 --json --set agents=4 --set measure=5s");
+    let channels = 200_000 / groups.len();
+    let sizes =
+        groups.iter().map(|it| format!("conversations.{it}={{channels={channels},messages=[40,41]}}"));
+    for setting in sizes.chain(["clients=6", "read_back=1", "read_delay=100us"].map(String::from)) {
+        bench.args(["--set", &format!("cold.{setting}")]);
+    }
+    bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{scenario}.toml")));
+    let printed = Running::start(&mut bench).end_by_itself().ok();
+    let figures: Value = serde_json::from_str(printed.lines().last().unwrap()).unwrap();
+    assert!(figures["violations"] == 0 && figures["cold_read_back"] == 200, "{figures}");
+    figures
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn cold_replays_give_what_was_stored() {
+    let figures = bench_cold("cold-replay", &["all"]);
+    assert!(
+        figures["replays_failed"] == 0 && figures["replay_bytes_per_s"].as_f64() > Some(0.0),
+        "{figures}"
+    );
+    assert!(figures["counters"]["message_reads"].as_u64() > Some(0), "{figures}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_cold_drain_gives_what_was_stored() {
+    let figures = bench_cold("cold-drain", &["hot", "talking"]);
+    assert!(figures["drains_failed"] == 0 && figures["drained_messages"].as_u64() > Some(0), "{figures}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_that_is_rebuilt_from_cold_disks_has_what_was_stored() {
+    let figures = bench_cold("cold-rebuild", &["hot", "talking"]);
+    assert!(figures["rebuild_bytes_per_s"].as_f64() > Some(0.0), "{figures}");
+}
