@@ -21,6 +21,13 @@ pub struct Signer {
     audience: Option<String>,
 }
 
+/// Shows nothing of the private key.
+impl std::fmt::Debug for Signer {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Signer").field("id", &self.id()).finish_non_exhaustive()
+    }
+}
+
 impl Signer {
     /// Makes a new key.
     pub fn generate() -> Signer {

@@ -8,12 +8,12 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use humantime_serde::re::humantime::Timestamp;
 
-use crate::load::Share;
 use crate::measure::meter;
 use crate::readers;
 use crate::report::{Measurements, Report};
 use crate::run::{self, Brokers, Options};
 use crate::scenario::Scenario;
+use crate::traffic::Share;
 
 /// Runs a scenario, checks every answer, and reports what it measured.
 #[derive(Clone, Debug, clap::Args)]

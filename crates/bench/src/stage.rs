@@ -17,7 +17,9 @@ pub struct Stage {
     /// Makes the channels' names, which differ from those of any run with another.
     pub name_seed: u64,
     pub servers: Vec<String>,
+    /// For the run's own clients, which have every right.
     pub tls: Option<runnel_client::Tls>,
+    pub access: Access,
     /// With every topic of the scenario.
     pub description: Arc<Cluster>,
     pub clock: Clock,
@@ -31,6 +33,20 @@ pub struct Stage {
     /// What has been done to the local nodes and not undone.
     pub injected: Mutex<Injected>,
     pub progress: Progress,
+}
+
+/// What the agents need to be let in.
+#[derive(Debug)]
+pub struct Access {
+    pub tls: Option<runnel_client::Tls>,
+    /// One for each agent of the run, or none.
+    pub tokens: Vec<String>,
+}
+
+impl Access {
+    pub fn token(&self, agent: usize) -> Option<&str> {
+        self.tokens.get(agent).map(String::as_str)
+    }
 }
 
 /// Added up over the workers.

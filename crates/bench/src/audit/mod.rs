@@ -18,20 +18,38 @@ pub mod body;
 mod hold;
 mod ledger;
 mod sends;
+mod sequence;
 #[cfg(test)]
 mod tests;
 
 use runnel_check::Promise;
+use runnel_proto::ShardId;
 
+use crate::time::Moment;
 pub use hold::{Hold, Suspension};
 pub use ledger::{Before, Ledger, Rules};
 pub use sends::{SendNumber, Timing};
+pub use sequence::Sequence;
+
+/// How many of a channel's last messages a read asks for.
+pub const REPLAYED: u64 = 100;
 
 /// An answer that no correct broker could have given.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     pub promise: Promise,
     pub what: String,
+}
+
+impl Violation {
+    /// The line for the report.
+    pub fn describe(&self, topic: &[u8], channel: &[u8], shard: ShardId, at: Moment) -> String {
+        let (topic, channel) = (String::from_utf8_lossy(topic), String::from_utf8_lossy(channel));
+        format!(
+            "{}: {} (topic {topic}, channel {channel}, shard {shard}, at {})",
+            self.promise, self.what, at.0
+        )
+    }
 }
 
 pub type Verdict<T = ()> = Result<T, Violation>;

@@ -22,9 +22,10 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use runnel_auth::{Action, EVERY_TOPIC, Grant, KeySet, Names, Signer};
 use runnel_proto::NodeId;
 use runnel_tls::authority::{AUTHORITY_LIFE, Authority};
 use runnel_tls::{Credentials, Files, Tls};
@@ -39,6 +40,9 @@ use probe::Survey;
 const POLL: Duration = Duration::from_millis(25);
 /// How much of a node's log an error quotes.
 const QUOTED_LOG_LINES: usize = 15;
+/// Longer than any run.
+const TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3_600);
+const TOKEN_KEYS_FILE: &str = "token-keys.json";
 /// The exit status of a node that has been removed.
 pub(crate) const REMOVED: i32 = 5;
 
@@ -65,6 +69,8 @@ pub struct Options {
     pub tls: bool,
     /// With TLS, this process reaches them with a node's certificate, and so needs no access token.
     pub as_node: bool,
+    /// The nodes ask for access tokens, which [`LocalCluster::token`] makes. This needs `tls` and `as_node`.
+    pub asks_for_tokens: bool,
     /// The founders get `--join`, and `runnel cluster init` founds the cluster, so that it can grow with no restart.
     /// Otherwise they found it by themselves.
     pub uses_init: bool,
@@ -89,6 +95,7 @@ impl Options {
             cores: vec![],
             tls: false,
             as_node: false,
+            asks_for_tokens: false,
             uses_init: false,
         }
     }
@@ -109,6 +116,7 @@ pub struct LocalCluster {
     /// `None` for a node that is down.
     processes: Vec<Option<Child>>,
     keeper: Keeper,
+    signer: Option<Signer>,
 }
 
 impl LocalCluster {
@@ -125,8 +133,23 @@ impl LocalCluster {
         let processes = options.addresses.iter().map(|_| None).collect();
         let (founders, switched, retired) = (options.addresses.len(), BTreeSet::new(), BTreeSet::new());
         let needs_init = options.uses_init;
-        let mut cluster =
-            LocalCluster { options, root, founders, switched, needs_init, retired, processes, keeper };
+        let signer = options.asks_for_tokens.then(Signer::generate);
+        if let Some(signer) = &signer {
+            let mut keys = KeySet::default();
+            keys.add(signer);
+            fs::write(root.join(TOKEN_KEYS_FILE), keys.to_json())?;
+        }
+        let mut cluster = LocalCluster {
+            options,
+            root,
+            founders,
+            switched,
+            needs_init,
+            retired,
+            processes,
+            keeper,
+            signer,
+        };
         for node in cluster.nodes() {
             cluster.certify(node)?;
             cluster.start_node(node)?;
@@ -183,9 +206,23 @@ impl LocalCluster {
         secured::tls_of(self.options.addresses[0])
     }
 
-    /// Gives a `runnel` command the authority, if the nodes speak TLS, and no other cluster's id.
+    /// An access token for these actions on every topic, if the nodes ask for tokens.
+    pub fn token(&self, subject: &str, actions: &[Action]) -> Option<String> {
+        let grant = |&action| Grant {
+            action,
+            topic: EVERY_TOPIC.into(),
+            names: Names::Prefix(String::new()),
+            group: None,
+        };
+        let grants: Vec<Grant> = actions.iter().map(grant).collect();
+        let token = self.signer.as_ref()?.sign(subject, SystemTime::now() + TOKEN_LIFE, &grants);
+        Some(token.expect("the grants are valid"))
+    }
+
+    /// Gives a `runnel` command the authority and the token that it needs, and no other cluster's id.
     pub fn introduce_to(&self, command: &mut Command) {
         command.env_remove("RUNNEL_CLUSTER");
+        command.envs(self.token("operator", &[Action::Admin]).map(|token| ("RUNNEL_TOKEN", token)));
         command.envs(self.options.tls.then(|| ("RUNNEL_TLS_CA", self.certificates().join("ca.pem"))));
     }
 
@@ -305,6 +342,9 @@ impl LocalCluster {
         }
         if self.options.tls {
             command.arg("--tls").arg(self.certificates_of(node));
+        }
+        if self.signer.is_some() {
+            command.arg("--token-keys").arg(self.root.join(TOKEN_KEYS_FILE));
         }
         command.args(&self.options.serve_args).envs(self.options.environment.iter().cloned());
         command

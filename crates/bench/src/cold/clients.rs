@@ -19,9 +19,9 @@ use tokio::time::{sleep, timeout};
 use super::conversations::Conversations;
 use super::{Seen, Spec};
 use crate::audit::body;
-use crate::load::Share;
 use crate::stage::Stage;
 use crate::time::Schedule;
+use crate::traffic::Share;
 
 /// Only replays of conversations that are expected to have at most this much are timed.
 const TIMED_REPLAY_BYTES: u64 = 1_000_000;

@@ -24,9 +24,9 @@ pub use self::disks::SlowReads;
 pub use self::report::{Report, Seen};
 pub use self::spec::Spec;
 use crate::cluster::LocalCluster;
-use crate::load::Share;
 use crate::stage::Stage;
 use crate::time::Schedule;
+use crate::traffic::Share;
 
 const POLL: Duration = Duration::from_millis(20);
 

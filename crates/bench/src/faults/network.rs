@@ -57,17 +57,17 @@ impl Network {
             ip(SET_UP).context(NOT_PERMITTED)?;
             return Ok(Network { cuts: 0 });
         }
-        let unshare = || {
-            let mut command = Command::new("unshare");
-            command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
-            command.args(["--net", "--"]);
-            command
-        };
-        let trial = unshare().args(["ip", "link", "set", "lo", "up"]).output().context(NOT_PERMITTED)?;
-        ensure!(trial.status.success(), "{NOT_PERMITTED}: {}", String::from_utf8_lossy(&trial.stderr).trim());
+        Network::check_permission()?;
         let mut again = unshare();
         again.arg(env::current_exe()?).args(env::args_os().skip(1)).env(LEFT_NAMESPACE, here);
         Err(again.exec()).context(NOT_PERMITTED)
+    }
+
+    /// Whether this process could [`Self::enter`] a network of its own.
+    pub fn check_permission() -> Result<()> {
+        let trial = unshare().args(["ip", "link", "set", "lo", "up"]).output().context(NOT_PERMITTED)?;
+        ensure!(trial.status.success(), "{NOT_PERMITTED}: {}", String::from_utf8_lossy(&trial.stderr).trim());
+        Ok(())
     }
 
     /// Open connections stall with no error, as they would behind a dead switch. New ones fail at once.
@@ -86,6 +86,13 @@ impl Network {
     pub fn mend(&mut self, cut: Cut) -> Result<()> {
         ip(&format!("rule del pref {}\n", cut.priority).repeat(cut.links.len()))
     }
+}
+
+fn unshare() -> Command {
+    let mut command = Command::new("unshare");
+    command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+    command.args(["--net", "--"]);
+    command
 }
 
 fn ip(commands: &str) -> Result<()> {

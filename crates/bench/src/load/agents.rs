@@ -5,15 +5,16 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Result;
-use rand::{Rng, RngExt};
+use rand::Rng;
 use runnel_check::history::Name;
 use runnel_client::{Client, Inbox};
 use tokio::runtime::{self, Runtime};
 
-use super::share::Share;
 use crate::faults::Plan;
 use crate::scenario::FaultKind;
 use crate::stage::Stage;
+use crate::time::Moment;
+use crate::traffic::{Habits, Share};
 
 runnel_proto::id! {
     /// One life of one agent. Its successor after a kill has another id.
@@ -39,6 +40,7 @@ pub struct Agent {
     pub client: Client,
     pub inbox: Inbox,
     pub condition: Condition,
+    seat: usize,
 }
 
 /// A place for an agent, which outlasts kills.
@@ -56,12 +58,14 @@ struct Seat {
 pub struct Agents {
     pub all: Vec<Agent>,
     seats: Vec<Seat>,
+    habits: Habits,
 }
 
 impl Agents {
     /// Call it within the worker's runtime.
-    pub fn start(stage: &Stage, plan: &Plan, share: Share) -> Result<Agents> {
-        let mut agents = Agents { all: vec![], seats: vec![] };
+    pub fn start(stage: &Stage, plan: &Plan, share: Share, random: &mut impl Rng) -> Result<Agents> {
+        let habits = Habits::new(&stage.scenario, share.items(stage.scenario.agents as u64).count(), random);
+        let mut agents = Agents { all: vec![], seats: vec![], habits };
         for number in share.items(stage.scenario.agents as u64).map(|number| number as usize) {
             let mut faults = plan.of_agents.iter();
             let freezes =
@@ -88,11 +92,16 @@ impl Agents {
 
     /// A running agent other than `except`, if there is one, or else any.
     pub fn draw(&self, except: Option<AgentId>, random: &mut impl Rng) -> AgentId {
-        let first = random.random_range(0..self.seats.len());
+        let first = self.habits.draw(random);
         let mut agents = self.seats[first..].iter().chain(&self.seats[..first]).map(|seat| seat.agent);
         agents
             .find(|&agent| Some(agent) != except && self.is_running(agent))
             .unwrap_or(self.seats[first].agent)
+    }
+
+    /// See [`Habits::next_burst`].
+    pub fn next_burst(&self, agent: AgentId, at: Moment) -> Option<Moment> {
+        self.habits.next_burst(self[agent].seat, at)
     }
 
     /// Returns the agent, if it is one of this worker's and was running.
@@ -122,19 +131,23 @@ impl Agents {
         self.seats.iter().position(|seat| seat.number == number && self.is_running(seat.agent))
     }
 
-    fn fill_seat(&mut self, seat: usize, stage: &Stage) -> Result<()> {
-        let seat = &mut self.seats[seat];
+    fn fill_seat(&mut self, index: usize, stage: &Stage) -> Result<()> {
+        let seat = &mut self.seats[index];
         seat.agent = AgentId(self.all.len().try_into()?);
         let name = format!("agent-{}.{}", seat.number, seat.agent);
         let _context = seat.own_thread.as_ref().map(Runtime::enter);
-        let builder =
-            Client::builder().servers(stage.servers.clone()).tls(stage.tls.clone()).name(name.clone());
+        let mut builder =
+            Client::builder().servers(stage.servers.clone()).tls(stage.access.tls.clone()).name(name.clone());
+        if let Some(token) = stage.access.token(seat.number) {
+            builder = builder.token(token);
+        }
         let client = builder.deadline(stage.scenario.limits.deadline).build()?;
         self.all.push(Agent {
             name: name.into(),
             inbox: client.inbox(),
             client,
             condition: Condition::Running,
+            seat: index,
         });
         Ok(())
     }

@@ -8,8 +8,9 @@ use runnel_client::{Code, Failure, Outcome, Paused, Reply};
 
 use super::backlog::{Backlog, Release};
 use super::state::{Asked, ChannelId, Chore, HoldState, Question, Step};
-use super::worker::{End, Worker};
+use super::worker::Worker;
 use crate::audit::{Suspension, Verdict, Violation};
+use crate::measure::End;
 use crate::time::Moment;
 
 /// Before a call that the generator can't do without is made again.

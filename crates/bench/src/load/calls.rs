@@ -9,14 +9,13 @@ use runnel_client::{Position, Start};
 
 use super::agents::AgentId;
 use super::state::{Asked, AttachTiming, ChannelId, Hold, HoldSlot, HoldState, Pause, Question};
-use super::worker::{End, Worker};
-use crate::audit::{Timing, body};
+use super::worker::Worker;
+use crate::audit::{REPLAYED, Timing, body};
+use crate::measure::End;
 use crate::time::Moment;
 
 /// Keeps an overloaded generator's memory bounded. A send beyond it is not made, and never delivered.
 const MAX_CALLS: usize = 500_000;
-/// How many messages a read asks for.
-const REPLAYED: u64 = 100;
 
 impl Worker {
     /// Sends a message of the class's size.

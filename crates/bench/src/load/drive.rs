@@ -14,9 +14,7 @@ use runnel_check::Promise;
 use runnel_check::history::HoldEndReason;
 use runnel_client::Event;
 
-use super::activities::Source;
 use super::agents::{AgentId, Condition};
-use super::share::Share;
 use super::state::{ChannelId, Ending, HoldSlot, Step};
 use super::timer::Timer;
 use super::worker::Worker;
@@ -26,6 +24,7 @@ use crate::measure::{ClassId, Tally};
 use crate::scenario::{Action, FaultKind};
 use crate::stage::Stage;
 use crate::time::Moment;
+use crate::traffic::{Share, Source};
 
 /// The most steps or chores begun, and events taken from one agent, before the sockets get their turn.
 const BATCH: usize = 256;
@@ -40,7 +39,8 @@ pub fn work(stage: Arc<Stage>, plan: &Plan, disturbance: Arc<Disturbance>, share
     let life = tokio::task::coop::unconstrained(async {
         let mut worker = Worker::new(stage, plan, disturbance, share)?;
         worker.join_pools(worker.agents.ids());
-        let sources = worker.populate();
+        worker.populate();
+        let sources = Source::all(&worker.stage.scenario, share);
         Driver { worker, plan, sources, timer: Timer::new()?, has_events: false }.run().await
     });
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(life)
@@ -66,8 +66,8 @@ impl Driver<'_> {
 
         let schedule = stage.schedule.wait();
         self.worker.tally.begin(schedule, stage.scenario.classes.len());
-        for source in &mut self.sources {
-            self.worker.plan_first_arrival(source, schedule);
+        for (index, source) in self.sources.iter_mut().enumerate() {
+            self.worker.plan_arrival(index, source, schedule);
         }
         for (index, (fault, _)) in self.plan.of_agents.iter().enumerate() {
             self.worker.plan(schedule.start + fault.at, Step::Fault(index));
@@ -191,6 +191,7 @@ impl Driver<'_> {
         let worker = &mut self.worker;
         let load = worker.stage.schedule.get().copied().filter(|schedule| at < schedule.end);
         match (step, load) {
+            (Step::Send(channel), Some(_)) => worker.send(channel, at),
             (Step::Retry(channel), _) => worker.retry(channel),
             (Step::Join { agent, class }, _) => worker.join_pool(agent, class),
             (Step::Thaw { agent, since }, _) => worker.thaw(agent, since),
@@ -205,7 +206,7 @@ impl Driver<'_> {
             // The rest is load, and ends with the measured time. What it leaves undone, the read-back does.
             (_, None) => {}
             (Step::Arrival(source), Some(schedule)) => {
-                worker.arrive(&mut self.sources[source], &schedule, at)
+                worker.arrive(source, &mut self.sources[source], &schedule, at)
             }
             (Step::Turn(talk), _) => match self.sources[talk.source].activity.action {
                 Action::Converse(conversation) => worker.turn(talk, &conversation, at),

@@ -10,8 +10,9 @@ use runnel_client::{Code, Error, Held, Holder, Message, Outcome, Position};
 use super::agents::{AgentId, Condition};
 use super::backlog::{Backlog, Release};
 use super::state::{AttachTiming, ChannelId, Hold, HoldSlot, HoldState, Step};
-use super::worker::{End, Worker};
+use super::worker::Worker;
 use crate::audit::{SendNumber, Verdict, Violation, body};
+use crate::measure::End;
 use crate::time::Moment;
 
 impl Worker {

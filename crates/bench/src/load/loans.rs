@@ -9,10 +9,11 @@ use runnel_client::{Error, Loan, Pool};
 
 use super::agents::AgentId;
 use super::state::{Hold, HoldSlot, HoldState, Step};
-use super::worker::{End, PREFIX_BYTES, Worker};
-use crate::measure::ClassId;
+use super::worker::Worker;
+use crate::measure::{ClassId, End};
 use crate::scenario::Span;
 use crate::time::Moment;
+use crate::traffic::names::PREFIX_BYTES;
 
 impl Worker {
     /// Makes agents members of every pool.

@@ -18,12 +18,9 @@ mod conversations;
 mod drive;
 mod holds;
 mod loans;
-mod pick;
 mod recorder;
-mod share;
 mod state;
 mod timer;
 mod worker;
 
 pub use drive::work;
-pub use share::Share;

@@ -12,11 +12,7 @@ use super::agents::AgentId;
 use crate::audit::{self, Before, Ledger, SendNumber, body};
 use crate::measure::ClassId;
 use crate::time::Moment;
-
-runnel_proto::id! {
-    /// One of a worker's channels. Its name follows from this.
-    ChannelId(u32)
-}
+pub use crate::traffic::ChannelId;
 
 runnel_proto::id! {
     /// Where a hold is kept, and the tag of its events. It is used again once the hold is over.
@@ -212,6 +208,8 @@ pub struct Pause {
 pub enum Step {
     /// Of the source with this index.
     Arrival(usize),
+    /// A message that its agent has kept for a burst.
+    Send(ChannelId),
     Turn(Talk),
     Return(ChannelId),
     Inspect(ChannelId),

@@ -1,7 +1,7 @@
 //! All that one thread of the load owns. The other modules here give it its behaviour.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,21 +13,20 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand_distr::LogNormal;
 use runnel_check::history::HoldId;
-use runnel_client::{Code, Holder};
+use runnel_client::Holder;
 use slab::Slab;
 
 use super::agents::Agents;
 use super::backlog::Backlog;
-use super::share::Share;
 use super::state::{Asked, Channel, ChannelId, Chore, Hold, HoldState, Loans, Pause, Step};
 use crate::audit::{self, Ledger, Rules, Verdict, body};
 use crate::faults::{Disturbance, Plan};
-use crate::measure::{ClassId, Tally};
+use crate::measure::{ClassId, End, Ends, Tally};
 use crate::scenario::Class;
 use crate::stage::Stage;
 use crate::time::Moment;
-
-pub const PREFIX_BYTES: usize = 8;
+use crate::traffic::Share;
+use crate::traffic::names::{self, PREFIX_BYTES, USUAL_PREFIX};
 
 /// A class of the scenario, ready for use.
 #[derive(Debug)]
@@ -49,24 +48,11 @@ impl ClassState {
         let tolerance = stage.scenario.limits.clock_tolerance;
         let all_held_until = stage.clock.now() + Duration::from_millis(topic.history) - tolerance;
         let rules = Rules { idle: Duration::from_millis(topic.idle), tolerance, all_held_until };
-        let sigma = class.size.sigma;
-        let sizes = LogNormal::new(f64::from(class.size.mean).ln() - sigma * sigma / 2.0, sigma)?;
+        let sizes = class.size.distribution()?;
         let own = format!("{:07x}-", (body::scramble(stage.name_seed).wrapping_add(owner)) & 0xFFF_FFFF);
-        let prefix = if class.pool.is_some() { own.as_bytes().try_into()? } else { *b"session-" };
+        let prefix = if class.pool.is_some() { own.as_bytes().try_into()? } else { USUAL_PREFIX };
         Ok(ClassState { spec: class.clone(), topic: topic.name.clone().into(), prefix, rules, sizes })
     }
-}
-
-/// How something ended, for the counts at the end of the run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum End {
-    Ok,
-    Refused(Code),
-    Unknown(Code),
-    /// A hold that was still wanted.
-    Lost(Code),
-    /// The generator had too many calls on their way.
-    NotMade,
 }
 
 #[derive(Debug)]
@@ -90,7 +76,7 @@ pub struct Worker {
     /// Channels that are being preloaded or read back, and how many may be at once.
     pub open_chores: usize,
     pub chore_window: usize,
-    pub ends: BTreeMap<(&'static str, End), u64>,
+    pub ends: Ends,
     pub delivered: u64,
     pub tally: Tally,
 }
@@ -105,10 +91,11 @@ impl Worker {
         let classes = (share.index << 8..)
             .zip(stage.scenario.classes.values())
             .map(|(owner, class)| ClassState::new(class, owner, &stage));
+        let mut random = SmallRng::seed_from_u64(body::scramble(stage.seed) ^ share.index);
         Ok(Worker {
             classes: classes.collect::<Result<_>>()?,
-            agents: Agents::start(&stage, plan, share)?,
-            random: SmallRng::seed_from_u64(body::scramble(stage.seed) ^ share.index),
+            agents: Agents::start(&stage, plan, share, &mut random)?,
+            random,
             stage,
             disturbance,
             share,
@@ -122,7 +109,7 @@ impl Worker {
             steps: BinaryHeap::new(),
             open_chores: 0,
             chore_window: 0,
-            ends: BTreeMap::new(),
+            ends: Ends::default(),
             delivered: 0,
             tally: Tally::default(),
         })
@@ -143,7 +130,7 @@ impl Worker {
     pub fn add_channel(&mut self, class: ClassId) -> ChannelId {
         let id = ChannelId(self.channels.len() as u32);
         let state = &self.classes[usize::from(class.0)];
-        let shard = self.stage.description.shard_of(&state.topic, &self.name_in(state, id));
+        let shard = self.stage.description.shard_of(&state.topic, &names::name(state.prefix, self.key(id)));
         if state.spec.pool.is_some() {
             self.loans.add_channel(self.key(id), id);
         }
@@ -170,26 +157,12 @@ impl Worker {
         self.class(channel).spec.pool.is_some()
     }
 
-    /// No other channel of the run has the same.
     pub fn key(&self, channel: ChannelId) -> body::Key {
-        let number = self.share.index << 32 | u64::from(channel.0);
-        body::Key(body::scramble(body::scramble(self.stage.name_seed) ^ number))
+        names::key(self.stage.name_seed, self.share, channel)
     }
 
-    /// Looks as random as a UUID, so that the broker gains nothing from shared prefixes.
     pub fn name(&self, channel: ChannelId) -> [u8; 40] {
-        self.name_in(self.class(channel), channel)
-    }
-
-    fn name_in(&self, class: &ClassState, channel: ChannelId) -> [u8; 40] {
-        let key = self.key(channel).0;
-        let bits = u128::from(key) << 64 | u128::from(body::scramble(key));
-        let mut name = [0; 40];
-        name[..PREFIX_BYTES].copy_from_slice(&class.prefix);
-        for (place, digit) in name.iter_mut().rev().take(32).enumerate() {
-            *digit = b"0123456789abcdef"[(bits >> (4 * place)) as usize & 15];
-        }
-        name
+        names::name(self.class(channel).prefix, self.key(channel))
     }
 
     /// The channel's newest hold.
@@ -220,17 +193,13 @@ impl Worker {
     }
 
     pub fn count_end(&mut self, what: &'static str, end: End) {
-        *self.ends.entry((what, end)).or_default() += 1;
+        self.ends.count(what, end);
     }
 
     pub fn judge(&mut self, channel: ChannelId, verdict: Verdict) {
-        let Err(audit::Violation { promise, what }) = verdict else { return };
-        let (topic, name) = (&self.class(channel).topic, self.name(channel));
-        let (topic, name) = (String::from_utf8_lossy(topic), String::from_utf8_lossy(&name));
-        let (shard, at) = (self.channels[channel].shard, self.now().0);
-        self.count_violation(format!(
-            "{promise}: {what} (topic {topic}, channel {name}, shard {shard}, at {at})"
-        ));
+        let Err(violation) = verdict else { return };
+        let (topic, shard) = (&self.class(channel).topic, self.channels[channel].shard);
+        self.count_violation(violation.describe(topic, &self.name(channel), shard, self.now()));
     }
 
     pub fn count_violation(&mut self, description: String) {
@@ -242,16 +211,7 @@ impl Worker {
         for backlog in self.backlogs.values() {
             backlog.time_unfinished(&mut self.tally);
         }
-        for (&(what, end), &count) in &self.ends {
-            let kind = match end {
-                End::Ok => what.to_owned(),
-                End::Refused(code) => format!("{what} refused {}", code.as_str_name()),
-                End::Unknown(code) => format!("{what} unknown {}", code.as_str_name()),
-                End::Lost(code) => format!("{what} lost {}", code.as_str_name()),
-                End::NotMade => format!("{what} not made"),
-            };
-            self.tally.calls.insert(kind, count);
-        }
+        self.tally.calls = self.ends.by_name();
         self.tally
     }
 }

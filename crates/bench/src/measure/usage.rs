@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,11 +10,16 @@ use crate::cluster::disk;
 
 /// One second's use. Times and written bytes are those of that second, and sizes those at its end.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Usage {
     /// How many node processes were read.
     pub nodes: u32,
     pub broker_cpu_s: f64,
     pub broker_written_bytes: u64,
+    /// All that was written to the block device which holds the nodes' folders, by any process.
+    pub device_written_bytes: u64,
+    /// All that the nodes' machine sent on any interface, loopback included, with the packets' headers.
+    pub network_bytes: u64,
     pub broker_rss_bytes: u64,
     pub largest_node_rss_bytes: u64,
     pub disk_bytes: u64,
@@ -35,6 +40,8 @@ impl Usage {
         self.nodes += other.nodes;
         self.broker_cpu_s += other.broker_cpu_s;
         self.broker_written_bytes += other.broker_written_bytes;
+        self.device_written_bytes += other.device_written_bytes;
+        self.network_bytes += other.network_bytes;
         self.broker_rss_bytes += other.broker_rss_bytes;
         self.largest_node_rss_bytes = self.largest_node_rss_bytes.max(other.largest_node_rss_bytes);
         self.disk_bytes += other.disk_bytes;
@@ -48,12 +55,14 @@ impl Usage {
 }
 
 /// Remembers the last reading. What a node uses between that and its death is missed.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Meter {
     folders: Vec<PathBuf>,
     nodes: HashMap<u32, Process>,
     generator: Process,
     steal_s: f64,
+    device_written_bytes: u64,
+    network_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +74,7 @@ struct Process {
 
 impl Meter {
     pub fn new(folders: Vec<PathBuf>) -> Meter {
-        Meter { folders, nodes: HashMap::new(), generator: Process::default(), steal_s: 0.0 }
+        Meter { folders, ..Meter::default() }
     }
 
     /// The use since the last call, given the nodes that are up. `None` where there is no `/proc`.
@@ -77,6 +86,17 @@ impl Meter {
             ..Usage::default()
         };
         (self.generator, self.steal_s) = (generator, steal_s);
+        if let Some(folder) = self.folders.first() {
+            let growth = |earlier: &mut u64, total: Option<u64>| {
+                total.map_or(0, |total| total.saturating_sub(std::mem::replace(earlier, total)))
+            };
+            // A node's own folder may have been deleted by a fault.
+            usage.device_written_bytes = growth(
+                &mut self.device_written_bytes,
+                folder.ancestors().find(|it| it.exists()).and_then(read_device_writes),
+            );
+            usage.network_bytes = growth(&mut self.network_bytes, read_sent_bytes());
+        }
         for (pid, node) in pids.iter().filter_map(|&pid| Some((pid, read_process(pid)?))) {
             let earlier = self.nodes.insert(pid, node).unwrap_or_default();
             usage.nodes += 1;
@@ -115,6 +135,19 @@ fn read_process(pid: u32) -> Option<Process> {
         written_bytes: written_bytes.unwrap_or(0),
         rss_bytes: field(24)? * rustix::param::page_size() as u64,
     })
+}
+
+/// `None` if the folder is not on a block device.
+fn read_device_writes(folder: &Path) -> Option<u64> {
+    const SECTOR_BYTES: u64 = 512;
+    let device = rustix::fs::stat(folder).ok()?.st_dev;
+    let file = format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
+    Some(fs::read_to_string(file).ok()?.split_whitespace().nth(6)?.parse::<u64>().ok()? * SECTOR_BYTES)
+}
+
+fn read_sent_bytes() -> Option<u64> {
+    let sent = |row: &str| row.split_once(':')?.1.split_whitespace().nth(8)?.parse::<u64>().ok();
+    Some(fs::read_to_string("/proc/net/dev").ok()?.lines().filter_map(sent).sum())
 }
 
 fn read_steal() -> Option<f64> {

@@ -1,6 +1,7 @@
 //! All that a run has seen, before any of it is summarised. The parts of one run add up exactly.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use runnel_check::availability::Exercised;
@@ -25,6 +26,8 @@ pub struct Measurements {
     pub cores: (usize, usize),
     pub classes: Vec<String>,
     pub steps: usize,
+    /// The p99 up to which a step counts as held.
+    pub held_p99: Duration,
     /// Of the measured time.
     pub start: Moment,
     pub faults_planned: usize,

@@ -17,8 +17,6 @@ use crate::time::Moment;
 pub use measurements::{Counters, Measurements};
 
 const WINDOW_SECONDS: usize = 10;
-/// The p99 up to which a step of a rising rate counts as held.
-const HELD_P99_MS: f64 = 100.0;
 /// A message that is scheduled up to this long before a fault is taken to have met it.
 const LEAD: Duration = Duration::from_secs(1);
 
@@ -67,6 +65,9 @@ pub struct Report {
     capacity_per_s: Option<f64>,
     broker_cores: Option<f64>,
     broker_cpu_us_per_msg: Option<f64>,
+    disk_bytes_per_msg: Option<f64>,
+    device_bytes_per_msg: Option<f64>,
+    network_bytes_per_msg: Option<f64>,
     nodes_read: Option<f64>,
     machine_cores: Option<f64>,
     machine_cpu_us_per_msg: Option<f64>,
@@ -127,7 +128,12 @@ struct Period {
     bystander_p99_ms: Option<f64>,
     generator_lag_p99_ms: Option<f64>,
     generator_cores: Option<f64>,
+    steal_cores: Option<f64>,
     broker_cores: Option<f64>,
+    broker_cpu_us_per_msg: Option<f64>,
+    disk_bytes_per_msg: Option<f64>,
+    device_bytes_per_msg: Option<f64>,
+    network_bytes_per_msg: Option<f64>,
     machine_cores: Option<f64>,
     busiest_machine_cores: Option<f64>,
     packets_per_s: Option<f64>,
@@ -154,7 +160,9 @@ impl Report {
         let step_seconds = seconds.len().checked_div(run.steps).unwrap_or(0);
         let steps: Vec<Period> =
             (0..run.steps).map(|step| period(step * step_seconds, step_seconds)).collect();
-        let held = steps.iter().filter(|step| step.p99_ms.is_some_and(|p99| p99 <= HELD_P99_MS));
+        let held = steps
+            .iter()
+            .filter(|step| step.p99_ms.is_some_and(|p99| p99 <= run.held_p99.as_secs_f64() * 1e3));
 
         let fault_log: Vec<FaultReport> =
             run.faults.iter().map(|fault| FaultReport::new(fault, run, &waits)).collect();
@@ -210,7 +218,10 @@ impl Report {
             cold: crate::cold::Report::new(run.cold.as_ref(), &run.faults),
             capacity_per_s: highest(held.map(|step| Some(step.offered_per_s))),
             broker_cores: whole.broker_cores,
-            broker_cpu_us_per_msg: ratio(whole.broker_cores.map(|cores| cores * 1e6), whole.delivered_per_s),
+            broker_cpu_us_per_msg: whole.broker_cpu_us_per_msg,
+            disk_bytes_per_msg: whole.disk_bytes_per_msg,
+            device_bytes_per_msg: whole.device_bytes_per_msg,
+            network_bytes_per_msg: whole.network_bytes_per_msg,
             nodes_read: mean(of_nodes_only(usage), |usage| usage.nodes.into()),
             machine_cores: whole.machine_cores,
             machine_cpu_us_per_msg: ratio(
@@ -230,7 +241,7 @@ impl Report {
             generator_lag_p50_ms: Waits::sum(seconds.iter().map(|second| &second.lag)).quantile_ms(0.5),
             generator_lag_p99_ms: whole.generator_lag_p99_ms,
             generator_cores: whole.generator_cores,
-            steal_cores: mean(of_nodes_only(usage), |usage| usage.steal_s),
+            steal_cores: whole.steal_cores,
             classes: run
                 .classes
                 .iter()
@@ -297,10 +308,16 @@ impl Period {
         let generator_cores = mean(usage, |usage| usage.generator_cpu_s);
         let usage = of_nodes_only(usage);
         let metered = if usage.iter().any(|usage| usage.machine_cpu_s > 0.0) { usage } else { &[] };
+        let delivered_per_s = rate(seconds, |second| second.delivered);
+        let per_msg = |figure: fn(&Usage) -> f64| {
+            mean(usage, figure)
+                .filter(|&per_s| per_s > 0.0 && delivered_per_s > 0.0)
+                .map(|per_s| per_s / delivered_per_s)
+        };
         Period {
             at_s,
             offered_per_s: rate(seconds, |second| second.offered),
-            delivered_per_s: rate(seconds, |second| second.delivered),
+            delivered_per_s,
             sends_failed: seconds.iter().map(|second| second.failed).sum(),
             p50_ms: all.quantile_ms(0.5),
             p99_ms: all.quantile_ms(0.99),
@@ -309,6 +326,11 @@ impl Period {
             generator_lag_p99_ms: Waits::sum(seconds.iter().map(|second| &second.lag)).quantile_ms(0.99),
             generator_cores,
             broker_cores: mean(usage, |usage| usage.broker_cpu_s),
+            steal_cores: mean(usage, |usage| usage.steal_s),
+            broker_cpu_us_per_msg: per_msg(|usage| usage.broker_cpu_s * 1e6),
+            disk_bytes_per_msg: per_msg(|usage| usage.broker_written_bytes as f64),
+            device_bytes_per_msg: per_msg(|usage| usage.device_written_bytes as f64),
+            network_bytes_per_msg: per_msg(|usage| usage.network_bytes as f64),
             machine_cores: mean(metered, |usage| usage.machine_cpu_s),
             busiest_machine_cores: mean(metered, |usage| usage.busiest_machine_cpu_s),
             packets_per_s: mean(metered, |usage| usage.packets as f64),

@@ -105,7 +105,15 @@ impl Report {
         let cores = format!("brokers {brokers:.2}{of_brokers}, generator {generator:.2} of {of_generator}");
         row(f, "cores", format!("{cores}, stolen {:.2}", steal.unwrap_or_default()))?;
         if let Some(micros) = self.broker_cpu_us_per_msg {
-            row(f, "broker CPU", format!("{micros:.0} µs a message"))?;
+            row(f, "broker CPU", format!("{micros:.1} µs a message"))?;
+            let [disk, device, network] =
+                [self.disk_bytes_per_msg, self.device_bytes_per_msg, self.network_bytes_per_msg]
+                    .map(|it| figure(it, 0));
+            row(
+                f,
+                "bytes",
+                format!("{disk} written, {device} to the device and {network} on the network, for a message"),
+            )?;
         }
         if let (Some(micros), Some(busiest), Some(packets)) =
             (self.machine_cpu_us_per_msg, self.busiest_machine_cores, self.packets_per_msg)
@@ -158,9 +166,17 @@ impl Report {
                 step.sends_failed.to_string(),
                 time(step.p99_ms),
                 memory,
+                figure(step.broker_cpu_us_per_msg, 1),
+                figure(step.disk_bytes_per_msg, 0),
+                time(step.generator_lag_p99_ms),
+                figure(step.steal_cores, 1),
             ]
         });
-        table(f, ["step", "delivered", "failed", "p99", "memory"], steps)?;
+        table(
+            f,
+            ["step", "delivered", "failed", "p99", "memory", "µs", "disk B", "lag p99", "stolen"],
+            steps,
+        )?;
         let faults = self.fault_log.iter().map(|fault| {
             let (what, at) =
                 (format!("{} {}", fault.kind.name(), fault.what), format!("{:.1} s", fault.at_s));
@@ -213,6 +229,10 @@ fn time(millis: Option<f64>) -> String {
         Some(millis) if millis < 100.0 => format!("{millis:.1} ms"),
         Some(millis) => format!("{} ms", count(millis)),
     }
+}
+
+fn figure(number: Option<f64>, digits: usize) -> String {
+    number.map_or("-".to_owned(), |number| format!("{number:.digits$}"))
 }
 
 pub fn count(number: f64) -> HumanCount {

@@ -110,6 +110,7 @@ fn the_summary_tells_a_median_of_2_45_ms_from_one_of_2_53() {
 fn parts_add_up_and_the_capacity_is_the_highest_step_that_held() {
     let part = |slow_from| Measurements {
         steps: 2,
+        held_p99: Duration::from_millis(100),
         part: u64::from(slow_from < 60),
         ..run(|second, _| Some(if second < slow_from { 10 } else { 200 }))
     };

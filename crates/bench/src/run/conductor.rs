@@ -101,6 +101,7 @@ impl Conductor<'_> {
             cores: (cores.brokers.len(), cores.generator.len()),
             classes: scenario.classes.keys().cloned().collect(),
             steps: scenario.steps.len(),
+            held_p99: scenario.limits.held_p99,
             start: schedule.start,
             faults_planned: plan.of_nodes.len() + plan.of_agents.len() + scenario.outside.len(),
             faults,

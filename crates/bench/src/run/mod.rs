@@ -19,11 +19,12 @@ use crate::cluster::LocalCluster;
 use crate::cold::{Cold, SlowReads};
 use crate::faults::network::Network;
 use crate::faults::{Director, Disturbance, Plan};
-use crate::load::{self, Share};
 use crate::machine::{self, CoreSplit};
 use crate::progress::Display;
 use crate::report::Measurements;
-use crate::scenario::{FaultKind, Scenario};
+use crate::scenario::{FaultKind, Generator, Scenario};
+use crate::traffic::Share;
+use crate::{light, load};
 use conductor::Conductor;
 use watchers::Watchers;
 
@@ -63,8 +64,13 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
     );
     ensure!(local || !scenario.judges_availability, "with --servers, give --set judges_availability=false");
     ensure!(local || scenario.cold.is_none(), "`cold` needs a cluster of the run's own");
+    ensure!(local || !scenario.access_tokens, "`access_tokens` needs a cluster of the run's own");
+    let is_light = scenario.generator == Generator::Light;
+    ensure!(!is_light || options.history.is_none(), "--history needs --set generator=library");
     let has_partitions = plan.of_nodes.iter().map(|fault| fault.kind).any(FaultKind::hits_network);
-    let network = has_partitions.then(Network::enter).transpose()?;
+    // In a network of its own, the bytes that the operating system counts are all the run's.
+    let is_apart = has_partitions || local && is_light && Network::check_permission().is_ok();
+    let network = is_apart.then(Network::enter).transpose()?;
     let brokers = if local { scenario.cores.brokers } else { 0 };
     let cores = CoreSplit::new(&machine::available_cores()?, brokers, scenario.cores.generator);
     let agents = options.part.items(scenario.agents as u64).count();
@@ -97,9 +103,12 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
     // The threads share their cores. One that was tied to the core with the disk's interrupts would starve.
     let workers = options.part.divide(threads as u64).map(|share| {
         let (stage, plan, disturbance) = (stage.clone(), plan.clone(), disturbance.clone());
-        thread::Builder::new()
-            .name(format!("load-{}", share.index))
-            .spawn(move || load::work(stage, &plan, disturbance, share))
+        thread::Builder::new().name(format!("load-{}", share.index)).spawn(move || {
+            match stage.scenario.generator {
+                Generator::Library => load::work(stage, &plan, disturbance, share),
+                Generator::Light => light::work(stage, disturbance, share),
+            }
+        })
     });
     let workers = workers.collect::<Result<_, _>>()?;
     let http: Vec<_> =

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use runnel_auth::Action;
 use runnel_check::history::{Event, Header, Writer};
-use runnel_client::{Client, Cluster, Code, Outcome, TopicChange};
+use runnel_client::{Client, Cluster, Code, Outcome, Tls, TopicChange};
 
 use super::{Brokers, Options};
 use crate::cluster::{self, LocalCluster};
@@ -13,7 +14,7 @@ use crate::cold::SlowReads;
 use crate::faults::Errand;
 use crate::machine::CoreSplit;
 use crate::scenario::Scenario;
-use crate::stage::Stage;
+use crate::stage::{Access, Stage};
 use crate::time::Clock;
 
 /// `None` if the run uses somebody else's.
@@ -34,6 +35,8 @@ pub fn start_cluster(
         environment: slow_reads.map(SlowReads::environment).unwrap_or_default(),
         zones: scenario.zones,
         tls: scenario.tls,
+        as_node: scenario.access_tokens,
+        asks_for_tokens: scenario.access_tokens,
         uses_init: scenario.all_nodes() > scenario.nodes,
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
@@ -64,6 +67,7 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         history: options.history.as_deref().map(create).transpose()?,
         seed: options.seed,
         name_seed,
+        access: access(&scenario, cluster, tls.clone())?,
         scenario,
         servers,
         tls,
@@ -83,6 +87,18 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         stage.record(|| Event::Healed { at: stage.clock.now().into() });
     }
     Ok(stage)
+}
+
+/// Agents with tokens do not get `own_tls`, whose node's certificate would give them every right.
+fn access(scenario: &Scenario, cluster: Option<&LocalCluster>, own_tls: Option<Tls>) -> Result<Access> {
+    let Some(cluster) = cluster.filter(|_| scenario.access_tokens) else {
+        return Ok(Access { tls: own_tls, tokens: vec![] });
+    };
+    let token = |agent| cluster.token(&format!("agent-{agent}"), &[Action::Send, Action::Consume]);
+    Ok(Access {
+        tls: Some(Tls::with_authority(cluster.certificates().join("ca.pem"))?),
+        tokens: (0..scenario.agents).filter_map(token).collect(),
+    })
 }
 
 /// Returns the cluster's description once it has them.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use humantime_serde::Serde;
 use rand::{Rng, RngExt};
+use rand_distr::{LogNormal, NormalError};
 use serde::Deserialize;
 
 /// Channels that are alike. Waits are also reported for each class.
@@ -59,6 +60,12 @@ pub struct Size {
     pub sigma: f64,
 }
 
+impl Size {
+    pub fn distribution(self) -> Result<LogNormal<f64>, NormalError> {
+        LogNormal::new(f64::from(self.mean).ln() - self.sigma * self.sigma / 2.0, self.sigma)
+    }
+}
+
 impl Default for Size {
     fn default() -> Size {
         Size { mean: 512, sigma: 0.8 }
@@ -103,6 +110,17 @@ pub enum Pick {
     Zipf(f64),
     /// In proportion to weights that are spread evenly between these two.
     Between(f64, f64),
+    Streams(Streams),
+}
+
+/// A changing set of channels streams, and the rest are quiet. The set is as large as the activity's rate needs.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Streams {
+    /// The streams' own rates are spread evenly between these two.
+    pub per_s: (f64, f64),
+    /// The mean length of a stream. Lengths are geometric.
+    pub messages: u32,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]

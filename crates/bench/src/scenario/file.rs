@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use runnel_client::limits::MAX_MESSAGE_BYTES;
 use toml::{Table, Value};
 
-use super::{Action, Activity, Class, Fault, FaultKind, Pick, PoolTerms, Preload, Scenario, Target};
+use super::{
+    Action, Activity, Class, Fault, FaultKind, Generator, Pick, PoolTerms, Preload, Scenario, Target,
+};
 use crate::audit::body;
 
 /// Stops files that extend each other.
@@ -59,6 +61,23 @@ impl Scenario {
         ensure!(kinds.all(|&kind| kind != FaultKind::Outside), "such faults go in `outside`");
         let times = self.outside.iter().map(|fault| fault.at).chain([self.measure]);
         ensure!(times.is_sorted(), "`outside` must be in the order of its times, and within `measure`");
+        ensure!(self.tls || !self.access_tokens, "`access_tokens` needs `tls`");
+        let (busy, bursts) = (self.busy_agents, self.bursts);
+        ensure!(
+            are_shares(&[busy.share]) && (busy.share == 0.0 || (1.0..=1_000.0).contains(&busy.times)),
+            "`busy_agents` needs a `share` from 0 to 1, and `times` from 1 to 1,000"
+        );
+        ensure!(
+            are_shares(&[bursts.share])
+                && (bursts.share == 0.0 || (1..=10_000).contains(&bursts.every.as_millis())),
+            "`bursts` needs a `share` from 0 to 1, and `every` from 1ms to 10s"
+        );
+        match self.generator {
+            Generator::Light => self.validate_light()?,
+            Generator::Library => {
+                ensure!(self.light.hot_shard == 0.0, "`light.hot_shard` needs the light generator")
+            }
+        }
         for (name, class) in &self.classes {
             let sizes = body::MIN_BYTES..=MAX_MESSAGE_BYTES;
             let sound = sizes.contains(&(class.size.mean as usize)) && class.size.sigma >= 0.0;
@@ -72,6 +91,33 @@ impl Scenario {
             for (activity_name, activity) in &class.activities {
                 validate(class, activity).with_context(|| format!("in classes.{name}.{activity_name}"))?;
             }
+        }
+        Ok(())
+    }
+
+    fn validate_light(&self) -> Result<()> {
+        ensure!(are_shares(&[self.light.hot_shard]), "`light.hot_shard` must be from 0 to 1");
+        ensure!(self.light.tick.as_millis() <= 20, "`light.tick` may be 20ms at most");
+        let drawn = self.draw.iter().flat_map(|draw| &draw.kinds);
+        let mut kinds = self.faults.iter().map(|fault| &fault.kind).chain(drawn);
+        ensure!(!kinds.any(|kind| kind.hits_agents()), "the light generator has no faults of agents");
+        ensure!(
+            self.topics
+                .values()
+                .all(|topic| topic.idle.is_none_or(|idle| idle > 2 * (self.warm_up + self.measure))),
+            "the light generator's channels must not expire, so `idle` must be over twice as long as the run"
+        );
+        for (name, class) in &self.classes {
+            let only_sends =
+                class.activities.values().all(|activity| matches!(activity.action, Action::Send {}));
+            ensure!(
+                class.attached
+                    && !class.suspended
+                    && only_sends
+                    && class.size.mean as usize >= body::MIN_STAMPED_BYTES,
+                "for the light generator, class {name} must be `attached`, not `suspended`, and only `send` {} bytes or more",
+                body::MIN_STAMPED_BYTES
+            );
         }
         Ok(())
     }
@@ -101,6 +147,13 @@ impl Scenario {
 fn validate(class: &Class, activity: &Activity) -> Result<()> {
     ensure!(activity.per_s >= 0.0, "`per_s` must be at least 0");
     ensure!(!matches!(activity.pick, Pick::Between(a, b) if a <= 0.0 || b <= 0.0), "weights must be above 0");
+    if let Pick::Streams(streams) = activity.pick {
+        let (slowest, fastest) = streams.per_s;
+        ensure!(
+            0.0 < slowest && slowest <= fastest && fastest.is_finite() && streams.messages > 0,
+            "`streams` needs `per_s = [least, most]` and `messages`, all above 0"
+        );
+    }
     match activity.action {
         Action::Converse(_) | Action::Wake { .. } if class.pool.is_some() => {
             bail!("this can't be done in a `pool`")

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 pub use class::{
-    Action, Activity, Arrivals, Class, Conversation, Pick, PoolTerms, Preload, Size, Span, Suspender,
+    Action, Activity, Arrivals, Class, Conversation, Pick, PoolTerms, Preload, Size, Span, Streams, Suspender,
 };
 pub use fault::{Draw, Fault, FaultKind, OutsideFault, Target};
 
@@ -23,6 +23,10 @@ pub struct Scenario {
     /// The file's name without its ending.
     #[serde(skip)]
     pub name: String,
+    #[serde(default)]
+    pub generator: Generator,
+    #[serde(default)]
+    pub light: Light,
     pub nodes: usize,
     /// The nodes are dealt in turn into so many zones.
     #[serde(default)]
@@ -36,6 +40,9 @@ pub struct Scenario {
     /// journal 120. It is off because the targets are for plain runs. Turn it on to measure a secured
     /// cluster.
     pub tls: bool,
+    /// A cluster of the run's own asks for access tokens, and each agent has one with its own subject.
+    #[serde(default)]
+    pub access_tokens: bool,
     /// Further arguments of `runnel serve`, for experiments.
     #[serde(default)]
     pub serve_args: Vec<String>,
@@ -49,6 +56,10 @@ pub struct Scenario {
     pub judges_availability: bool,
     /// Simulated agent servers, each with its own client.
     pub agents: usize,
+    #[serde(default)]
+    pub busy_agents: BusyAgents,
+    #[serde(default)]
+    pub bursts: Bursts,
     pub cores: Cores,
     /// Load that runs before the measured time.
     #[serde(with = "humantime_serde")]
@@ -84,6 +95,54 @@ pub struct Cores {
     pub generator: usize,
 }
 
+/// What makes the agents' calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Generator {
+    /// The Rust client library, which can do all that a scenario can say.
+    #[default]
+    Library,
+    /// A far cheaper client that only sends to held channels, and commits.
+    Light,
+}
+
+/// Settings that only the light generator has.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Light {
+    /// A thread reads and writes each of its connections at most once in this time.
+    #[serde(with = "humantime_serde")]
+    pub tick: Duration,
+    /// A holder commits all that it has, so long after its first uncommitted message. With 0 it commits each one.
+    #[serde(with = "humantime_serde")]
+    pub commit_every: Duration,
+    /// The share of the channels whose names are chosen to fall in one shard.
+    pub hot_shard: f64,
+}
+
+impl Default for Light {
+    fn default() -> Light {
+        Light { tick: Duration::from_millis(1), commit_every: Duration::ZERO, hot_shard: 0.0 }
+    }
+}
+
+/// A share of the agents holds, and sends to, so many `times` as many channels as the others.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BusyAgents {
+    pub share: f64,
+    pub times: f64,
+}
+
+/// A share of the agents keeps the messages of `send` activities, and sends them together at fixed intervals.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bursts {
+    pub share: f64,
+    #[serde(with = "humantime_serde")]
+    pub every: Duration,
+}
+
 /// What the checks allow.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -97,6 +156,9 @@ pub struct Limits {
     /// How far the cluster's clock may be from the generator's.
     #[serde(with = "humantime_serde")]
     pub clock_tolerance: Duration,
+    /// The p99 up to which one of the `steps` counts as held.
+    #[serde(with = "humantime_serde")]
+    pub held_p99: Duration,
 }
 
 impl Default for Limits {
@@ -105,6 +167,7 @@ impl Default for Limits {
             deadline: Duration::from_secs(30),
             patience: Duration::from_secs(60),
             clock_tolerance: Duration::from_millis(250),
+            held_p99: Duration::from_millis(100),
         }
     }
 }

@@ -43,6 +43,7 @@ mod holds;
 mod http_calls;
 mod http_holds;
 mod leases;
+mod light_generator;
 mod live_reads;
 mod metrics;
 #[cfg(target_os = "linux")]

@@ -1,0 +1,287 @@
+//! The calls of one agent in one shard: their numbers, what a retry needs, and which sends must wait.
+//!
+//! A message becomes a send, with a number, only when it can be written at once. Until then it waits here,
+//! and can be given up without leaving any doubt about its channel.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use runnel_proto::limits::{MAX_AWAITED, RESERVED_OUTCOMES};
+
+use crate::audit::SendNumber;
+use crate::time::Moment;
+use crate::traffic::ChannelId;
+
+/// Unanswered sends span at most so much of the schedule. This holds nothing back until answers take as
+/// long, and at any rate and skew it leaves an overloaded cluster little to finish when the run ends.
+const MAX_SPAN: Duration = Duration::from_millis(500);
+/// After a refusal, sends pause for a time that doubles between these two, as in the client libraries.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// A message that is to be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub channel: ChannelId,
+    pub length: u32,
+    pub scheduled: Moment,
+}
+
+/// All that is needed to write a call, the first time or again, and to check its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// `previous` is the call number of the channel's preceding send.
+    Send {
+        message: Message,
+        number: SendNumber,
+        previous: u64,
+    },
+    Commit {
+        channel: ChannelId,
+        seq: u32,
+    },
+    Attach(ChannelId),
+    /// Commits up to `committed` were ok before it was made.
+    Reattach {
+        channel: ChannelId,
+        committed: u32,
+    },
+    Inspect(ChannelId),
+    Read(ChannelId),
+    Release,
+}
+
+impl Call {
+    pub fn name(self) -> &'static str {
+        match self {
+            Call::Send { .. } => "send",
+            Call::Commit { .. } => "commit",
+            Call::Attach(_) => "attach",
+            Call::Reattach { .. } => "reattach",
+            Call::Inspect(_) => "inspect",
+            Call::Read(_) => "read",
+            Call::Release => "release",
+        }
+    }
+
+    pub fn channel(self) -> Option<ChannelId> {
+        match self {
+            Call::Send { message: Message { channel, .. }, .. }
+            | Call::Commit { channel, .. }
+            | Call::Attach(channel)
+            | Call::Reattach { channel, .. }
+            | Call::Inspect(channel)
+            | Call::Read(channel) => Some(channel),
+            Call::Release => None,
+        }
+    }
+}
+
+/// Limits sends from a refusal until no message waits any more.
+#[derive(Debug)]
+struct Throttle {
+    /// With their call numbers. While there are any, no send is made.
+    refused: Vec<(u64, Message)>,
+    resume_at: Moment,
+    next_pause: Duration,
+    /// The most sends that may be unanswered.
+    window: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct Session {
+    /// From the lowest call that is awaited on. `None` for one that no longer is.
+    calls: VecDeque<Option<Call>>,
+    /// How many calls came before `calls[0]`.
+    forgotten: u64,
+    /// How many of `calls` have been written since the session was last opened.
+    written: usize,
+    unanswered_sends: u32,
+    /// No unanswered send was scheduled before about this time.
+    span_start: Moment,
+    waiting: VecDeque<Message>,
+    throttle: Option<Box<Throttle>>,
+    owes_release: bool,
+}
+
+impl Session {
+    pub fn awaited_calls(&self) -> impl Iterator<Item = Call> {
+        self.calls.iter().flatten().copied()
+    }
+
+    /// About how many calls are awaited, and how many messages wait.
+    pub fn backlog(&self) -> usize {
+        self.calls.len() + self.waiting.len() + self.throttle.as_ref().map_or(0, |it| it.refused.len())
+    }
+
+    pub fn offer(&mut self, message: Message) {
+        self.waiting.push_back(message);
+    }
+
+    /// Takes the next message, if it may be sent now. The caller must [`Self::push`] its send.
+    pub fn next_message(&mut self, now: Moment) -> Option<Message> {
+        if let Some(throttle) = &self.throttle {
+            if now < throttle.resume_at
+                || !throttle.refused.is_empty()
+                || self.unanswered_sends >= throttle.window
+            {
+                return None;
+            }
+            if self.waiting.is_empty() {
+                self.throttle = None;
+            }
+        }
+        if self.unanswered_sends == 0 {
+            self.span_start = self.waiting.front()?.scheduled;
+        }
+        self.waiting.pop_front_if(|message| message.scheduled <= self.span_start + MAX_SPAN)
+    }
+
+    /// Gives up the next message, if it was scheduled before `limit`.
+    pub fn next_expired(&mut self, limit: Moment) -> Option<Message> {
+        self.waiting.pop_front_if(|message| message.scheduled < limit)
+    }
+
+    /// Returns the call's number.
+    pub fn push(&mut self, call: Call) -> u64 {
+        self.unanswered_sends += u32::from(matches!(call, Call::Send { .. }));
+        self.calls.push_back(Some(call));
+        self.forgotten + self.calls.len() as u64
+    }
+
+    /// The next call to write, with its number and its `awaited`.
+    pub fn next_unwritten(&mut self) -> Option<(Call, u64, u32)> {
+        while self.written <= MAX_AWAITED as usize {
+            let (call, awaited) = (*self.calls.get(self.written)?, self.written as u32);
+            self.written += 1;
+            if let Some(call) = call {
+                self.owes_release |= awaited >= RESERVED_OUTCOMES;
+                return Some((call, self.forgotten + self.written as u64, awaited));
+            }
+        }
+        None
+    }
+
+    /// Every awaited call is to be written again, except reattaches, which the caller makes anew.
+    pub fn on_opened(&mut self) {
+        for call in &mut self.calls {
+            call.take_if(|call| matches!(call, Call::Reattach { .. }));
+        }
+        self.forget_answered();
+        self.written = 0;
+    }
+
+    /// Stops awaiting a call, and returns it. If it is a send and `is_refused`, its message will be sent again.
+    pub fn on_answer(&mut self, number: u64, is_refused: bool, now: Moment) -> Option<Call> {
+        let call = self.calls.get_mut(number.checked_sub(self.forgotten + 1)? as usize)?.take()?;
+        if let Call::Send { message, .. } = call {
+            self.unanswered_sends -= 1;
+            if is_refused {
+                self.on_refused_send(number, message, now);
+            } else {
+                self.on_accepted_send(message);
+            }
+            self.requeue_refused();
+        }
+        self.forget_answered();
+        if self.calls.is_empty() && std::mem::take(&mut self.owes_release) {
+            self.push(Call::Release);
+        }
+        Some(call)
+    }
+
+    fn on_accepted_send(&mut self, message: Message) {
+        self.span_start = message.scheduled;
+        if let Some(throttle) = &mut self.throttle {
+            throttle.window += 1;
+            throttle.next_pause = FIRST_PAUSE;
+        }
+    }
+
+    fn on_refused_send(&mut self, number: u64, message: Message, now: Moment) {
+        let fresh =
+            || Box::new(Throttle { refused: vec![], resume_at: now, next_pause: FIRST_PAUSE, window: 1 });
+        let throttle = self.throttle.get_or_insert_with(fresh);
+        if throttle.refused.is_empty() {
+            (throttle.resume_at, throttle.window) = (now + throttle.next_pause, 1);
+            throttle.next_pause = LONGEST_PAUSE.min(2 * throttle.next_pause);
+        }
+        throttle.refused.push((number, message));
+    }
+
+    /// Refusals come in any order, so their messages go back in line only once every send has its answer.
+    fn requeue_refused(&mut self) {
+        if let Some(throttle) = self.throttle.as_mut().filter(|_| self.unanswered_sends == 0) {
+            throttle.refused.sort_unstable_by_key(|&(number, _)| number);
+            for (_, message) in throttle.refused.drain(..).rev() {
+                self.waiting.push_front(message);
+            }
+        }
+    }
+
+    fn forget_answered(&mut self) {
+        while self.calls.pop_front_if(|call| call.is_none()).is_some() {
+            self.forgotten += 1;
+            self.written = self.written.saturating_sub(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Messages that are scheduled for these milliseconds wait in it.
+    fn offered(times: &[u64]) -> Session {
+        let mut session = Session::default();
+        for &at in times {
+            session.offer(Message { channel: ChannelId(0), length: 24, scheduled: Moment::from_millis(at) });
+        }
+        session
+    }
+
+    /// Makes the sends that are allowed. Returns each written one's time, number and `awaited`.
+    fn write(session: &mut Session, now_ms: u64) -> Vec<(u64, u64, u32)> {
+        while let Some(message) = session.next_message(Moment::from_millis(now_ms)) {
+            session.push(Call::Send { message, number: SendNumber(0), previous: 0 });
+        }
+        let describe = |(call, number, awaited)| match call {
+            Call::Send { message, .. } => (message.scheduled.millis(), number, awaited),
+            other => panic!("{other:?} was never made"),
+        };
+        std::iter::from_fn(|| session.next_unwritten()).map(describe).collect()
+    }
+
+    #[test]
+    fn a_reopened_session_repeats_its_unanswered_calls_with_their_old_numbers() {
+        let mut session = offered(&[10, 20, 30, 40]);
+        write(&mut session, 40);
+        for number in [1, 3] {
+            assert!(session.on_answer(number, false, Moment(0)).is_some());
+            assert!(session.on_answer(number, false, Moment(0)).is_none());
+        }
+        session.on_opened();
+        assert_eq!(write(&mut session, 50), [(20, 2, 0), (40, 4, 2)]);
+    }
+
+    #[test]
+    fn refused_sends_are_made_again_in_order_after_a_pause_and_slowly_at_first() {
+        let mut session = offered(&[10, 20, 30]);
+        write(&mut session, 30);
+        for number in [3, 1, 2] {
+            session.on_answer(number, true, Moment::from_millis(40));
+        }
+        assert_eq!(write(&mut session, 49), []);
+        assert_eq!(write(&mut session, 50), [(10, 4, 0)]);
+        session.on_answer(4, false, Moment::from_millis(51));
+        assert_eq!(write(&mut session, 51), [(20, 5, 0), (30, 6, 1)]);
+    }
+
+    #[test]
+    fn a_silent_shard_gets_half_a_second_of_the_schedule_and_the_rest_can_be_given_up() {
+        let mut session = offered(&[100, 400, 700, 1_000]);
+        assert_eq!(write(&mut session, 2_000), [(100, 1, 0), (400, 2, 1)]);
+        let given_up = std::iter::from_fn(|| session.next_expired(Moment::from_millis(800)));
+        assert_eq!(Vec::from_iter(given_up.map(|message| message.scheduled.millis())), [700]);
+    }
+}

@@ -1,0 +1,89 @@
+//! The light generator of `runnel bench`: it follows faults, ends under overload, and can find a violation.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::program::{Running, runnel};
+use crate::harness::*;
+
+/// A scenario that is shipped, with 6,000 channels and a two-hundredth of its rate.
+fn small(scenario: &str, settings: &[&str]) -> Command {
+    let mut bench = runnel("bench --json --scale 0.005 --set agents=10 --set warm_up=1s");
+    bench.args(["--set", "cores = { brokers = 4, generator = 2 }"]);
+    bench.args(settings.iter().flat_map(|setting| ["--set", setting]));
+    bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{scenario}.toml")));
+    bench
+}
+
+fn figures_of(bench: &mut Command) -> Value {
+    let _turn = Turn::wait();
+    serde_json::from_str(Running::start(bench).end_by_itself().ok().lines().last().unwrap()).unwrap()
+}
+
+fn assert_all_arrived(figures: &Value) {
+    let count = |key: &str| figures[key].as_u64().unwrap();
+    assert_eq!(["violations", "sends_failed", "never_delivered"].map(count), [0; 3], "{figures}");
+    assert!(count("timed_messages") > 0 && count("faults") == count("faults_planned"), "{figures}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn every_token_arrives_through_kills_pauses_and_cuts_with_tls_and_access_tokens() {
+    let faults = r#"faults = [
+        { at = "1s", do = "kill", node = "leader", for = "1s" },
+        { at = "5s", do = "pause", node = 1, for = "2s" },
+        { at = "8s", do = "isolate", node = 2, for = "5s" },
+        { at = "14s", do = "partition", node = 3, for = "2s" },
+        { at = "17s", do = "restart", node = "all" },
+    ]"#;
+    let figures = figures_of(&mut small("tokens-secure", &["measure=20s", "light.hot_shard=0.3", faults]));
+    assert_all_arrived(&figures);
+    assert!(figures["calls"]["reattach"].as_u64() > Some(0), "{figures}");
+    // A body of 100 B goes to three nodes and a holder.
+    assert!(figures["network_bytes_per_msg"].as_f64() > Some(400.0), "{figures}");
+}
+
+#[test]
+fn every_message_is_committed_while_a_zone_is_killed_and_a_node_joins() {
+    let faults = r#"faults = [
+        { at = "1s", do = "kill", node = { zone = 1 }, for = "2s" },
+        { at = "4s", do = "join" },
+    ]"#;
+    let settings =
+        ["nodes=6", "zones=3", "measure=10s", "steps=[4]", r#"serve_args=["--shards=12"]"#, faults];
+    let figures = figures_of(&mut small("chat-capacity", &settings));
+    assert_all_arrived(&figures);
+    assert_eq!(figures["calls"]["commit"], figures["calls"]["send"]);
+}
+
+#[test]
+fn the_client_library_can_offer_the_same_scenario() {
+    assert_all_arrived(&figures_of(&mut small("tokens-secure", &["measure=2s", "generator=library"])));
+}
+
+#[test]
+fn what_could_not_be_sent_in_time_counts_as_failed_and_as_an_infinite_wait() {
+    let faults = r#"faults = [{ at = "0s", do = "pause", node = "all", for = "8s" }]"#;
+    let figures =
+        figures_of(&mut small("tokens", &["measure=9s", "steps=[1]", "limits.deadline=5s", faults]));
+    assert!(figures["sends_failed"].as_u64() > Some(10_000), "{figures}");
+    assert_eq!(figures["sends_failed"], figures["never_delivered"]);
+    assert_eq!((figures["deliver_p99_ms"].as_f64(), figures["capacity_per_s"].as_f64()), (Some(1e9), None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_the_generator_never_sent_fails_the_run() {
+    let cluster = Cluster::start(1);
+    let settings = ["measure=5s", "limits.patience=5s"];
+    let mut bench = Running::start(small("tokens", &settings).args(["--servers", &cluster.servers()]));
+    let client = cluster.builder().connect().await.unwrap();
+    bench.read_errors_until("warming up");
+    let held = client.list("chat", "").next_page().await.unwrap().unwrap().remove(0);
+    let channel = runnel_client::Channel::new(held.name).in_topic("chat");
+    client.send(channel, vec![0; 100]).await.unwrap();
+    let ended = bench.end_by_itself();
+    assert!(ended.stdout.contains("a body of 100 bytes was never sent to this channel"), "{}", ended.stdout);
+    ended.failed(1, "");
+}
