@@ -19,6 +19,7 @@ use runnel_engine::Node;
 use runnel_engine::Start;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job, Mark};
+use runnel_model::time;
 use runnel_proto::wire::Cluster;
 use runnel_shard::Chore;
 use runnel_shard::StartError;
@@ -143,7 +144,7 @@ pub fn run(
         node,
         disk: disk_id,
         seed: rand::random(),
-        now: clock.elapsed(),
+        now: time::Instant::ZERO + clock.elapsed(),
         boot: clock.boot(),
     };
     let mut broker = Node::start(start, recovered).map_err(|error| match error {
@@ -211,13 +212,15 @@ impl Engine<'_> {
             let idle = if self.network.has_input() {
                 Duration::ZERO
             } else {
-                let until_turn = self.broker.next_turn_at().saturating_sub(self.network.elapsed());
+                let until_turn =
+                    self.broker.next_turn_at().since(time::Instant::ZERO + self.network.elapsed());
                 until_turn.min(self.network.until_postponed())
             };
             if !idle.is_zero() {
                 pace.gather();
             }
-            let idle = idle.min(self.broker.next_turn_at().saturating_sub(self.network.elapsed()));
+            let idle =
+                idle.min(self.broker.next_turn_at().since(time::Instant::ZERO + self.network.elapsed()));
             match self.poll.poll(&mut events, Some(idle)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,

@@ -25,6 +25,7 @@ use runnel_auth::Verifier;
 use runnel_cluster::peer::Lane;
 use runnel_engine::Node;
 use runnel_model::ids::ConnectionId;
+use runnel_model::time;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
 use runnel_proto::{Code, Error, NodeId, wire};
 use runnel_tls::Credentials;
@@ -230,7 +231,7 @@ impl Network {
         let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         self.wall_moves_at =
             self.now + Duration::from_nanos((1_000_000 - wall.subsec_nanos() % 1_000_000).into());
-        broker.set_time(self.clock.read(self.now), wall.as_millis() as u64);
+        broker.set_time(time::Instant::ZERO + self.clock.read(self.now), wall.as_millis() as u64);
         if let Some(keys) = &self.token_keys {
             keys.set_time(broker.time_for_tokens(), self.now);
         }

@@ -29,7 +29,7 @@ use runnel_model::notes::Reckoning;
 use runnel_model::notes::SavedClock;
 use runnel_model::time::Instant;
 
-use reading::{Interval, Micros, micros, offset, time};
+use reading::{Interval, Micros, micros, offset, span_micros, time};
 
 use crate::peer::Trust;
 
@@ -68,7 +68,7 @@ pub fn drift(span: Duration) -> Duration {
 
 /// [`drift`], for a span in microseconds.
 fn drift_micros(span: Micros) -> Micros {
-    micros(drift(Duration::from_micros(span.max(0) as u64)))
+    span_micros(drift(Duration::from_micros(span.max(0) as u64)))
 }
 
 /// How far outside `bounds` a wall clock may be without having leapt, while no sound clock has a vote.
@@ -149,7 +149,7 @@ impl Clock {
     /// After a reboot nothing is restored, because no monotonic clock has measured the time in between.
     pub fn restore(saved: Option<SavedClock>, boot: Option<Boot>, now: Instant) -> Clock {
         let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
-        let at = saved.uptime_micros as Micros - micros(boot.uptime_at_zero);
+        let at = saved.uptime_micros as Micros - span_micros(boot.uptime_at_zero);
         if saved.boot != boot.id || at > micros(now) {
             return Clock::default();
         }
@@ -171,7 +171,7 @@ impl Clock {
         let Bounds { interval, updated_at, wall_offset, .. } = self.bounds?;
         Some(SavedClock {
             boot: boot.id,
-            uptime_micros: (micros(boot.uptime_at_zero) + updated_at) as u64,
+            uptime_micros: (span_micros(boot.uptime_at_zero) + updated_at) as u64,
             earliest: time(interval.least, updated_at),
             latest: time(interval.most, updated_at) + 1,
             wall: time(wall_offset, updated_at),
@@ -370,7 +370,7 @@ impl Clock {
         } else if let Some(bounds) = self.bounds.filter(|_| !self.reckons()) {
             self.reckoning = bounds.at(self.own.at);
         }
-        let now = Duration::from_micros(self.own.at.max(0) as u64);
+        let now = Instant::from_micros(self.own.at.max(0) as u64);
         if self.is_settled(now) {
             self.settled_latest = self.latest(now);
         }

@@ -16,7 +16,11 @@ pub type Micros = i64;
 const ROUNDING: Micros = 999;
 
 #[inline]
-pub fn micros(span: Duration) -> Micros {
+pub fn micros(moment: Instant) -> Micros {
+    moment.to_micros() as Micros
+}
+
+pub fn span_micros(span: Duration) -> Micros {
     span.as_micros() as Micros
 }
 

@@ -26,7 +26,7 @@ impl Node {
     }
 
     fn now(&self) -> Instant {
-        Duration::from_micros(self.elapsed * self.rate * 10)
+        Instant::from_micros(self.elapsed * self.rate * 10)
     }
 
     /// Runs with its own wall clock and those of the peers that it hears out by so much.
@@ -232,7 +232,7 @@ proptest! {
 #[test]
 fn old_readings_do_not_carry_a_starting_node_ahead_of_the_time() {
     // The peers' clocks were read 20 s ago, and the monotonic clock has since run 9% fast.
-    let (now, true_time) = (Duration::from_millis(21_800), DAY + 20_000);
+    let (now, true_time) = (Instant::from_millis(21_800), DAY + 20_000);
     let reading = Reading::new(DAY, Trust::Right, Instant::ZERO, Instant::ZERO);
     let mut clock = Clock::default();
     clock.read_wall(true_time, now);

@@ -306,7 +306,7 @@ impl Node {
         // this node leads speak for those that it follows.
         let has_pools = replicas().filter_map(Shard::leader).any(|leader| leader.has_pools());
         let eviction = Eviction {
-            second: now.as_secs() as u16,
+            second: now.since(Instant::ZERO).as_secs() as u16,
             age: config.cache_age.as_secs().try_into().unwrap_or(u16::MAX),
             over_budget: replicas().map(|replica| replica.state.table.bytes()).sum::<u64>()
                 > config.cache_bytes,

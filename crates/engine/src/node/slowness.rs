@@ -56,7 +56,8 @@ mod tests {
 
     fn is_ever_slow(waited_ms: impl Fn(u32) -> u64) -> bool {
         let mut slowness = Slowness::default();
-        (0..1_000).any(|tick| slowness.is_slow(Duration::from_millis(waited_ms(tick)), TICK * tick))
+        (0..1_000)
+            .any(|tick| slowness.is_slow(Duration::from_millis(waited_ms(tick)), Instant::ZERO + TICK * tick))
     }
 
     #[test]

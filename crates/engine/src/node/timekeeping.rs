@@ -64,7 +64,7 @@ impl Node {
     /// The part of a heartbeat that [`Node::hear_time`] reads.
     pub(super) fn time_of_day(&self, echo: Moment) -> Heartbeat {
         Heartbeat {
-            sent: Moment { process: self.process, micros: self.now.as_micros() as u64 },
+            sent: Moment { process: self.process, micros: self.now.to_micros() },
             echo,
             wall: self.view.clock.wall(),
             trust: self.view.clock.trust().into(),

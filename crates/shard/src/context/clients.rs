@@ -265,13 +265,13 @@ impl Clients {
     /// Counts something that costs the node much more than its sender, unless that is too much for this second.
     pub fn charge(&mut self, id: ConnectionId, cost: u32, most: u32, now: Instant) -> Result<(), Error> {
         let Some(Connection { asked, .. }) = self.all.get_mut(&id) else { return Ok(()) };
-        let before = if asked.0 == now.as_secs() { asked.1 } else { 0 };
+        let before = if asked.0 == now.since(Instant::ZERO).as_secs() { asked.1 } else { 0 };
         if before >= most {
             let why =
                 "the connection has asked too many costly questions; slow down, or raise --max-questions";
             return Err(Error::new(Code::Overloaded, why));
         }
-        *asked = (now.as_secs(), before.saturating_add(cost));
+        *asked = (now.since(Instant::ZERO).as_secs(), before.saturating_add(cost));
         Ok(())
     }
 

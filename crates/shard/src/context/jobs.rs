@@ -234,7 +234,7 @@ mod tests {
     use super::*;
 
     /// When the disk counts as stalled, if it finishes `per_tick` of 10,000 queued reads at each tick but never the first.
-    fn stalled_after(per_tick: usize) -> Instant {
+    fn stalled_after(per_tick: usize) -> Duration {
         let mut jobs = Jobs::default();
         let purpose = Purpose::Client { connection: ConnectionId(1), kind: ReadKind::Page };
         let ids = Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), purpose)));
@@ -245,7 +245,7 @@ mod tests {
             }
             now += TICK;
         }
-        now
+        now.since(Instant::ZERO)
     }
 
     #[test]
@@ -270,7 +270,7 @@ mod tests {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let [_hanging, long @ ..] = [(); 3].map(|()| jobs.expect(ShardId(1), Purpose::Sweep));
         while !jobs.has_stalled_read(now) {
-            assert!(now < 10 * STALL, "a read that hangs is hidden");
+            assert!(now < Instant::ZERO + 10 * STALL, "a read that hangs is hidden");
             for id in long.repeat(2) {
                 jobs.go_on(Job::Entries(id, Vec::new()));
             }
@@ -283,7 +283,7 @@ mod tests {
     fn a_long_read_that_makes_progress_is_no_stall_until_it_hangs() {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
-        while now < 3 * STALL {
+        while now < Instant::ZERO + 3 * STALL {
             assert!(!jobs.has_stalled_read(now));
             jobs.go_on(Job::Entries(id, Vec::new()));
             now += 4 * TICK;
@@ -296,7 +296,7 @@ mod tests {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
         jobs.expect(ShardId(1), Purpose::Sweep);
-        while now < 3 * STALL {
+        while now < Instant::ZERO + 3 * STALL {
             assert!(!jobs.has_stalled_read(now));
             jobs.go_on(Job::Entries(id, Vec::new()));
             now += 2 * TICK;

@@ -60,9 +60,9 @@ mod tests {
         (1..=2).for_each(|member| lane.join(member));
         let mut turns = Vec::new();
         for now in 1_000..=1_020 {
-            while let Some(member) = lane.next(millis(now)) {
+            while let Some(member) = lane.next(Instant::from_millis(now)) {
                 turns.push((now, member));
-                lane.charge(millis(10), millis(now));
+                lane.charge(millis(10), Instant::from_millis(now));
                 lane.join(member);
             }
         }

@@ -3,6 +3,8 @@
 //! A shard never changes the node's state. It spends what its worker has been granted, and the node corrects each
 //! grant at its next tick, from what the disk and the shards then report. A node's only worker is granted everything.
 
+use std::time::Duration;
+
 use runnel_model::config::TICK;
 use runnel_model::ids::SpaceId;
 use runnel_model::time::Instant;
@@ -77,7 +79,7 @@ impl Quotas {
 
     /// Counts a chunk of a planned move, and says when the one after it may be asked for.
     pub fn pace_move(&mut self, bytes: usize, bytes_per_second: u64, now: Instant) -> Instant {
-        let cost = Instant::from_micros(bytes as u64 * 1_000_000 / bytes_per_second.max(1));
+        let cost = Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second.max(1));
         // A pull that is due waits for the next tick, which must not count against it.
         self.moves_paid_at = self.moves_paid_at.max(now.saturating_sub(2 * TICK)) + cost;
         self.moves_paid_at

@@ -126,7 +126,7 @@ mod tests {
             let mut pace = ReadPace::default();
             pace.note_page(millis(page), Instant::ZERO);
             let deadline = Deadline::new(Instant::ZERO, timeout);
-            (0..20_000).find(|&now| pace.is_too_late(deadline, is_small, millis(now)))
+            (0..20_000).find(|&now| pace.is_too_late(deadline, is_small, Instant::from_millis(now)))
         };
         assert_eq!(too_late_after(0, 10_000, false), Some(9_750));
         assert_eq!(too_late_after(1_000, 10_000, false), Some(8_250));

@@ -59,7 +59,7 @@ pub struct Lateness(Window);
 impl Lateness {
     /// Records that something which was `due` has happened `now`.
     pub fn record(&mut self, due: Instant, now: Instant) {
-        let lateness = now.saturating_sub(due);
+        let lateness = now.since(due);
         // No timeout would have covered a longer delay. That was an outage, and says nothing about the usual timing.
         if HEARTBEAT + lateness < SILENCE {
             self.0.record(lateness, now, LATENESS_PERIOD);
@@ -106,7 +106,7 @@ impl TimeoutFloor {
 
     /// The time that the floor has left to run, in whole seconds. Rounding down makes an echoed floor run out.
     pub fn remaining_seconds(&self, now: Instant) -> u32 {
-        self.until.saturating_sub(now).as_secs() as u32
+        self.until.since(now).as_secs() as u32
     }
 }
 

@@ -163,7 +163,7 @@ impl Writers {
     pub fn forget(&mut self, free_bytes: u64, has_room: bool, now: Instant) {
         self.most_free_bytes = self.most_free_bytes.max(free_bytes);
         let free_before = self.free_bytes_at_step.get_or_insert(free_bytes);
-        let steps = (now.saturating_sub(self.forgotten_at).as_secs() / FORGETTING_STEP.as_secs()) as u32;
+        let steps = (now.since(self.forgotten_at).as_secs() / FORGETTING_STEP.as_secs()) as u32;
         self.forgotten_at += FORGETTING_STEP * steps;
         for _ in 0..if has_room { steps.min(MAX_STEPS) } else { 0 } {
             let lost_in_step = std::mem::replace(free_before, free_bytes).saturating_sub(free_bytes);
@@ -219,16 +219,16 @@ mod tests {
         assert!(admits(&mut writers, "mallory", SHARE, SHARE));
         assert!(!admits(&mut writers, "mallory", 1, SHARE));
         for minute in 1..24 * 60 {
-            writers.forget(FREE - (u64::from(minute) << 20), true, FORGETTING_STEP * minute);
+            writers.forget(FREE - (u64::from(minute) << 20), true, Instant::ZERO + FORGETTING_STEP * minute);
             assert!(admits(&mut writers, "agents", 1 << 20, SHARE));
         }
         assert!(!admits(&mut writers, "mallory", 1, SHARE));
         assert!(writers.admit("mallory", (Stock::Records, 1), SHARE, Instant::ZERO).is_ok());
 
-        writers.forget(0, false, 48 * HOUR);
+        writers.forget(0, false, Instant::ZERO + 48 * HOUR);
         assert!(!admits(&mut writers, "agents", SHARE / 2, SHARE));
         assert!(["agents", "mallory"].iter().all(|subject| admits(&mut writers, subject, 1, u64::MAX)));
-        writers.forget(0, true, 96 * HOUR);
+        writers.forget(0, true, Instant::ZERO + 96 * HOUR);
         assert!(writers.by_subject.is_empty());
     }
 
@@ -297,7 +297,7 @@ mod tests {
             if second == 30 {
                 free = FREE / 64;
             }
-            writers.forget(free, true, Duration::from_secs(second));
+            writers.forget(free, true, Instant::from_secs(second));
             assert!(admits(&mut writers, "agents", 30 << 20, 8 * free), "it is charged for the import");
         }
     }
@@ -309,8 +309,14 @@ mod tests {
             let bulk = || Bulk { messages, uploaded_bytes: 1 << 19, stored_bytes: 1 << 20 };
             (0..1_000).filter(|_| writers.pace("mallory", bulk(), now).is_ok()).count()
         };
-        assert_eq!([taken(10_000, HOUR), taken(10_000, HOUR + Duration::from_secs(1))], [40, 10]);
-        assert_eq!(taken(FREE_MESSAGES, HOUR), 1_000);
+        assert_eq!(
+            [
+                taken(10_000, Instant::ZERO + HOUR),
+                taken(10_000, Instant::ZERO + HOUR + Duration::from_secs(1))
+            ],
+            [40, 10]
+        );
+        assert_eq!(taken(FREE_MESSAGES, Instant::ZERO + HOUR), 1_000);
     }
 
     #[test]

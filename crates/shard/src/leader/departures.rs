@@ -201,8 +201,7 @@ impl Leading<'_> {
             client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
         let may_have_lost_relay = client.is_relayed && !has_answered;
         // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
-        let has_had_time =
-            client.reachable_since + client.reachable_since.saturating_sub(client.heard_at) <= now;
+        let has_had_time = client.reachable_since + client.reachable_since.since(client.heard_at) <= now;
         let is_certain = has_answered && has_had_time && !client.is_relayed;
         (is_silent && !may_have_lost_relay).then_some(if is_certain {
             Evidence::Certain

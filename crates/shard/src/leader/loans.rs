@@ -354,7 +354,7 @@ mod tests {
 
     #[test]
     fn a_loan_is_not_recalled_while_its_commit_is_in_the_log_and_holds_up_no_other() {
-        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        let (mut loans, at) = (Loans::default(), Instant::from_millis);
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
         loans.take_up(HoldId(2), Some(1_000), 0, at(5_001));
         loans.last_commits.insert(HoldId(1), (SessionId(7), 3));
@@ -365,7 +365,7 @@ mod tests {
 
     #[test]
     fn a_loan_is_not_recalled_while_its_call_is_deferred() {
-        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        let (mut loans, at) = (Loans::default(), Instant::from_millis);
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
         loans.deferred.insert(HoldId(1), true);
         assert_eq!(loans.next_overrun(at(8_000), Duration::ZERO, |_, _| true), None);
@@ -375,7 +375,7 @@ mod tests {
 
     #[test]
     fn a_call_that_does_not_say_when_it_was_made_is_late_a_second_after_the_deadline() {
-        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        let (mut loans, at) = (Loans::default(), Instant::from_millis);
         loans.take_up(HoldId(1), Some(1_000), 0, at(5_000));
         assert!(!loans.is_late(HoldId(1), None, at(6_999)));
         assert!(loans.is_late(HoldId(1), None, at(7_000)));
@@ -385,10 +385,10 @@ mod tests {
 
     #[test]
     fn a_leader_that_keeps_being_paused_recalls_what_it_has_long_known_to_be_overdue() {
-        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        let (mut loans, at) = (Loans::default(), Instant::from_millis);
         assert_eq!(loans.grace(true, at(5_000)), None);
         assert_eq!(loans.grace(true, at(5_500)), None);
-        assert_eq!(loans.grace(true, at(9_000)), Some(at(4_000)));
+        assert_eq!(loans.grace(true, at(9_000)), Some(Duration::from_secs(4)));
         assert_eq!(loans.grace(true, at(9_100)), None);
         assert_eq!(loans.grace(false, at(9_300)), Some(Duration::ZERO));
         assert_eq!(loans.grace(true, at(20_000)), None);
@@ -396,7 +396,7 @@ mod tests {
 
     #[test]
     fn a_claim_allows_for_a_fast_clock_and_changes_no_deadline_that_the_leader_knows() {
-        let (mut loans, at) = (Loans::default(), Duration::from_millis);
+        let (mut loans, at) = (Loans::default(), Instant::from_millis);
         loans.take_up(HoldId(1), Some(4_000), 2_000, at(0));
         loans.take_up(HoldId(1), Some(9_000), 0, at(1_000));
         loans.take_up(HoldId(2), Some(4_000), u32::MAX, at(1_000));

@@ -9,6 +9,7 @@ use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::fingerprint::Fingerprint;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, SubjectId};
 use runnel_model::summary::Summary;
+use runnel_model::time::Instant;
 use runnel_proto::name::LEASE_HOLDER;
 use runnel_proto::wire::{
     Admin, Appended, ChannelInfo, Cluster, Empty, GroupInfo, Held, Open, Paused, Route, admin, answer, event,
@@ -192,7 +193,7 @@ impl Leading<'_> {
         query.slot().into_iter().for_each(|slot| self.state.table.unpin(slot));
     }
 
-    fn run(&mut self, mut query: Query, held_since: Option<Duration>) {
+    fn run(&mut self, mut query: Query, held_since: Option<Instant>) {
         if let Query::Outcome {
             condition: Condition::TopicsConfirmed { version: version @ None, .. }, ..
         } = &mut query
@@ -297,7 +298,7 @@ impl Leading<'_> {
         slot.into_iter().for_each(|slot| self.state.table.unpin(slot));
     }
 
-    fn is_met(&self, condition: Condition, since: Duration) -> bool {
+    fn is_met(&self, condition: Condition, since: Instant) -> bool {
         let now = self.cx.now;
         match condition {
             Condition::None => true,

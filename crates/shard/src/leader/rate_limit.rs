@@ -404,7 +404,11 @@ mod tests {
     fn heartbeats_until_admitted(victim: Caller, need: Need) -> Option<u32> {
         let mut rate_limit = RateLimit::default();
         (0..100).find(|&heartbeat| {
-            rate_limit.update(allowing(10 * (CALL_BYTES as u32 + 72)), HEARTBEAT * heartbeat, |_| true);
+            rate_limit.update(
+                allowing(10 * (CALL_BYTES as u32 + 72)),
+                Instant::ZERO + HEARTBEAT * heartbeat,
+                |_| true,
+            );
             let admitted = (0..300).filter(|&id| rate_limit.admit(caller(id), need, 72)).count();
             assert!(admitted <= 16, "{admitted} calls were admitted");
             rate_limit.admit(victim, need, 72)
@@ -429,7 +433,7 @@ mod tests {
         for heartbeat in 0..50 {
             rate_limit.update(
                 Some(Allowance { common: 0, last: last_allowance(left, 10) }),
-                HEARTBEAT * heartbeat,
+                Instant::ZERO + HEARTBEAT * heartbeat,
                 |_| true,
             );
             for need in [Need::Reads, Need::Connects, Need::AdminConnects, Need::MakesRoom] {
@@ -444,7 +448,11 @@ mod tests {
     fn calls_that_share_a_connection_take_turns_if_they_are_repeated() {
         let (mut rate_limit, mut served) = (RateLimit::default(), BTreeSet::new());
         for heartbeat in 0..50 {
-            rate_limit.update(allowing(10 * (CALL_BYTES as u32 + 72)), HEARTBEAT * heartbeat, |_| true);
+            rate_limit.update(
+                allowing(10 * (CALL_BYTES as u32 + 72)),
+                Instant::ZERO + HEARTBEAT * heartbeat,
+                |_| true,
+            );
             let never_repeated = (1..=100).map(|number| 1_000 * u64::from(heartbeat + 1) + number);
             for call in never_repeated.chain(0..300) {
                 if rate_limit.admit(Caller { call: Some(call), ..caller(1) }, Need::TakesRoom, 72) {
@@ -460,7 +468,8 @@ mod tests {
         let mut rate_limit = RateLimit::default();
         rate_limit.update(allowing(1), Instant::ZERO, |_| true);
         assert_eq!((0..100).filter(|&id| rate_limit.admit(caller(id), Need::TakesRoom, 72)).count(), 1);
-        rate_limit.update(allowing(1), HEARTBEAT, |connection| connection == ConnectionId(99));
+        rate_limit
+            .update(allowing(1), Instant::ZERO + HEARTBEAT, |connection| connection == ConnectionId(99));
         assert!(
             !rate_limit.admit(caller(1), Need::TakesRoom, 72)
                 && rate_limit.admit(caller(99), Need::TakesRoom, 72)
@@ -479,13 +488,14 @@ mod tests {
         rate_limit.update(allowing(ALLOWANCE), Instant::ZERO, |_| true);
         assert_eq!([1, 2, 1].map(|connection| admitted(&mut rate_limit, connection)), [50, 25, 0]);
         assert_eq!((3..100).map(|connection| admitted(&mut rate_limit, connection)).sum::<usize>(), 25);
-        rate_limit.update(allowing(ALLOWANCE), HEARTBEAT / 2, |_| true);
+        rate_limit.update(allowing(ALLOWANCE), Instant::ZERO + HEARTBEAT / 2, |_| true);
         assert_eq!(admitted(&mut rate_limit, 100), 0);
 
         // Even a node with little headroom, and with very many shards, lets one call through.
-        rate_limit.update(allowing(shard_allowance(1 << 10, usize::MAX)), HEARTBEAT, |_| true);
+        rate_limit
+            .update(allowing(shard_allowance(1 << 10, usize::MAX)), Instant::ZERO + HEARTBEAT, |_| true);
         assert_eq!(admitted(&mut rate_limit, 1), 1);
-        rate_limit.update(None, HEARTBEAT, |_| true);
+        rate_limit.update(None, Instant::ZERO + HEARTBEAT, |_| true);
         assert_eq!(admitted(&mut rate_limit, 1), 1_000);
     }
 

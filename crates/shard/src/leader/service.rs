@@ -200,13 +200,17 @@ mod tests {
     /// What a leader reports `after` something has happened to it, although it goes on applying entries.
     fn service(after: Duration, happen: Event) -> Service {
         let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 1);
-        let mut fixture = Fixture::new(NodeId(1), cluster, after);
+        let mut fixture = Fixture::new(NodeId(1), cluster, Instant::ZERO + after);
         let state = State::new(fixture.quotas.new_space(), Summary::default(), 0);
         let mut leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
         (leader.announced, leader.fenced_until) = (true, None);
         leader.evidence.lease_held(Instant::ZERO);
         happen(&mut leader);
-        leader.service(&Progress { applied_at: Some(after), ..Progress::default() }, &state, fixture.read())
+        leader.service(
+            &Progress { applied_at: Some(Instant::ZERO + after), ..Progress::default() },
+            &state,
+            fixture.read(),
+        )
     }
 
     #[test]

@@ -123,7 +123,7 @@ impl Leader {
         let quiet = if self.rate_limit.is_disk_full() && !self.has_log_only_voter {
             Duration::ZERO
         } else {
-            self.proposed_at.saturating_sub(self.active_at)
+            self.proposed_at.since(self.active_at)
         };
         Due::AnyTickFrom(self.proposed_at + quiet.clamp(QUIET_PAUSES.0, QUIET_PAUSES.1))
     }

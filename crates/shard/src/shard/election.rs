@@ -359,7 +359,7 @@ mod tests {
         let mut election_timer = ElectionTimer::default();
         for _ in 0..100 {
             election_timer.await_election(false, SILENCE, &mut fixture.context());
-            assert!(election_timer.campaign_at <= Duration::from_secs(6), "{:?}", election_timer.campaign_at);
+            assert!(election_timer.campaign_at <= Instant::from_secs(6), "{:?}", election_timer.campaign_at);
         }
     }
 }

@@ -192,7 +192,7 @@ impl Shard {
             let mut lead = Lead {
                 majority_age_millis: is_starting.then_some(majority_age.as_millis() as u32),
                 everywhere: self.everywhere,
-                lease_until_micros: lease_until.as_micros() as u64,
+                lease_until_micros: lease_until.to_micros(),
                 lease_micros: (lease_until - cx.now).as_micros() as u64,
                 ..Lead::default()
             };

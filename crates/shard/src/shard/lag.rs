@@ -50,8 +50,12 @@ mod tests {
         let mut lag = ApplyLag::default();
         let verdict = |heartbeat: u64| {
             let (now, applied_index) = (HEARTBEAT * heartbeat as u32, 100 + heartbeat - late_by);
-            lag.observe(&Report { last_index: 100 + heartbeat, ..Report::default() }, applied_index, now);
-            lag.is_behind(applied_index, now)
+            lag.observe(
+                &Report { last_index: 100 + heartbeat, ..Report::default() },
+                applied_index,
+                Instant::ZERO + now,
+            );
+            lag.is_behind(applied_index, Instant::ZERO + now)
         };
         (0..20).map(verdict).collect()
     }

@@ -94,7 +94,10 @@ mod tests {
         let now = Instant::from_millis(10);
         assert_eq!(leases.wanted_until(now), now + LONGEST_LEASE);
         leases.fit_to(Duration::ZERO, now);
-        assert_eq!(leases.wanted_until(2 * now), now + LONGEST_LEASE);
-        assert_eq!(leases.wanted_until(LONGEST_LEASE), LONGEST_LEASE + SHORTEST_LEASE);
+        assert_eq!(leases.wanted_until(now + now.since(Instant::ZERO)), now + LONGEST_LEASE);
+        assert_eq!(
+            leases.wanted_until(Instant::ZERO + LONGEST_LEASE),
+            Instant::ZERO + LONGEST_LEASE + SHORTEST_LEASE
+        );
     }
 }

@@ -358,7 +358,7 @@ impl Shard {
             let to = ReplicaId(message.to).node();
             let lease = match message.msg_type {
                 MessageType::MsgAppend => self.leases.wanted_until(cx.now) - cx.now,
-                MessageType::MsgRequestVoteResponse => self.leases.others_end_at().saturating_sub(cx.now),
+                MessageType::MsgRequestVoteResponse => self.leases.others_end_at().since(cx.now),
                 _ => Duration::ZERO,
             };
             if let Some(message) =

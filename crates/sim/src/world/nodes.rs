@@ -10,6 +10,7 @@ use runnel_engine::Start;
 use runnel_model::config::Boot;
 use runnel_model::ids::ConnectionId;
 use runnel_model::storage::{Done, Mark};
+use runnel_model::time::Instant;
 use runnel_proto::wire::replica_status::Role;
 use runnel_proto::wire::{Cluster, NodeStatus, Request};
 use runnel_proto::{NodeId, ShardId, frame, id};
@@ -269,7 +270,7 @@ impl World {
         let started = self.node(id).uptime(now);
         let boot = Some(Boot { id: u64::from(id.0) << 32 | self.node(id).reboots, uptime_at_zero: started });
         let start =
-            Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Duration::ZERO, boot };
+            Start { config, cluster, node: id, disk, seed: self.chance.number(), now: Instant::ZERO, boot };
         let broker = match runnel_engine::Node::start(start, recovered) {
             Ok(broker) => broker,
             Err(runnel_shard::StartError::Unreadable(what)) => panic!("node {id} can't read {what}"),
@@ -332,9 +333,9 @@ impl World {
     }
 
     /// Whether a running node's monotonic clock has yet to show `reading`.
-    pub(super) fn is_before(&self, id: NodeId, reading: Duration) -> bool {
+    pub(super) fn is_before(&self, id: NodeId, reading: Instant) -> bool {
         let uptime = self.nodes[id.0 as usize - 1].uptime(self.now);
-        self.process(id).is_some_and(|process| uptime - process.started < reading)
+        self.process(id).is_some_and(|process| Instant::ZERO + (uptime - process.started) < reading)
     }
 
     pub(super) fn post(&mut self, id: NodeId, input: Input) {
@@ -364,7 +365,7 @@ impl World {
         let _span = tracing::info_span!("node", id = id.0, at = ?now).entered();
         let (broker, started) = (&mut process.broker, process.started);
         let wall = ((EPOCH + now).as_millis() as u64).saturating_add_signed(error);
-        broker.set_time(uptime - started, wall);
+        broker.set_time(Instant::ZERO + (uptime - started), wall);
         let before = milestones(broker);
         let mut callers = Vec::new();
         for input in process.inbox.drain(..) {
@@ -427,7 +428,7 @@ impl World {
         }
 
         let due = self.process(id).expect("it is running").broker.next_turn_at();
-        let due = self.node(id).moment_of(started + due);
+        let due = self.node(id).moment_of(started + due.since(Instant::ZERO));
         self.wake(id, due.max(now + TURN));
     }
 

@@ -11,6 +11,7 @@ use runnel_model::config::Config;
 use runnel_model::ids::ConnectionId;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job, Mark, RoomWanted};
+use runnel_model::time::Instant;
 use runnel_proto::wire::{Answer, Call, Event, Hello, Open, Request, answer, call, event, request};
 use runnel_proto::{NodeId, frame};
 use runnel_store::memory::Drive;
@@ -128,7 +129,7 @@ impl Node {
             node: NodeId(1),
             disk: 1,
             seed: now.as_millis() as u64,
-            now,
+            now: Instant::ZERO + now,
             boot: None,
         };
         let broker = runnel_engine::Node::start(start, std::mem::take(&mut disk.recovered)).unwrap();
@@ -169,7 +170,7 @@ impl Node {
     pub fn turn(&mut self) -> Vec<u8> {
         let (broker, Opened { store, buffer, writer, .. }) = (&mut self.broker, &mut self.disk);
         self.now += TURN;
-        broker.set_time(self.now, EPOCH + self.now.as_millis() as u64);
+        broker.set_time(Instant::ZERO + self.now, EPOCH + self.now.as_millis() as u64);
         let mut output = Output { log: buffer, written: Vec::new(), jobs: Vec::new() };
         broker.step(&mut output).expect("its disk is trusted");
         let Output { written, jobs, .. } = output;

@@ -105,7 +105,7 @@ impl Machine {
     }
 
     pub fn heartbeat_for(&mut self, node: NodeId) -> Kind {
-        self.broker.now += Instant::from_micros(1);
+        self.broker.now += std::time::Duration::from_micros(1);
         self.broker.view.peers.all.entry(node).or_default();
         let mut heartbeat = self.broker.heartbeat_for(node);
         // Witnesses begin no runs here, so one that has heard of leaders stands for one that has begun its first.

@@ -246,7 +246,7 @@ impl Leading<'_> {
     fn renew_lease(&mut self, id: FollowId, cursor: &Cursor, moment: Instant) -> bool {
         let now = self.cx.now;
         let latest = self.cx.view.clock.latest(now).max(self.time());
-        let ahead = moment.saturating_sub(now).as_millis() as u64 + u64::from(cursor.lease_span);
+        let ahead = moment.since(now).as_millis() as u64 + u64::from(cursor.lease_span);
         let needed = latest.saturating_add(ahead);
         if cursor.lapses_at > needed {
             return false;

@@ -70,7 +70,7 @@ impl Candidate {
 
     /// When to look at it again, unless it can be lent now.
     fn due(&self, now: Now) -> Option<LogTime> {
-        let absent = self.absent_until.saturating_sub(now.instant).as_nanos().div_ceil(1_000_000) as u64;
+        let absent = self.absent_until.since(now.instant).as_nanos().div_ceil(1_000_000) as u64;
         Some(self.open_at.max(now.time + absent)).filter(|&due| due > now.time)
     }
 }
