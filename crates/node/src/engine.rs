@@ -27,7 +27,7 @@ use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::acceptor::{Acceptor, Admitted};
 use crate::crew::Crew;
-use crate::disk::Disk;
+use crate::disk::{Disk, Synced};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
 use crate::pace::Pace;
@@ -43,7 +43,7 @@ const HOUSEKEEPING: Duration = Duration::from_millis(250);
 #[allow(clippy::large_enum_variant, reason = "nearly all are the large one")]
 enum News {
     Disk(Result<Done, runnel_store::Error>, Option<Counted>),
-    Synced(Result<Done, runnel_store::Error>, Duration),
+    Synced(Result<Synced, runnel_store::Error>),
     Dialled(Dialled),
     Admitted(Admitted),
     Found(Finding),
@@ -91,7 +91,9 @@ impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
         &mut self,
         append: impl FnOnce(&mut LogBuffer) -> Result<Mark, Distrusted>,
     ) -> Result<(), Distrusted> {
-        self.disk.log().append(append)
+        self.disk.log().append(append)?;
+        self.disk.log().wake();
+        Ok(())
     }
 
     fn write_to_nodes(&mut self, broker: &mut Node) {
@@ -181,7 +183,7 @@ pub fn run(
                 let counted = result.as_ref().ok().and_then(|done| untaken.admit(done));
                 reporter.post(News::Disk(result, counted))
             },
-            move |result, took| syncer.post(News::Synced(result, took)),
+            move |result| syncer.post(News::Synced(result)),
         )?;
         let may_have_set_aside = true;
         let mut engine = Engine {
@@ -285,10 +287,11 @@ impl Engine<'_> {
                 }
                 News::Found(Finding::Keys(keys)) => self.broker.handle_keys(&keys),
                 News::Disk(result, _counted) => self.broker.handle_done(result?),
-                News::Synced(result, took) => {
+                News::Synced(result) => {
                     // After a failed sync nobody knows what the disk holds, so that ends the node.
-                    self.broker.handle_done(result?);
-                    self.broker.record_sync(took);
+                    let Synced { end, mark, began_at, ended_at } = result?;
+                    self.broker.handle_done(Done::Synced(end, mark));
+                    self.broker.record_sync(ended_at - began_at);
                 }
             }
         }

@@ -1,7 +1,7 @@
-//! Passes log appends from the engine to the thread that syncs them.
+//! Passes log appends from any thread to the one that syncs them.
 //!
 //! The log thread seals each batch itself, at the moment when it can write it. The disk therefore never
-//! waits for the engine to notice that a sync has ended, and every append that was made during one sync
+//! waits for a worker to notice that a sync has ended, and every append that was made during one sync
 //! shares the next one (group commit). Only one batch is ever being written, which recovery relies on.
 
 use parking_lot::{Condvar, Mutex};
@@ -26,23 +26,28 @@ impl LogQueue {
         LogQueue { state: Mutex::new(state), has_appends: Condvar::new() }
     }
 
-    /// Lets `append` add to the open batch. All that it adds is sealed together, with the watermark that it
+    /// Lets `append` add to the open batch. All that it adds is sealed together, with at least the watermark that it
     /// returns. If it returns an error, nothing more is written, not even what it has added.
+    ///
+    /// Other appends and the next sync wait for `append`, so it should only copy. Call [`LogQueue::wake`] afterwards.
     pub fn append<E>(&self, append: impl FnOnce(&mut LogBuffer) -> Result<Mark, E>) -> Result<(), E> {
         let mut state = self.state.lock();
         match append(&mut state.buffer) {
-            Ok(mark) => state.mark = mark,
+            Ok(mark) => state.mark = state.mark.max(mark),
             Err(error) => {
                 state.is_closed = true;
                 return Err(error);
             }
         }
-        let has_appends = !state.buffer.is_empty();
-        drop(state);
+        Ok(())
+    }
+
+    /// Starts a sync if there are appends and the log thread is asleep. One call after many appends lets them share it.
+    pub fn wake(&self) {
+        let has_appends = !self.state.lock().buffer.is_empty();
         if has_appends {
             self.has_appends.notify_one();
         }
-        Ok(())
     }
 
     /// Waits until there are appends, and seals them. Returns `None` once the queue is closed.
@@ -64,5 +69,36 @@ impl LogQueue {
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.has_appends.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::storage::{Log, Logged};
+    use runnel_store::memory::Drive;
+    use runnel_store::{Opened, Options};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_has_the_appends_of_all_threads_and_the_highest_watermark() {
+        let drive = Drive::new(0);
+        let Opened { buffer, mut writer, .. } = drive.open(Options::default()).unwrap();
+        let queue = LogQueue::new(buffer);
+        let append = |writes: u8| {
+            let appended = queue.append(|log| {
+                log.append_note(&[writes]);
+                Ok::<_, ()>(Mark { run: 1, writes: writes.into() })
+            });
+            appended.unwrap();
+        };
+        for writes in [1, 3, 2] {
+            std::thread::scope(|scope| _ = scope.spawn(|| append(writes)));
+        }
+        writer.write(queue.next_batch(None).unwrap()).unwrap();
+
+        let recovered = drive.open(Options::default()).unwrap().recovered;
+        assert_eq!(recovered.mark, Mark { run: 1, writes: 3 });
+        assert!(matches!(recovered.log[..], [Logged::Note(_), Logged::Note(_), Logged::Note(_)]));
     }
 }

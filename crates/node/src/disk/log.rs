@@ -3,14 +3,26 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::Scope;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use runnel_model::storage::Done;
+use runnel_model::message::Address;
+use runnel_model::storage::{Done, Mark};
 use runnel_store::{Error, LogBuffer, LogWriter};
 
 use super::maintenance::Bells;
 use super::spawn;
 use crate::log_queue::LogQueue;
+
+/// A batch has become durable.
+#[derive(Clone, Copy, Debug)]
+pub struct Synced {
+    /// Every append below this address is durable.
+    pub end: Address,
+    /// The disk watermark that the batch carries.
+    pub mark: Mark,
+    pub began_at: Instant,
+    pub ended_at: Instant,
+}
 
 /// The thread ends when this is dropped.
 pub(super) struct LogThread {
@@ -23,23 +35,23 @@ impl LogThread {
         buffer: LogBuffer,
         mut writer: LogWriter,
         bells: Bells,
-        synced: impl Fn(Result<Done, Error>, Duration) + Send + 'scope,
+        synced: impl Fn(Result<Synced, Error>) + Send + 'scope,
     ) -> io::Result<LogThread> {
         let queue = Arc::new(LogQueue::new(buffer));
         let log = Arc::clone(&queue);
         spawn(scope, "log", move || {
             let mut written = None;
             while let Some(mut batch) = log.next_batch(written) {
-                let began = Instant::now();
-                let result = writer.write(&mut batch);
-                let has_failed = result.is_err();
-                let took = began.elapsed();
-                writer.record_duration(took);
-                synced(result, took);
-                // After a failed sync nobody knows what the file holds, so nothing may be written behind it.
-                if has_failed {
-                    return;
-                }
+                let began_at = Instant::now();
+                let (end, mark) = match writer.write(&mut batch) {
+                    Ok(Done::Synced(end, mark)) => (end, mark),
+                    Ok(_) => unreachable!("the writer reports only syncs"),
+                    // After a failed sync nobody knows what the file holds, so nothing may be written behind it.
+                    Err(error) => return synced(Err(error)),
+                };
+                let ended_at = Instant::now();
+                writer.record_duration(ended_at - began_at);
+                synced(Ok(Synced { end, mark, began_at, ended_at }));
                 bells.ring();
                 written = Some(batch);
             }

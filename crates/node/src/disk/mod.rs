@@ -21,6 +21,7 @@ use runnel_model::storage::{Done, Job};
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
 use self::log::LogThread;
+pub use self::log::Synced;
 use self::maintenance::Maintenance;
 use self::readers::Readers;
 use crate::log_queue::LogQueue;
@@ -32,14 +33,14 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// `synced` gets the result of each sync and how long it took, and `report` every other, on the thread that had it.
+    /// `synced` gets the result of each sync, and `report` every other, on the thread that had it.
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         store: &Arc<Store>,
         buffer: LogBuffer,
         writer: LogWriter,
         report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
-        synced: impl Fn(Result<Done, Error>, Duration) + Send + 'scope,
+        synced: impl Fn(Result<Synced, Error>) + Send + 'scope,
     ) -> io::Result<Disk> {
         // If a thread can't be started, dropping these ends those before it.
         let worker = Worker { store: Arc::clone(store), report };

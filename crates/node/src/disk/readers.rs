@@ -140,7 +140,7 @@ mod tests {
             _ => {}
         };
         std::thread::scope(|scope| {
-            let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
+            let disk = Disk::start(scope, &store, buffer, writer, report, |_| {}).unwrap();
             for id in (0..READERS as u64).map(JobId) {
                 disk.run(listing(id), Some(Ticket::new(id, Place::default(), false)));
             }
@@ -179,7 +179,7 @@ mod tests {
             }
         };
         std::thread::scope(|scope| {
-            let disk = Disk::start(scope, &store, buffer, writer, report, |_, _| {}).unwrap();
+            let disk = Disk::start(scope, &store, buffer, writer, report, |_| {}).unwrap();
             let (hang, began) = (HANG.lock(), Instant::now());
             disk.run(listing(JobId(1)), None);
             disk.wake(false);
