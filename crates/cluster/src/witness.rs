@@ -536,6 +536,11 @@ impl Witnessing {
     pub fn is_current(&self, now: Instant) -> bool {
         self.unwitnessed.front().is_none_or(|(_, since)| now < *since + UNWITNESSED)
     }
+
+    /// Until when [`Witnessing::is_current`] is sure to hold, whatever is synced from `now` on.
+    pub fn current_until(&self, now: Instant) -> Instant {
+        self.unwitnessed.front().map_or(now, |&(_, since)| since) + UNWITNESSED
+    }
 }
 
 #[cfg(test)]

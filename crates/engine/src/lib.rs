@@ -3,7 +3,7 @@
 //! The `runnel-node` crate drives it with threads and sockets, and the simulator with a seed.
 //!
 //! - `worker`: some shards, with their connections, disk jobs and output.
-//! - `node`: a worker, with heartbeats, witnesses, the clock and checkpoints.
+//! - `node`: the workers, with heartbeats, witnesses, the clock and checkpoints.
 //! - [`offline`]: the replicas of a stopped node, for backups and restores.
 
 mod driver;
@@ -13,3 +13,5 @@ mod worker;
 
 pub use driver::{Distrusted, Driver};
 pub use node::{Credential, Leadership, Node, Start, Verified};
+pub use runnel_shard::context::NodeView;
+pub use worker::{Mail, ShardLoad, Worker};

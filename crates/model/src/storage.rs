@@ -24,6 +24,28 @@ pub trait Log {
     fn append_note(&mut self, note: &[u8]) -> Address;
     /// Asks for the log's present segment to end soon, because only a finished segment can be reclaimed.
     fn end_segment(&mut self) {}
+    /// Puts all that `append` adds into one batch, so that no crash parts it. Otherwise a batch may end after any append.
+    /// Other workers wait meanwhile.
+    fn together(&mut self, append: impl FnOnce(&mut dyn Log))
+    where
+        Self: Sized,
+    {
+        append(self);
+    }
+}
+
+impl Log for &mut dyn Log {
+    fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
+        (**self).append_entry(header, data)
+    }
+
+    fn append_note(&mut self, note: &[u8]) -> Address {
+        (**self).append_note(note)
+    }
+
+    fn end_segment(&mut self) {
+        (**self).end_segment();
+    }
 }
 
 /// About the most that an entry of the index takes beside its channel's name and record.
@@ -126,6 +148,21 @@ pub enum Job {
 }
 
 impl Job {
+    /// What ties the job to its result, if anything does.
+    pub fn id(&self) -> Option<JobId> {
+        match *self {
+            Job::Load(..) | Job::Checkpoint(_) => None,
+            Job::Read(id, _)
+            | Job::Measure(id, _)
+            | Job::List(id, _)
+            | Job::Entries(id, _)
+            | Job::Export(id, _)
+            | Job::Import(id, _)
+            | Job::Repair(id, _)
+            | Job::FindCopies(id, _) => Some(id),
+        }
+    }
+
     /// Whether this is the rest of an [unfinished](Done::Unfinished) job.
     pub fn has_paused(&self) -> bool {
         match self {

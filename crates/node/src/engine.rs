@@ -21,12 +21,10 @@ use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job, Mark};
 use runnel_model::time;
 use runnel_proto::wire::Cluster;
-use runnel_shard::Chore;
 use runnel_shard::StartError;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::acceptor::{Acceptor, Admitted};
-use crate::crew::Crew;
 use crate::disk::{Disk, Synced};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network};
@@ -79,7 +77,6 @@ struct Engine<'a> {
 struct Server<'a, R> {
     network: &'a mut Network,
     disk: &'a mut Disk,
-    crew: &'a Crew,
     report_dial: &'a R,
     has_spare_cores: bool,
 }
@@ -91,9 +88,7 @@ impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
         &mut self,
         append: impl FnOnce(&mut LogBuffer) -> Result<Mark, Distrusted>,
     ) -> Result<(), Distrusted> {
-        self.disk.log().append(append)?;
-        self.disk.log().wake();
-        Ok(())
+        self.disk.log().append(append)
     }
 
     fn write_to_nodes(&mut self, broker: &mut Node) {
@@ -104,8 +99,8 @@ impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
         self.network.write_to_clients(broker, self.has_spare_cores);
     }
 
-    fn run_chores(&mut self, chores: &mut [Chore]) {
-        self.crew.run(chores, self.has_spare_cores);
+    fn start_sync(&mut self) {
+        self.disk.log().wake();
     }
 
     fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {
@@ -206,7 +201,7 @@ pub fn run(
 
 impl Engine<'_> {
     fn run(&mut self, membership: &mut Membership, vitals: &Vitals, stop: &AtomicBool) -> Result<(), Error> {
-        let (mut events, crew) = (Events::with_capacity(1_024), Crew::start()?);
+        let mut events = Events::with_capacity(1_024);
         let mut housekeeping_due = Instant::now();
         let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
         let report_dial = move |dialled| mailbox.post(News::Dialled(dialled));
@@ -240,8 +235,7 @@ impl Engine<'_> {
             }
             let (network, disk, has_spare_cores) =
                 (&mut self.network, &mut self.disk, pace.has_spare_cores());
-            let mut server =
-                Server { network, disk, crew: &crew, report_dial: &report_dial, has_spare_cores };
+            let mut server = Server { network, disk, report_dial: &report_dial, has_spare_cores };
             self.broker.step(&mut server).map_err(|Distrusted| self.why_distrusted())?;
             self.disk.wake(self.broker.is_busy());
 

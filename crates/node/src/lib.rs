@@ -6,7 +6,6 @@
 
 mod acceptor;
 mod config;
-mod crew;
 mod disk;
 mod engine;
 mod founding;

@@ -31,7 +31,11 @@ impl Cluster {
 
     /// A member by its id.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
-        self.members.iter().find(|member| member.id == id.0)
+        // Members are added in the order of their ids, but a description that a user has made may have any.
+        match self.members.binary_search_by_key(&id.0, |member| member.id) {
+            Ok(at) => Some(&self.members[at]),
+            Err(_) => self.members.iter().find(|member| member.id == id.0),
+        }
     }
 
     /// Whether a node was a member once, and has been removed.

@@ -14,4 +14,4 @@ pub mod state;
 pub mod timer;
 
 pub use context::Relay;
-pub use shard::{Chore, StartError};
+pub use shard::StartError;

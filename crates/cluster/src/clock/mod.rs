@@ -249,8 +249,13 @@ impl Clock {
     ///
     /// The bounds alone would not do. They may be missing, or days ahead, just when an operator needs to get in.
     pub fn time_for_tokens(&self, now: Instant) -> LogTime {
+        self.time_for_tokens_at(self.wall(), now)
+    }
+
+    /// The same, by a later reading of the wall clock that [has not jumped](Clock::has_jumped).
+    pub fn time_for_tokens_at(&self, wall: LogTime, now: Instant) -> LogTime {
         let is_outvoted = self.leap.is_some() && self.bounds.is_some_and(|bounds| bounds.is_backed);
-        if is_outvoted { self.latest(now) } else { self.wall() }
+        if is_outvoted { self.latest(now) } else { wall }
     }
 
     /// A time of day that has certainly not been passed, or 0 if there are no bounds.
@@ -309,8 +314,15 @@ impl Clock {
         (wall - wall.clamp(least, most)) / 1_000
     }
 
+    /// Whether this node's wall clock has jumped since it was last recorded.
+    pub fn has_jumped(&self, wall: LogTime, now: Instant) -> bool {
+        let (step, gap) = (offset(wall, micros(now)) - self.wall_offset(), micros(now) - self.own.at);
+        self.has_bounds() && step.abs() > JUMP + drift_micros(gap)
+    }
+
     /// Records this node's wall clock, and notices if it has jumped or could have done so unseen.
     pub fn read_wall(&mut self, wall: LogTime, now: Instant) {
+        let has_jumped = self.has_jumped(wall, now);
         let now = micros(now);
         let (offset, gap) = (offset(wall, now), now - self.own.at);
         let (mut trust, step) = (self.own.trust, offset - self.wall_offset());
@@ -319,7 +331,7 @@ impl Clock {
         } else {
             self.reckoning.widened(drift_micros(gap))
         };
-        if self.has_bounds() && step.abs() > JUMP + drift_micros(gap) {
+        if has_jumped {
             // If the clock is still outside the bounds, the next check begins its quarantine afresh.
             (trust, self.leap, self.last_jump) = (Trust::Wrong, None, (step, now));
             self.pace.jump_to(offset, now);

@@ -1,35 +1,44 @@
 //! Checkpoints: what has changed in every shard goes to the index in one step, after which recovery
 //! no longer needs the log before it.
 //!
-//! One is started by the log's growth, so replay is bounded however long the node has run. The
-//! shards' changes are collected one shard a turn, so that no turn is long.
+//! One is started by the log's growth, so replay is bounded however long the node has run. The node
+//! writes a note at the beginning and another at the end. In between, each worker collects its shards' changes.
 
 use runnel_model::config::CALL_BYTES;
 use runnel_model::counters::Counters;
 use runnel_model::message::Address;
-use runnel_model::notes::{CheckpointNote, Note, Witnessed};
+use runnel_model::notes::{Note, Witnessed};
 use runnel_model::storage::{Checkpoint, Job, Log, RoomWanted};
 use runnel_model::time::Instant;
-use runnel_proto::ShardId;
 use runnel_shard::shard::Shard;
 
 use super::Node;
-use super::tally::{Tallied, Tally};
+use super::tally::Tally;
+use crate::driver::{Distrusted, Driver};
+use crate::worker::{CheckpointPlan, Collected, Worker};
 
 #[derive(Default)]
 enum Phase {
     #[default]
     Idle,
-    /// With the next shard to look at, and where the checkpoint before this one began.
-    Collecting(Checkpoint, ShardId, Address),
+    Collecting,
     Saving,
+}
+
+/// The beginning of a checkpoint.
+#[derive(Clone, Copy, Default)]
+struct Beginning {
+    at: Instant,
+    /// Where its first note lies.
+    address: Address,
+    /// The node's [`work`] until then.
+    work: u64,
 }
 
 #[derive(Default)]
 pub struct Checkpoints {
     phase: Phase,
-    /// When the last one began, where in the log, and after how much work.
-    began: (Instant, Address, u64),
+    last: Beginning,
     /// By how many parts in a hundred the next one comes early. A shard's replicas see the same traffic,
     /// and without this would all burden their disks at the same moment.
     early: u32,
@@ -39,18 +48,12 @@ pub struct Checkpoints {
     pub has_garbage: bool,
     /// The last one found no room to write the stuck replicas' entries again, so the log after those has to stay.
     pub is_log_pinned: bool,
-    /// Where each replica stood when the checkpoint that is being collected came to it.
-    collected: Vec<CheckpointNote>,
 }
 
 impl Checkpoints {
-    pub fn is_collecting(&self) -> bool {
-        matches!(self.phase, Phase::Collecting(..))
-    }
-
     /// The work since the last one began, in bytes of log.
     pub fn work_since(&self, tally: &Tally, counters: &Counters) -> u64 {
-        work(tally, counters) - self.began.2 + self.replayed_bytes
+        work(tally, counters) - self.last.work + self.replayed_bytes
     }
 }
 
@@ -60,41 +63,58 @@ pub fn work(tally: &Tally, counters: &Counters) -> u64 {
 }
 
 impl Node {
-    pub(super) fn continue_checkpoint(&mut self, log: &mut Tallied<impl Log>) {
-        match std::mem::take(&mut self.checkpoints.phase) {
-            Phase::Idle if self.is_checkpoint_due(log.tally) => self.begin_checkpoint(log),
-            Phase::Collecting(checkpoint, next, stale) => self.collect(checkpoint, next, stale, log),
-            phase => self.checkpoints.phase = phase,
+    pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+        match self.checkpoints.phase {
+            Phase::Idle if self.is_checkpoint_due(&self.tally) => {
+                self.write_shards(driver);
+                let first_note = self.append(driver, |node, log| node.write_first_note(log))?;
+                self.begin_collecting(first_note);
+                Ok(())
+            }
+            Phase::Collecting if !self.workers.iter().any(Worker::is_collecting) => {
+                self.write_shards(driver);
+                self.append(driver, |node, log| node.end_collecting(log))
+            }
+            _ => Ok(()),
         }
     }
 
+    /// Both notes tell of each replica's spaces. A replica that has moved to a new one must have written that, and
+    /// its entries, before the store may drop the old one.
+    fn write_shards(&mut self, driver: &mut impl Driver) {
+        self.workers.set_mark(self.witnessing.mark);
+        self.workers.iter_mut().for_each(|worker| worker.write_shards(&self.view, self.now, driver));
+        self.count_workers_appends();
+    }
+
     fn is_checkpoint_due(&self, tally: &Tally) -> bool {
-        let (config, (began_at, began, _)) = (&self.view.config, self.checkpoints.began);
+        let (config, Beginning { at: began_at, address: began, .. }) =
+            (&self.view.config, self.checkpoints.last);
         // Only a checkpoint lets the store make room.
         let percent = 100 - self.checkpoints.early;
         let wants_room = self.view.health.nearly_full || self.room_keeper.wanted == RoomWanted::Here;
         let age = config.checkpoint_age * percent / 100 / if wants_room { 10 } else { 1 };
         // The first comes at once: a shard can't be given to another node before it has had one.
         let is_old = self.now >= began_at + age || began == Address(0);
-        self.checkpoints.work_since(tally, &self.worker.local.counters)
+        self.checkpoints.work_since(tally, &self.workers.local().counters)
             >= config.checkpoint_bytes * u64::from(percent) / 100
             || self.is_checkpoint_wanted
-            || self.worker.quotas.room.is_running_out()
-            || self.worker.quotas.room.is_debt_large()
-                && self.worker.shards.iter().any(|it| it.state.has_changes())
+            || self.workers.quotas().room.is_running_out()
+            || self.workers.quotas().room.is_debt_large()
+                && self.workers.shards().any(|it| it.state.has_changes())
             || is_old
                 && (self.checkpoints.has_garbage
-                    || self.worker.shards.iter().any(|replica| replica.state.has_changes()))
+                    || self.workers.shards().any(|replica| replica.state.has_changes()))
     }
 
-    fn begin_checkpoint(&mut self, log: &mut Tallied<impl Log>) {
+    fn write_first_note(&mut self, log: &mut impl Log) -> Address {
         let witnessed = self
             .witnessing
             .others
             .iter()
             .map(|(node, disk_record)| Witnessed { node: node.0, mark: disk_record.noted });
         let everything = Note {
-            replicas: self.worker.shards.iter().map(Shard::identity).collect(),
+            replicas: self.workers.shards().map(Shard::identity).collect(),
             witnessed: witnessed.collect(),
             entrusted: self.entrusted(),
             excuse: Some(self.witnessing.excuse().to_note()),
@@ -104,71 +124,62 @@ impl Node {
             ..Note::default()
         };
         self.is_checkpoint_wanted = false;
-        self.worker.quotas.room.checkpoint_began();
+        self.workers.quotas_mut().room.checkpoint_began();
         // While sends are refused, the log grows too slowly to finish a segment that may be all garbage.
-        if self.view.health.nearly_full || self.worker.quotas.room.is_headroom_small() {
+        if self.view.health.nearly_full || self.workers.quotas().room.is_headroom_small() {
             log.end_segment();
         }
-        let replay_from = everything.append(self.worker.quotas.next_space(), log);
-        // What has been written since the last tick decides whether unapplied entries fit a second time.
-        self.worker.quotas.room.count_work(work(log.tally, &self.worker.local.counters));
-        let (_, stale, _) = std::mem::replace(
-            &mut self.checkpoints.began,
-            (self.now, replay_from, work(log.tally, &self.worker.local.counters)),
-        );
-        let to_carry: u64 = self.worker.shards.iter().map(|replica| replica.bytes_before(stale)).sum();
-        self.checkpoints.is_log_pinned = to_carry > self.worker.quotas.room.for_carrying();
-        (self.checkpoints.replayed_bytes, self.checkpoints.early) =
-            (0, (self.worker.local.random() % 50) as u32);
-        self.checkpoints.phase =
-            Phase::Collecting(Checkpoint { replay_from, ..Checkpoint::default() }, ShardId(0), stale);
+        everything.append(self.workers.quotas().next_space(), log)
     }
 
-    fn collect(&mut self, mut checkpoint: Checkpoint, next: ShardId, stale: Address, log: &mut impl Log) {
-        let (shards, mut cx) = self.worker.split(&self.view, self.now);
-        for replica in shards.iter_mut().filter(|replica| replica.shard >= next) {
-            if let Some(unapplied) =
-                replica.unapplied_from(stale, !self.checkpoints.is_log_pinned, &mut cx, log)
-            {
-                checkpoint.replay_from = checkpoint.replay_from.min(unapplied);
-            }
-            let mut note = replica.checkpoint_note();
-            // Entries are kept through one checkpoint only, so a member that stays behind holds up no reclaiming.
-            if let Some((before, address)) = replica.entries_to_keep(cx.read()).filter(|&(_, it)| it >= stale)
-            {
+    fn begin_collecting(&mut self, replay_from: Address) {
+        // What has been written since the last tick decides whether unapplied entries fit a second time.
+        let work = work(&self.tally, &self.workers.local().counters);
+        self.workers.quotas_mut().room.count_work(work);
+        let stale = self.checkpoints.last.address;
+        self.checkpoints.last = Beginning { at: self.now, address: replay_from, work };
+        let to_carry: u64 = self.workers.shards().map(|replica| replica.bytes_before(stale)).sum();
+        self.checkpoints.is_log_pinned = to_carry > self.workers.quotas().room.for_carrying();
+        (self.checkpoints.replayed_bytes, self.checkpoints.early) =
+            (0, (self.workers.local_mut().random() % 50) as u32);
+        let number = self.workers.local().counters.checkpoints + 1;
+        let plan = CheckpointPlan { number, stale, may_carry: !self.checkpoints.is_log_pinned };
+        self.workers.iter_mut().for_each(|worker| worker.begin_collecting(plan));
+        self.checkpoints.phase = Phase::Collecting;
+    }
+
+    fn end_collecting(&mut self, log: &mut impl Log) {
+        let mut checkpoint =
+            Checkpoint { replay_from: self.checkpoints.last.address, ..Checkpoint::default() };
+        let mut notes = Vec::new();
+        for Collected { note, changes, needs_log_from } in self.workers.take_collected() {
+            notes.push(note);
+            checkpoint.changes.extend(changes);
+            if let Some(address) = needs_log_from {
                 checkpoint.replay_from = checkpoint.replay_from.min(address);
-                note.kept_after = Some(before);
-            }
-            self.checkpoints.collected.push(note);
-            if replica.state.has_changes() {
-                cx.quotas.room.saving(cx.local.counters.checkpoints + 1, replica.state.unsaved_bytes());
-                checkpoint.changes.push(replica.state.take_changes());
-                self.checkpoints.phase = Phase::Collecting(checkpoint, ShardId(replica.shard.0 + 1), stale);
-                return;
             }
         }
-        self.checkpoints.has_garbage =
-            self.checkpoints.collected.iter().any(|note| note.kept_after.is_some());
-        checkpoint.spaces = self.worker.shards.iter().flat_map(Shard::spaces).collect();
+        self.checkpoints.has_garbage = notes.iter().any(|note| note.kept_after.is_some());
+        checkpoint.spaces = self.workers.shards().flat_map(Shard::spaces).collect();
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
-        let unfollowed = self.worker.shards.iter().filter(|replica| !replica.is_feeding(self.now));
+        let unfollowed = self.workers.shards().filter(|replica| !replica.is_feeding(self.now));
         checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
         checkpoint.room_wanted = self.room_keeper.wanted;
-        checkpoint.next_space = self.worker.quotas.next_space();
+        checkpoint.next_space = self.workers.quotas().next_space();
         // Once this is durable, so is every entry that the changes reflect and every note on a space.
-        let last_note = Note {
-            checkpoints: std::mem::take(&mut self.checkpoints.collected),
-            replay_from: Some(checkpoint.replay_from.0),
-            ..Note::default()
-        };
-        checkpoint.log_reaches = last_note.append(self.worker.quotas.next_space(), log);
-        self.worker.local.jobs.push_after(checkpoint.log_reaches, Job::Checkpoint(checkpoint));
+        let last_note =
+            Note { checkpoints: notes, replay_from: Some(checkpoint.replay_from.0), ..Note::default() };
+        checkpoint.log_reaches = last_note.append(self.workers.quotas().next_space(), log);
+        self.workers.local_mut().jobs.push_after(checkpoint.log_reaches, Job::Checkpoint(checkpoint));
         self.checkpoints.phase = Phase::Saving;
     }
 
     pub(super) fn checkpointed(&mut self) {
         self.checkpoints.phase = Phase::Idle;
-        self.worker.local.counters.checkpoints += 1;
-        self.worker.shards.touch_all(|replica| replica.state.saved());
+        self.workers.local_mut().counters.checkpoints += 1;
+        self.workers.iter_mut().for_each(Worker::checkpointed);
+        if let Some(worker) = self.workers.only() {
+            worker.catch_up_with_node(&self.view, self.now);
+        }
     }
 }

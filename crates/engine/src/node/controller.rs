@@ -90,12 +90,15 @@ impl Node {
 
     /// The moves that are over in the shards which this node leads.
     pub(super) fn finished_moves(&self) -> Vec<Moved> {
-        self.worker.shards.iter().filter_map(|replica| replica.finished_move(self.read_context())).collect()
+        self.workers
+            .shards()
+            .filter_map(|replica| replica.finished_move(self.read_context(replica)))
+            .collect()
     }
 
     /// The topics that are in force in the shards which this node leads.
     pub(super) fn topics_in_force(&self) -> impl Iterator<Item = TopicsInForce> {
-        let reports = self.worker.shards.iter().filter_map(|replica| {
+        let reports = self.workers.shards().filter_map(|replica| {
             let leader = replica.leader().filter(|it| it.is_established())?;
             Some(leader.topics_in_force(replica.state.summary.topics_version))
         });
@@ -110,7 +113,7 @@ impl Node {
                     || !self.view.restamp_progress.are_all_done(self.view.cluster.topics_version))
         };
         if !std::mem::take(&mut self.view.peers.check_topics)
-            || !self.worker.shards.get(ShardId::CONTROL).is_some_and(awaits_shards)
+            || !self.workers.shard(ShardId::CONTROL).is_some_and(awaits_shards)
         {
             return;
         }
@@ -139,7 +142,7 @@ impl Node {
 
     pub(super) fn tick_controller(&mut self) {
         let now = self.now;
-        let Some(seat) = self.worker.shards.get(ShardId::CONTROL) else {
+        let Some(seat) = self.workers.shard(ShardId::CONTROL) else {
             return self.controller = Controller::default();
         };
         let leads = seat.leader().is_some_and(|leader| leader.is_established());
@@ -170,7 +173,7 @@ impl Node {
 
     /// Whether a change is on its way through the log, which the next one must start from.
     fn is_describing(&self) -> bool {
-        self.worker.shards.get(ShardId::CONTROL).is_some_and(Shard::has_unapplied)
+        self.workers.shard(ShardId::CONTROL).is_some_and(Shard::has_unapplied)
     }
 
     fn is_serving(&self, node: NodeId, within: Duration) -> bool {

@@ -6,11 +6,10 @@
 
 use std::collections::BTreeSet;
 
-use runnel_model::ids::ConnectionId;
 use runnel_model::notes::{Identity, Note};
 use runnel_model::storage::Log;
 use runnel_model::time::Instant;
-use runnel_proto::wire::{Cluster, event};
+use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
 use super::Node;
@@ -26,8 +25,12 @@ impl Node {
         let before = std::mem::replace(&mut self.followed, cluster.clone());
         // Each step of each move is a new description, and every client has a connection to every node.
         if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
-            let connections: Vec<_> = self.worker.local.clients.all.keys().copied().collect();
-            connections.into_iter().for_each(|id| self.announce_to(id));
+            // An offer waits for the next output of the worker that has it.
+            for worker in self.workers.iter_mut() {
+                let (_, mut cx) = worker.split(&self.view, self.now);
+                let connections = Vec::from_iter(cx.local.clients.all.keys().copied());
+                connections.into_iter().for_each(|id| cx.announce_to(id));
+            }
         }
         for shard in cluster.shards.iter().filter(|shard| shard.moved_version > before.version) {
             self.with_leader(ShardId(shard.id), |mut leading| leading.began_to_move());
@@ -44,13 +47,13 @@ impl Node {
         if was_emptied {
             self.delete_all_replicas(log);
         }
-        let address =
-            Note { cluster: Some(cluster), ..Note::default() }.append(self.worker.quotas.next_space(), log);
+        let address = Note { cluster: Some(cluster), ..Note::default() }
+            .append(self.workers.quotas().next_space(), log);
         self.describing.push_back((address, self.followed.version));
         self.follow_salvages(log);
         self.follow_doubts();
         self.delete_replicas(log);
-        if is_dead && self.worker.shards.iter().next().is_none() && self.witnessing.lose_data() {
+        if is_dead && self.workers.shards().next().is_none() && self.witnessing.lose_data() {
             self.start_afresh();
         }
         if self.view.health.serving {
@@ -59,36 +62,10 @@ impl Node {
         self.spread_cluster();
     }
 
-    /// Lets a client know of the description. Where all nodes' copies to all clients would be a flood, it is
-    /// only offered, and the client asks one node.
-    pub(super) fn announce_to(&mut self, id: ConnectionId) {
-        let (cluster, connections) = (&self.view.cluster, &mut self.worker.local.clients.all);
-        if connections.len() * cluster.shards.len() <= self.view.config.described_shards {
-            self.describe_to(id);
-        } else if let Some(connection) = connections.get_mut(&id)
-            && connection.client.is_some()
-            && connection.cluster_version < cluster.version
-        {
-            connection.offer = Some(cluster.version);
-        }
-    }
-
-    /// Sends a client the description, unless it has this one.
-    pub(super) fn describe_to(&mut self, id: ConnectionId) {
-        let cluster = &self.view.cluster;
-        if let Some(connection) = self.worker.local.clients.all.get_mut(&id)
-            && connection.client.is_some()
-            && connection.cluster_version < cluster.version
-        {
-            connection.cluster_version = cluster.version;
-            self.worker.local.clients.send(id, event::Kind::Cluster(cluster.clone()));
-        }
-    }
-
     /// Makes an empty replica of each shard that should be here, which its leader will then admit.
     pub(super) fn make_replicas(&mut self) {
         let placed = self.view.cluster.shards_on(self.view.node).map(|shard| ShardId(shard.id));
-        for shard in placed.filter(|&shard| self.worker.shards.get(shard).is_none()).collect::<Vec<_>>() {
+        for shard in placed.filter(|&shard| self.workers.shard(shard).is_none()).collect::<Vec<_>>() {
             self.add_empty_shard(shard);
         }
     }
@@ -96,8 +73,7 @@ impl Node {
     pub(super) fn delete_replicas(&mut self, log: &mut impl Log) {
         let is_placed =
             |shard| self.view.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.view.node));
-        let unplaced =
-            self.worker.shards.iter().map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
+        let unplaced = self.workers.shards().map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
         for shard in unplaced.collect::<Vec<_>>() {
             tracing::info!(shard = shard.0, "the shard has moved away: deleting its replica");
             self.delete_replica(shard, log);
@@ -105,16 +81,17 @@ impl Node {
     }
 
     pub(super) fn delete_all_replicas(&mut self, log: &mut impl Log) {
-        let shards: Vec<ShardId> = self.worker.shards.iter().map(|replica| replica.shard).collect();
+        let shards: Vec<ShardId> = self.workers.shards().map(|replica| replica.shard).collect();
         shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
     }
 
     pub(super) fn delete_replica(&mut self, shard: ShardId, log: &mut impl Log) {
-        self.worker.shards.remove(shard).resign(&mut self.context());
+        let (shards, mut cx) = self.workers.of_mut(shard).split(&self.view, self.now);
+        shards.remove(shard).resign(&mut cx);
         let gone = Identity { shard: shard.0, ..Identity::default() };
-        Note { replicas: vec![gone], ..Note::default() }.append(self.worker.quotas.next_space(), log);
+        Note { replicas: vec![gone], ..Note::default() }.append(self.workers.quotas().next_space(), log);
         self.checkpoints.has_garbage = true;
-        self.worker.local.counters.replicas_deleted += 1;
+        self.workers.local_mut().counters.replicas_deleted += 1;
     }
 
     /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.
@@ -139,7 +116,7 @@ impl Node {
             (peer.heartbeat_due, peer.cluster_sent_at) = (Instant::ZERO, None);
         }
         self.view.peers.all.retain(|&node, _| !cluster.has_removed(node));
-        self.worker.out.forget_removed(cluster);
+        self.workers.iter_mut().for_each(|worker| worker.out.forget_removed(cluster));
         self.witnessing.others.retain(|&node, _| !cluster.has_removed(node));
         self.view.peers.check_heartbeats = true;
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use runnel_model::config::SILENCE;
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, Mark};
+use runnel_model::time::Instant;
 use runnel_shard::context::Peer;
 
 use super::Node;
@@ -13,36 +14,46 @@ impl Node {
     /// Says for how long the oldest [`Job::Read`](runnel_model::storage::Job::Read) or listing that a thread is running has
     /// run. The broker alone cannot tell one that hangs from one that waits in a queue. Call it several times a second.
     pub fn set_longest_read(&mut self, took: Duration) {
-        self.worker.local.jobs.longest_read = took;
+        self.workers.iter_mut().for_each(|worker| worker.local.jobs.longest_read = took);
     }
 
     /// Says how many messages the store has read for jobs since it was opened, and how long those took. Call it as often.
     pub fn set_read_totals(&mut self, messages: u64, took: Duration) {
-        self.worker.local.read_pace.observe(messages, took);
+        self.workers.iter_mut().for_each(|worker| worker.local.read_pace.observe(messages, took));
+    }
+
+    /// Whether callers have lately been kept waiting by a disk that crawls.
+    pub(super) fn have_reads_suffered(&self) -> bool {
+        self.workers.iter().any(|worker| worker.local.read_pace.is_troubled(self.now))
     }
 
     /// Whether others should lead because this node's disk crawls. If theirs are known to crawl too, nothing would be gained.
     pub(super) fn has_worse_disk(&self) -> bool {
         let is_better = |peer: &Peer| peer.heard_within(self.now, SILENCE) && !peer.health.reads_crawl;
-        self.worker.local.read_pace.is_troubled(self.now) && self.view.peers.all.values().any(is_better)
+        self.have_reads_suffered() && self.view.peers.all.values().any(is_better)
     }
 
     /// Takes the result of a job, or other news from the disk.
     pub fn handle_done(&mut self, done: Done) {
-        match self.worker.handle_done(done, &self.view, self.now) {
-            Some(Done::Synced(end, mark)) => self.log_synced(end, mark),
-            Some(Done::Checkpointed) => self.checkpointed(),
-            Some(Done::NearlyFull(is_full)) => self.fullness_reported(is_full),
-            Some(Done::Room(room)) => self.room_reported(room),
-            Some(_) => unreachable!("every other result is a shard's"),
-            None => self.take_events(),
+        if let Some(worker) = self.workers.for_done(&done) {
+            worker.handle_done(done, &self.view, self.now);
+            return self.take_events();
+        }
+        match done {
+            Done::Synced(end, mark) => self.handle_synced(end, mark, self.now),
+            Done::Checkpointed => self.checkpointed(),
+            Done::NearlyFull(is_full) => self.fullness_reported(is_full),
+            Done::Room(room) => self.room_reported(room),
+            _ => unreachable!("every other result is a shard's"),
         }
     }
 
-    fn log_synced(&mut self, end: Address, mark: Mark) {
-        self.unreleased.push_back((end, self.now));
+    /// Like [`Done::Synced`], for a sync that ended `at` an earlier moment. Workers may have confirmed it since then.
+    pub fn handle_synced(&mut self, end: Address, mark: Mark, at: Instant) {
+        let at = at.min(self.now);
+        self.unreleased.push_back((end, at));
         self.tally.synced(end);
-        self.worker.local.jobs.synced(end);
+        self.workers.iter_mut().for_each(|worker| worker.local.jobs.synced(end));
         if self.witnessing.may_tell(mark)
             && std::mem::replace(&mut self.view.peers.mark, mark).run != mark.run
         {
@@ -58,7 +69,7 @@ impl Node {
         while let Some((_, version)) = self.describing.pop_front_if(|(address, _)| *address < end) {
             self.witnessing.durable_version = version;
         }
-        self.witnessing.synced(mark, self.now);
+        self.witnessing.synced(mark, at);
         self.witnesses_changed();
     }
 
@@ -70,7 +81,7 @@ impl Node {
             // The last one stays, for a replica that only later begins to wait for it.
             self.unreleased.drain(..count - 1);
             let (end, _) = self.unreleased[0];
-            self.worker.release_synced(end);
+            self.workers.iter_mut().for_each(|worker| worker.release_synced(end));
         }
     }
 }

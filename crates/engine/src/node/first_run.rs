@@ -60,7 +60,7 @@ impl FirstRun {
 
 impl Node {
     pub(super) fn awaits_first_run(&self) -> bool {
-        self.witnessing.mark == Mark::default() && self.worker.shards.iter().next().is_none()
+        self.witnessing.mark == Mark::default() && self.workers.shards().next().is_none()
     }
 
     /// Notes which shards a peer leads, going by a heartbeat that it sent after the moment `since` of this start.
@@ -110,7 +110,7 @@ impl Node {
             return Vec::new();
         }
         let shared =
-            self.view.cluster.shards_on(node).filter_map(|shard| self.worker.shards.get(ShardId(shard.id)));
+            self.view.cluster.shards_on(node).filter_map(|shard| self.workers.shard(ShardId(shard.id)));
         shared.filter_map(Shard::membership).collect()
     }
 

@@ -4,6 +4,8 @@
 //! A connection's rights then never shrink: whatever would take one away closes it instead. So deliveries,
 //! offers and waiting calls need no second look.
 
+use std::sync::Arc;
+
 use prost::Message;
 use runnel_model::command::ClientId;
 use runnel_model::ids::{ConnectionId, SubjectId};
@@ -58,8 +60,8 @@ pub(super) fn check_request(grants: &Grants, kind: &request::Kind) -> Result<(),
 impl Node {
     /// A client has shown a node's certificate. With no token it then has every right.
     pub fn handle_node_certificate(&mut self, id: ConnectionId) {
-        self.worker
-            .local
+        self.workers
+            .local_mut()
             .clients
             .all
             .get_mut(&id)
@@ -74,7 +76,8 @@ impl Node {
 
     /// Takes a request from a connection that has yet to prove anything.
     pub(super) fn challenge(&mut self, id: ConnectionId, request: Request) -> Result<(), Error> {
-        let connection = self.worker.local.clients.all.get_mut(&id).expect("the caller has just seen it");
+        let connection =
+            self.workers.local_mut().clients.all.get_mut(&id).expect("the caller has just seen it");
         if let Some(Verifying::Hello { early, bytes, .. }) = connection.verifying.as_deref_mut() {
             *bytes += request.encoded_len() + size_of::<Request>();
             early.push(request);
@@ -91,16 +94,16 @@ impl Node {
             }
             Some(request::Kind::Hello(hello)) if connection.is_node => self.greet(id, hello, None),
             _ => {
-                self.worker.local.clients.refused_tokens += 1;
+                self.workers.local_mut().clients.refused_tokens += 1;
                 Err(Code::Unauthenticated.into())
             }
         }
     }
 
     pub(super) fn renew(&mut self, id: ConnectionId, token: String) {
-        let Some(connection) = self.worker.local.clients.all.get_mut(&id) else { return };
+        let Some(connection) = self.workers.local_mut().clients.all.get_mut(&id) else { return };
         if connection.grants.is_none() {
-            return self.worker.local.clients.send(id, event::Kind::Renewed(Renewed::default()));
+            return self.workers.local_mut().clients.send(id, event::Kind::Renewed(Renewed::default()));
         }
         let next = match connection.verifying {
             Some(_) => Some(token),
@@ -114,14 +117,15 @@ impl Node {
 
     /// Takes the verdict on a connection's token.
     pub fn handle_verified(&mut self, id: ConnectionId, verdict: Result<Verified, Error>) {
-        let connection = self.worker.local.clients.all.get_mut(&id).filter(|connection| !connection.closing);
+        let connection =
+            self.workers.local_mut().clients.all.get_mut(&id).filter(|connection| !connection.closing);
         let Some(verifying) = connection.and_then(|connection| connection.verifying.take()) else { return };
         let verdict =
             verdict.and_then(|verified| match self.time_for_tokens() < verified.grants.expires_at {
                 true => Ok(verified),
                 false => Err(Code::TokenExpired.into()),
             });
-        self.worker.local.clients.refused_tokens += u64::from(verdict.is_err());
+        self.workers.local_mut().clients.refused_tokens += u64::from(verdict.is_err());
         let result = match *verifying {
             Verifying::Hello { hello, early, .. } => {
                 verdict.and_then(|verified| self.admit(id, hello, verified, early))
@@ -141,29 +145,32 @@ impl Node {
         early: Vec<Request>,
     ) -> Result<(), Error> {
         let client = client.expect("it was asked about a `Hello`");
+        self.workers.local_mut().clients.all.get_mut(&id).expect("the caller has just seen it").subject =
+            subject;
         self.greet(id, hello, Some((grants, client)))?;
-        self.worker.local.clients.all.get_mut(&id).expect("it has just been greeted").subject = subject;
         early.into_iter().for_each(|request| self.handle_request(id, request));
         Ok(())
     }
 
     fn finish_renewal(&mut self, id: ConnectionId, verdict: Result<Verified, Error>) -> Result<(), Error> {
-        let connection = self.worker.local.clients.all.get_mut(&id).expect("the caller has just seen it");
-        let present = connection.grants.as_deref_mut().expect("only a token is renewed");
+        let connection =
+            self.workers.local_mut().clients.all.get_mut(&id).expect("the caller has just seen it");
+        let present = connection.grants.as_mut().expect("only a token is renewed");
         let refused = match verdict.map(|verified| verified.grants) {
             Ok(new) if new.subject != present.subject || !new.include(present) => {
                 let why = "the new access token has another subject or fewer rights; connect again with it";
                 return Err(Error::new(Code::Unavailable, why));
             }
             Ok(new) => {
-                *present = new;
+                *present = Arc::new(new);
                 None
             }
             Err(error) => Some(error),
         };
         let expires_at = present.expires_at;
+        self.workers.mirror_connection(id);
         let expires_in = self.watch_expiry(expires_at);
-        self.worker.local.clients.send(id, event::Kind::Renewed(Renewed { expires_in, refused }));
+        self.workers.local_mut().clients.send(id, event::Kind::Renewed(Renewed { expires_in, refused }));
         Ok(())
     }
 
@@ -179,8 +186,13 @@ impl Node {
         let wall = self.time_for_tokens();
         if wall >= self.next_expiry {
             self.dismiss_where(|grants| wall >= grants.expires_at, &Code::TokenExpired.into());
-            let grants =
-                self.worker.local.clients.all.values().filter_map(|connection| connection.grants.as_deref());
+            let grants = self
+                .workers
+                .local()
+                .clients
+                .all
+                .values()
+                .filter_map(|connection| connection.grants.as_deref());
             let expiries = grants.map(|grants| grants.expires_at);
             self.next_expiry = expiries.filter(|&at| wall < at).min().unwrap_or(u64::MAX);
         }
@@ -193,7 +205,7 @@ impl Node {
     }
 
     fn dismiss_where(&mut self, is_void: impl Fn(&Grants) -> bool, why: &Error) {
-        let all = self.worker.local.clients.all.iter();
+        let all = self.workers.local().clients.all.iter();
         let void = all.filter(|(_, it)| !it.closing && it.grants.as_deref().is_some_and(&is_void));
         for id in void.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.dismiss(id, why.clone());

@@ -75,7 +75,7 @@ impl Node {
     /// A replica of its own that is catching up makes it unready. One that is moving to it does not, and neither does
     /// one whose shard has no leader to catch up from. Those depend on other nodes, and could be on every node at once.
     pub(super) fn is_ready(&self) -> bool {
-        let has_a_vote = self.worker.shards.iter().any(Shard::is_rebuilt);
+        let has_a_vote = self.workers.shards().any(Shard::is_rebuilt);
         let is_catching_up = |replica: &Shard| {
             let is_moving = self.view.cluster.shard(replica.shard).is_some_and(|shard| {
                 shard.joining.contains(&self.view.node.0)
@@ -87,6 +87,6 @@ impl Node {
         self.view.health.serving
             && !self.awaits_epoch
             && self.unknown_nodes().next().is_none()
-            && !self.worker.shards.iter().any(is_catching_up)
+            && !self.workers.shards().any(is_catching_up)
     }
 }

@@ -18,6 +18,7 @@ use runnel_shard::context::Peer;
 use runnel_shard::shard::Shard;
 
 use super::Node;
+use crate::worker::shard_of_message;
 
 /// A peer that has been silent this long gets no heartbeats that it asked for.
 const FORGOTTEN: Duration = Duration::from_secs(3);
@@ -54,11 +55,21 @@ impl Node {
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),
             Some(kind) => {
-                self.worker.handle_peer(from, kind, &self.view, self.now);
+                let shard = shard_of_message(&kind).expect("the rest has been taken");
+                self.workers.of_mut(shard).handle_peer(from, kind, &self.view, self.now);
                 self.take_events();
             }
             None => {}
         }
+    }
+
+    /// Whether [`Node::handle_peer`] would pass all of a node's Raft messages and chunks to their shards.
+    pub(super) fn heeds(&self, node: NodeId) -> bool {
+        node != self.view.node
+            && self.view.cluster.member(node).is_some()
+            && !self.awaits_epoch
+            && !self.has_admitted_nobody()
+            && !self.witnessing.has_excused(node)
     }
 
     /// Takes what a node says to a disk that has admitted nobody, and so must be from before that node joined.
@@ -110,7 +121,7 @@ impl Node {
         let moment = self.echoed_moment(&heartbeat);
         // An old description may have named witnesses that knew nothing. No second rebuild need follow from that.
         if heartbeat.heard > self.witnessing.mark
-            && self.worker.shards.iter().all(Shard::is_empty)
+            && self.workers.shards().all(Shard::is_empty)
             && self.witnessing.outrun(heartbeat.heard)
         {
             self.must_drop_replicas = true;
@@ -216,7 +227,7 @@ impl Node {
         let has_relearnt = heartbeat.at_start == Mark::default() && heartbeat.heard != Mark::default();
         let unproven = (heartbeat.mark == Mark::default() && !has_relearnt).then_some(heartbeat.at_start);
         // A node without replicas has nothing to be wrong about.
-        let has_replicas = self.worker.shards.iter().next().is_some();
+        let has_replicas = self.workers.shards().next().is_some();
         match has_replicas && self.witnessing.has_forgotten(from, heartbeat.heard, unproven) {
             false => Answer::Sound,
             true => Answer::Forgetful,
@@ -293,7 +304,7 @@ impl Node {
             self.checkpoints.has_garbage = true;
             let note =
                 Note { witnessed: witnessed.clone(), entrusted: self.entrusted(), excuse, ..Note::default() };
-            let address = note.append(self.worker.quotas.next_space(), log);
+            let address = note.append(self.workers.quotas().next_space(), log);
             self.recording
                 .extend(witnessed.into_iter().map(|Witnessed { node, mark }| (address, NodeId(node), mark)));
         }
@@ -307,7 +318,7 @@ impl Node {
         self.witnessing.review_excuse(self.now, self.view.config.excuse_after);
         self.witnesses_changed();
         for node in self.witnessing.witnesses() {
-            self.worker.out.tell_mark(node, self.view.peers.mark);
+            self.workers.first_mut().out.tell_mark(node, self.view.peers.mark);
         }
         self.view.peers.check_heartbeats = true;
     }
@@ -339,7 +350,7 @@ impl Node {
             self.send(node, Kind::Heartbeat(heartbeat));
             if let Some(echo) = time_echo {
                 let time = self.time_of_day(echo);
-                self.worker.out.send_time(node, time);
+                self.workers.first_mut().out.send_time(node, time);
             }
         }
     }
@@ -354,7 +365,7 @@ impl Node {
             })
         };
         placed(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
-            && self.worker.shards.iter().any(is_moving)
+            && self.workers.shards().any(is_moving)
     }
 
     pub(super) fn heartbeat_for(&self, node: NodeId) -> Heartbeat {
@@ -392,11 +403,10 @@ impl Node {
             cluster_version: self.view.cluster.version,
             close: peer.close,
             replicas: self
-                .worker
-                .shards
-                .iter()
+                .workers
+                .shards()
                 .filter(concerns)
-                .map(|replica| replica.report(node, self.read_context()))
+                .map(|replica| replica.report(node, self.read_context(replica)))
                 .collect(),
             ..self.time_of_day(peer.sent)
         }

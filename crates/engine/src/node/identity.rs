@@ -58,7 +58,7 @@ impl Node {
 
     /// Whether the disk has any replica.
     pub fn has_replicas(&self) -> bool {
-        self.worker.shards.iter().next().is_some()
+        self.workers.shards().next().is_some()
     }
 
     /// Takes another node's proof that this disk is not its node's latest. If the disk has served on an operator's word, and
@@ -84,7 +84,7 @@ impl Node {
 
     /// Whether this disk is that of a single node, by its own control log, whatever description it has heard of.
     pub(super) fn has_admitted_nobody(&self) -> bool {
-        self.worker.shards.get(ShardId::CONTROL).is_some_and(|seat| seat.state.has_admitted_nobody(seat.id()))
+        self.workers.shard(ShardId::CONTROL).is_some_and(|seat| seat.state.has_admitted_nobody(seat.id()))
     }
 }
 
@@ -109,7 +109,7 @@ mod tests {
             Start { config, cluster, node: NodeId(1), disk: DISK, seed: 0, now: Instant::ZERO, boot: None };
         let recovered = Recovered { mark: Mark::default(), spaces: Vec::new(), log: Vec::new() };
         let mut broker = Node::start(start, recovered).unwrap();
-        broker.worker.shards.touch(ShardId::CONTROL).unwrap().state.summary.cluster =
+        broker.workers.first_mut().shards.touch(ShardId::CONTROL).unwrap().state.summary.cluster =
             Some(broker.cluster().clone());
         broker
     }

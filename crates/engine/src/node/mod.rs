@@ -1,11 +1,12 @@
 //! A node: all that concerns the broker as a whole, such as heartbeats, disk witnesses, the clock, checkpoints and the
-//! cluster's description. It owns the [`Worker`] that runs its shards, and the [`NodeView`] that those read.
+//! cluster's description. It owns the [`Workers`] that run its shards, and the [`NodeView`] that those read.
 //!
 //! The driver works in turns. It sets the time, passes in what has happened with the `handle_*`
 //! methods, and calls [`Node::step`]. All that a turn gathers, in whatever shards, shares one sync
-//! and one write to each socket.
+//! and one write to each socket. With several workers, such a turn is a [`control_step`].
 
 mod checkpoint;
+mod control_step;
 mod controller;
 mod description;
 mod disk;
@@ -45,14 +46,14 @@ use runnel_cluster::witness::{Proof, Witnessing};
 use runnel_model::counters::Counters;
 use runnel_model::ids::ConnectionId;
 use runnel_model::message::Address;
-use runnel_model::storage::{Log, Mark};
+use runnel_model::storage::Mark;
 use runnel_model::time::Instant;
 use runnel_shard::context::{Load, NodeView, SyncTimes};
 use runnel_shard::shard::Shard;
 use runnel_shard::state::Eviction;
 
 use crate::driver::{Distrusted, Driver};
-use crate::worker::{Stepped, Tick, Worker};
+use crate::worker::{Appends, CountedLog, Stepped, Tick, Worker, Workers};
 use checkpoint::Checkpoints;
 use controller::Controller;
 use first_run::FirstRun;
@@ -92,10 +93,14 @@ pub struct Leadership {
 
 /// A whole node, less its threads, sockets and files.
 pub struct Node {
-    /// The time of the present turn.
+    /// The time of the present turn. Between two turns, it is that of the latest step of a worker that is not lent.
     now: Instant,
+    /// When the last turn began.
+    turn_at: Instant,
     view: NodeView,
-    worker: Worker,
+    workers: Workers,
+    /// A shard has appended to the log since the last turn.
+    have_workers_appended: bool,
     /// Why the disk can no longer be trusted. The node must stop, and start again with an empty one.
     distrust: Option<String>,
     /// The index has given a record that passed its checksum and is of another release.
@@ -153,7 +158,7 @@ impl Node {
     /// Begins a turn. `wall` is the time of day, in milliseconds since the Unix epoch. Nothing from a socket may be from a later
     /// millisecond than this, so a turn that lasts into the next calls it again.
     pub fn set_time(&mut self, now: Instant, wall: u64) {
-        if now > self.now + PAUSE {
+        if now > std::mem::replace(&mut self.turn_at, now) + PAUSE {
             self.view.pause_grace_until = now + DAZE;
         }
         // Nothing is due before the first tick, however long recovery has taken.
@@ -163,68 +168,105 @@ impl Node {
         self.now = now;
         let is_due = self.timekeeping.is_check_due(self.view.clock.wall() != wall, now);
         self.view.clock.read_wall(wall, now);
-        if is_due {
+        let has_several_workers = self.workers.count() > 1;
+        if is_due || has_several_workers {
             self.check_time();
             self.dismiss_expired();
+        }
+        if has_several_workers {
+            self.debrief_workers();
         }
     }
 
     /// Ends a turn: does all that has become possible, and hands the results to the driver.
     ///
     /// What somebody waits for goes first. The sync takes longest, and a commit needs the other nodes' syncs too.
-    /// Nobody waits for a follower to apply entries, so the chores come after the sockets.
+    /// Nobody waits for a follower to apply entries, so that comes after the sockets.
     pub fn step(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
-        driver.append(|log| {
-            self.flush(log);
-            if self.distrust.is_some() { Err(Distrusted) } else { Ok(self.witnessing.mark) }
-        })?;
+        self.flush(driver)?;
+        driver.start_sync();
         driver.write_to_nodes(self);
         driver.write_to_clients(self);
-        self.worker.do_chores(&self.view, self.now, |chores| driver.run_chores(chores));
-        self.take_events();
-        while let Some(job) = self.worker.local.jobs.poll() {
-            let ticket = self.worker.local.jobs.ticket(&job);
-            driver.start_job(job, ticket);
+        match self.workers.only() {
+            Some(worker) => {
+                worker.finish_shards(&self.view, self.now);
+                self.take_events();
+            }
+            None => self.brief_workers(),
         }
+        self.workers.iter_mut().for_each(|worker| worker.start_jobs(driver));
         Ok(())
     }
 
-    /// Does all that has become possible, and appends to the log what that needs.
-    fn flush(&mut self, log: &mut impl Log) {
+    /// Lets `write` append the node's own notes, which are sealed together with the disk watermark as it leaves that.
+    fn append<D: Driver, T>(
+        &mut self,
+        driver: &mut D,
+        write: impl FnOnce(&mut Node, &mut CountedLog<D::Log>) -> T,
+    ) -> Result<T, Distrusted> {
         self.take_events();
-        if self.distrust.is_some() {
-            return;
-        }
-        let mut tally = std::mem::take(&mut self.tally);
+        let (mut appends, mut result) = (Appends::none(self.now), None);
+        driver.append(|log| {
+            result = self.distrust.is_none().then(|| write(self, &mut CountedLog::new(log, &mut appends)));
+            if self.distrust.is_some() { Err(Distrusted) } else { Ok(self.witnessing.mark) }
+        })?;
+        self.tally.add(appends);
+        result.ok_or(Distrusted)
+    }
+
+    /// Brings the log up to date with the node. A change of the disk watermark shares its batch with its reason.
+    fn write_own_state(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+        self.append(driver, |node, log| {
+            node.drop_outrun_replicas(log);
+            // The description goes into the log ahead of anything that is done because of it.
+            node.follow_description(log);
+            node.write_notes(log);
+        })
+    }
+
+    /// Does all that has become possible, and appends to the log what that needs.
+    fn flush(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
         let now = self.now;
-        self.drop_outrun_replicas(&mut tally.over(log, now));
-        // The description goes into the log ahead of anything that is done because of it.
-        self.follow_description(&mut tally.over(log, now));
+        self.write_own_state(driver)?;
         if now >= self.ticks.next_at() {
             let is_heartbeat = self.ticks.begin(now, self.view.clock.wall());
-            self.tick(&tally, is_heartbeat);
+            self.tick(is_heartbeat);
+            self.write_own_state(driver)?;
         }
-        let has_touched = self.worker.shards.has_touched();
-        self.write_notes(&mut tally.over(log, now));
+        if self.workers.count() > self.max_workers() {
+            self.set_workers(1);
+            self.write_own_state(driver)?;
+        }
+        let has_touched = self.workers.first().shards.has_touched();
         if self.view.health.serving {
-            let log = &mut tally.over(log, now);
             self.confirm_topics();
-            while self.worker.step(&self.view, now, log) == Stepped::ViewIsOutdated {
-                self.take_events();
-            }
-            self.take_events();
-            self.witnessing.mark.writes += log.appends();
-            self.save_clock(log.appends() > 0, log);
-            self.continue_checkpoint(log);
         }
-        self.follow_description(&mut tally.over(log, now));
-        self.take_events();
+        while self.advance_only_worker(driver) == Stepped::ViewIsOutdated {
+            self.write_own_state(driver)?;
+        }
+        if self.view.health.serving {
+            let is_log_busy = std::mem::take(&mut self.have_workers_appended);
+            self.append(driver, |node, log| node.save_clock(is_log_busy, log))?;
+            self.continue_checkpoint(driver)?;
+        }
         self.send_heartbeats();
-        self.tally = tally;
         // Shards change only when they are touched, so they are asked only in a turn that has touched one.
-        let shards_need_tick =
-            || has_touched && self.worker.needs_tick_before(self.ticks.heartbeat_at(), &self.view, now);
+        let shards_need_tick = || {
+            has_touched && self.workers.first().needs_tick_before(self.ticks.heartbeat_at(), &self.view, now)
+        };
         self.ticks.is_quiet = self.ticks.is_quiet && !self.needs_every_tick() && !shards_need_tick();
+        Ok(())
+    }
+
+    /// Several workers advance their shards by themselves, after the control step.
+    fn advance_only_worker(&mut self, driver: &mut impl Driver) -> Stepped {
+        if !self.view.health.serving || self.workers.count() > 1 {
+            return Stepped::Done;
+        }
+        self.workers.set_mark(self.witnessing.mark);
+        let stepped = self.workers.first_mut().advance_shards(&self.view, self.now, driver);
+        self.count_workers_appends();
+        stepped
     }
 
     /// Whether the node's own review, in [`Node::tick`], must not wait for a heartbeat: it is unwell, or something that
@@ -239,34 +281,36 @@ impl Node {
             || self.view.load != Load::Normal
             || self.now < self.view.pause_grace_until
             || self.tally.unsynced_since().is_some()
-            || self.worker.is_syncing()
+            || self.workers.count() > 1
+            || self.workers.iter().any(Worker::is_syncing)
             || self.slowness.has_doubts()
             || self.controller.leads()
             || self.witnessing.others.values().any(|disk_record| disk_record.heard > disk_record.noted)
             || peers.all.values().any(|peer| peer.health.nearly_full)
     }
 
-    fn tick(&mut self, tally: &Tally, is_heartbeat: bool) {
+    fn tick(&mut self, is_heartbeat: bool) {
         let now = self.now;
-        self.worker.local.counters.ticks += 1;
-        self.tick_room(tally);
+        self.workers.local_mut().counters.ticks += 1;
+        self.tick_room();
         self.tick_peers();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.view.pause_grace_until {
             self.clients_checked_at = now;
-            self.view.health.clients = self.worker.local.clients.heard_lately(now);
+            self.view.health.clients = self.workers.local().clients.heard_lately(now);
             self.close_silent_connections();
         }
         if !self.view.health.serving {
             return;
         }
-        self.worker.local.counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
-        let unsynced_since = tally.unsynced_since().filter(|_| now >= self.view.pause_grace_until);
+        self.workers.local_mut().counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
+        let unsynced_since = self.tally.unsynced_since().filter(|_| now >= self.view.pause_grace_until);
         let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
         let synced_at = self.unreleased.back().map_or(Instant::ZERO, |&(_, at)| at);
         let sync_began_at = unsynced_since.unwrap_or(now).max(synced_at);
         self.view.hung_sync = self.sync_times.record(now - sync_began_at, now);
-        self.view.health.is_settling = self.worker.local.background_lane.due_at().is_some()
-            || self.worker.shards.iter().any(|replica| replica.is_lagging(now));
+        self.view.health.is_settling =
+            self.workers.iter().any(|it| it.local.background_lane.due_at().is_some())
+                || self.workers.shards().any(|replica| replica.is_lagging(now));
         // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
         // Where slow links explain the wait, the next leader would soon wait too, and hand everything back.
         // TCP may stall for three round trips on such a link.
@@ -276,30 +320,30 @@ impl Node {
         let is_unwitnessed =
             !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.pause_grace_until;
         let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);
-        let has_stalled_read = self.worker.local.jobs.has_stalled_read(now)
-            || self.worker.shards.iter().any(|replica| replica.awaits_stalled_index(now));
+        let has_stalled_read = self.workers.has_stalled_read(now)
+            || self.workers.shards().any(|replica| replica.awaits_stalled_index(now));
         let reads_hang = has_stalled_read && now >= self.view.pause_grace_until;
-        let cannot_repair = self.worker.shards.iter().any(|replica| replica.has_unfit_disk(now));
+        let cannot_repair = self.workers.shards().any(|replica| replica.has_unfit_disk(now));
         let is_unfit =
             self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
-        self.view.health.reads_crawl = self.worker.local.read_pace.crawls();
+        self.view.health.reads_crawl = self.workers.local().read_pace.crawls();
         self.view.health.declines_leadership = is_unfit || is_slow || is_unwitnessed;
         self.view.is_only_slow = self.view.health.declines_leadership && !is_unfit;
         self.view.health.longest_sync_millis =
             self.view.is_only_slow.then(|| self.sync_times.longest().as_millis() as u32);
-        let leaders = self.worker.shards.iter().filter_map(Shard::leader);
+        let leaders = self.workers.shards().filter_map(Shard::leader);
         self.view.topics_with_excess_eras =
             leaders.flat_map(|it| &it.topics_with_excess_eras).copied().collect();
-        let sends = self.worker.local.counters.sends;
+        let sends = self.workers.local().counters.sends;
         self.view.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 
-        let (config, replicas) = (&self.view.config, || self.worker.shards.iter());
+        let (config, replicas) = (&self.view.config, || self.workers.shards());
         let unapplied: u64 = replicas()
             .filter(|replica| replica.leader().is_some())
             .map(|replica| replica.state.pending_bytes())
             .sum();
-        let unsaved = self.checkpoints.work_since(tally, &self.worker.local.counters);
-        self.view.disk_load = Load::of(tally.unsynced_bytes(), config.backlog_bytes)
+        let unsaved = self.checkpoints.work_since(&self.tally, &self.workers.local().counters);
+        self.view.disk_load = Load::of(self.tally.unsynced_bytes(), config.backlog_bytes)
             .max(Load::of(unsaved, (8 * config.checkpoint_bytes).max(config.backlog_bytes)));
         self.view.load = self.view.disk_load.max(Load::of(unapplied, config.backlog_bytes));
         // A pool's channels are in use though nobody holds them. Pools are in every shard, so those that
@@ -315,13 +359,22 @@ impl Node {
         };
         let retained = (config.retained_entries / replicas().count().max(1)) as u64;
         self.view.leaders = replicas().filter(|replica| replica.leader().is_some()).count();
-        self.worker.quotas.recount_pulls(replicas().filter(|replica| replica.is_pulling()).count());
+
         let repairing = replicas().filter(|replica| replica.is_repairing());
         self.view.is_repair_backlog_full =
             repairing.map(|replica| replica.state.pending_bytes()).sum::<u64>() > config.backlog_bytes;
-        if let Some(timeout_at) = self.worker.tick(Tick { is_heartbeat, eviction, retained }, &self.view, now)
-        {
-            self.ticks.hasten(timeout_at);
+        let tick = Tick {
+            is_heartbeat,
+            eviction,
+            retained,
+            recent_bytes: config.recent_bytes / self.workers.count(),
+        };
+        self.workers.iter_mut().for_each(|worker| worker.plan_tick(tick));
+        if let Some(worker) = self.workers.only() {
+            worker.catch_up_with_node(&self.view, now);
+            if let Some(timeout_at) = worker.take_election_timeout() {
+                self.ticks.hasten(timeout_at);
+            }
         }
         self.take_events();
         self.tick_controller();
@@ -332,11 +385,11 @@ impl Node {
 
     /// When the next turn must begin, if nothing happens before.
     pub fn next_turn_at(&self) -> Instant {
-        if self.view.health.serving && self.checkpoints.is_collecting() {
-            return self.now;
-        }
         let tick_at = self.ticks.next_at();
-        self.worker.next_deadline(&self.view, self.now).map_or(tick_at, |due| due.min(tick_at))
+        if !self.view.health.serving || self.workers.count() > 1 {
+            return tick_at;
+        }
+        self.workers.first().next_deadline(self.now).map_or(tick_at, |due| due.min(tick_at))
     }
 
     /// Whether so many sends are arriving that the next iteration will follow within about a millisecond.
@@ -344,19 +397,14 @@ impl Node {
         self.view.is_busy
     }
 
-    /// What the batch that is sealed now must carry.
-    pub fn mark(&self) -> Mark {
-        self.witnessing.mark
-    }
-
     /// Frames for a client, and whether its connection is to be closed after them.
     pub fn poll_client(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
-        self.worker.local.clients.poll()
+        self.workers.poll_client()
     }
 
     /// Frames for another node. They may be dropped if it can't be reached.
     pub fn poll_peer(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
-        self.worker.out.poll()
+        self.workers.poll_peer()
     }
 
     /// Why the disk can't be trusted, once that has been found. The broker then does nothing more,
@@ -384,7 +432,7 @@ impl Node {
         let name =
             |replica: &Shard| Some(format!("entry {} of shard {}", replica.state.unreadable?, replica.shard));
         let record = || self.has_unreadable_record.then(|| "a record in the index".to_owned());
-        self.worker.shards.iter().find_map(name).or_else(record)
+        self.workers.shards().find_map(name).or_else(record)
     }
 
     /// Whether it has begun a run, and takes part in its shards.
@@ -399,7 +447,7 @@ impl Node {
 
     /// Whether any of its replicas lacks a message. Data that has been set aside may have the last copy of that.
     pub fn misses_messages(&self) -> bool {
-        self.worker.shards.iter().any(Shard::misses_messages)
+        self.workers.shards().any(Shard::misses_messages)
     }
 
     /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.
@@ -415,12 +463,12 @@ impl Node {
         };
         let is_built =
             |replica: &&Shard| replica.is_rebuilt() || replica.was_rebuilt() && is_leaving(replica.shard);
-        self.worker.shards.iter().filter(|replica| !is_built(replica)).count()
+        self.workers.shards().filter(|replica| !is_built(replica)).count()
     }
 
     /// The shards that it leads. The simulator checks these against those of other nodes.
     pub fn leaderships(&self) -> impl Iterator<Item = Leadership> {
-        self.worker.shards.iter().filter_map(|replica| {
+        self.workers.shards().filter_map(|replica| {
             let leader = replica.leader()?;
             Some(Leadership {
                 shard: replica.shard,
@@ -436,8 +484,8 @@ impl Node {
         &self.view.cluster
     }
 
-    /// Its counts since it started.
+    /// Its counts from its start to its last turn.
     pub fn counters(&self) -> &Counters {
-        &self.worker.local.counters
+        &self.workers.local().counters
     }
 }

@@ -19,7 +19,7 @@ use runnel_shard::shard::{Replay, Shard};
 
 use super::{FirstRun, Node, Timekeeping};
 use crate::offline::{StoppedNode, StoppedReplica};
-use crate::worker::Worker;
+use crate::worker::{Worker, Workers};
 
 /// Who a broker is.
 #[derive(Clone, Debug)]
@@ -91,12 +91,15 @@ impl Node {
         let (replicas, mut cx) = worker.split(&view, start.now);
         for identity in identities.into_values().filter(|identity| identity.replica != 0) {
             let space = SpaceId(identity.space);
-            replicas.insert(Shard::recover(
-                identity,
-                saved.remove(&space),
-                replays.remove(&space).unwrap_or_default(),
-                &mut cx,
-            )?);
+            replicas.insert(
+                Shard::recover(
+                    identity,
+                    saved.remove(&space),
+                    replays.remove(&space).unwrap_or_default(),
+                    &mut cx,
+                )?
+                .into(),
+            );
         }
         // Only the disk that was there at the founding may make voters out of nothing, and only once.
         if !has_served
@@ -105,7 +108,7 @@ impl Node {
             let founded =
                 view.cluster.shards_on(view.node).filter(|shard| shard.founders.contains(&view.node.0));
             for shard in founded.map(|shard| ShardId(shard.id)).collect::<Vec<_>>() {
-                replicas.insert(Shard::founder(shard, &mut cx));
+                replicas.insert(Shard::founder(shard, &mut cx).into());
             }
         }
 
@@ -142,13 +145,15 @@ impl Node {
             clients_checked_at: start.now,
             driver_counters: Vec::new(),
             now: start.now,
+            turn_at: start.now,
             distrust: None,
             has_unreadable_record: false,
             is_stopping: false,
             is_checkpoint_wanted: false,
             sync_times: Default::default(),
             view,
-            worker,
+            workers: Workers::new(worker),
+            have_workers_appended: false,
         };
         broker.checkpoints.replayed_bytes = replayed_bytes;
         // A replica may have been deleted since the last checkpoint.
@@ -161,9 +166,10 @@ impl Node {
 
     /// Takes apart a broker that has only been started.
     pub(crate) fn into_stopped(self) -> StoppedNode {
-        let replicas = self.worker.shards.into_shards();
+        let next_space = self.workers.quotas().next_space();
+        let replicas = self.workers.into_shards();
         let replicas =
             replicas.map(|replica| StoppedReplica::new(replica.identity(), replica.state)).collect();
-        StoppedNode { cluster: self.view.cluster, replicas, next_space: self.worker.quotas.next_space() }
+        StoppedNode { cluster: self.view.cluster, replicas, next_space }
     }
 }

@@ -56,7 +56,7 @@ impl Node {
     /// from a client that has not been welcomed, and after each verdict on such a client's token.
     pub fn take_relay(&mut self, id: ConnectionId) -> Option<Relay> {
         let connection =
-            self.worker.local.clients.all.get_mut(&id).filter(|connection| !connection.closing)?;
+            self.workers.local_mut().clients.all.get_mut(&id).filter(|connection| !connection.closing)?;
         let relay = connection.relay.take()?;
         self.handle_disconnected(id);
         Some(*relay)

@@ -1,5 +1,6 @@
 //! The node's dealings with clients as connections: greetings, status, and finding each request's shard.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use runnel_cluster::control::salvage::GENERATION_LEAP;
@@ -11,8 +12,8 @@ use runnel_proto::grants::Grants;
 use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
-    Cluster, Empty, Hello, NodeStatus, ReplicaStatus, Request, Route, TopicCensus, Welcome, event,
-    node_status, request,
+    Cluster, Empty, Hello, NodeStatus, ReplicaStatus, Request, TopicCensus, Welcome, event, node_status,
+    request,
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::context::Connection;
@@ -20,6 +21,7 @@ use runnel_shard::shard::Shard;
 
 use super::relay::MAX_HOPS;
 use super::{Node, guard};
+use crate::worker::{Worker, shard_of_request};
 
 /// The most that a status says of the unread topics of single shards, so that it fits in a frame.
 const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 2;
@@ -34,39 +36,47 @@ const AWAITS_EPOCH: &str =
 impl Node {
     /// A client has connected, and sent its preamble.
     pub fn handle_connected(&mut self, id: ConnectionId) {
-        let mut connection = Connection::default();
-        connection.heard_at = self.now;
-        self.worker.local.clients.all.insert(id, connection);
+        let connection = Connection::default();
+        connection.shared.heard_at.advance_to(self.now);
+        self.workers.local_mut().clients.all.insert(id, connection);
     }
 
     /// Whether a connection's `Hello` has been accepted.
     pub fn is_welcomed(&self, id: ConnectionId) -> bool {
-        self.worker.local.clients.all.get(&id).is_some_and(|connection| connection.client.is_some())
+        self.workers.local().clients.all.get(&id).is_some_and(|connection| connection.client.is_some())
     }
 
     /// The subject of a connection's access token.
     pub fn subject_of(&self, id: ConnectionId) -> SubjectId {
-        self.worker.local.clients.all.get(&id).map_or(SubjectId::NO_TOKEN, |connection| connection.subject)
+        self.workers.local().clients.all.get(&id).map_or(SubjectId::NO_TOKEN, |connection| connection.subject)
     }
 
     /// A client's connection has ended, and with it its holds.
     pub fn handle_disconnected(&mut self, id: ConnectionId) {
-        self.worker.unbind(id, &self.view, self.now);
-        self.worker.local.clients.remove(id);
+        self.open_requests_of(id);
+        self.workers.iter_mut().for_each(|worker| worker.unbind(id, &self.view, self.now));
+        self.workers.iter_mut().for_each(|worker| worker.local.clients.remove(id));
+    }
+
+    /// Lets the requests of a connection take effect that still wait in the workers' mail.
+    fn open_requests_of(&mut self, id: ConnectionId) {
+        self.workers.iter_mut().for_each(|worker| worker.open_requests_of(id, &self.view, self.now));
     }
 
     /// A client's connection has been closed from the other end, or has broken. If the client is a pool worker and
     /// does not come back, that counts as its death. The other end may be a relay that has failed, so there it counts
     /// only if the relay has said that its client hung up.
     pub fn handle_hung_up(&mut self, id: ConnectionId) {
-        if self
-            .worker
-            .local
-            .clients
-            .all
-            .get(&id)
-            .is_some_and(|connection| !connection.is_relayed && !connection.closing)
-        {
+        self.open_requests_of(id);
+        let is_direct_and_open = |worker: &Worker| {
+            worker
+                .local
+                .clients
+                .all
+                .get(&id)
+                .is_some_and(|connection| !connection.is_relayed && !connection.closing)
+        };
+        if self.workers.iter().all(is_direct_and_open) {
             self.note_departure(id, Evidence::Certain);
         }
         self.handle_disconnected(id);
@@ -82,33 +92,33 @@ impl Node {
     /// does so only for a connection that it is relaying, so a stranger cannot make it dial.
     fn take_report(&mut self, id: ConnectionId, hello: &Hello, is_first_request: bool) {
         if is_first_request && let Some(relay) = self.relay_for(id, hello) {
-            self.worker.local.clients.all.get_mut(&id).expect("it has just sent this").relay =
+            self.workers.local_mut().clients.all.get_mut(&id).expect("it has just sent this").relay =
                 Some(Box::new(relay));
             return;
         }
-        if let Some(relayed) = self.worker.local.clients.by_relay_id.remove(&hello.hung_up_of) {
+        if let Some(relayed) = self.workers.local_mut().clients.by_relay_id.remove(&hello.hung_up_of) {
             self.end_relayed(relayed);
         }
         self.dismiss(id, Error::new(Code::Unavailable, "the relay's report has been taken"));
     }
 
     fn note_departure(&mut self, id: ConnectionId, evidence: Evidence) {
-        self.worker.note_departure(id, evidence, &self.view, self.now);
+        self.workers.iter_mut().for_each(|worker| worker.note_departure(id, evidence, &self.view, self.now));
     }
 
     /// Closes the connections that have been silent for too long. A loan's deadline may be longer than that.
     pub(super) fn close_silent_connections(&mut self) {
         let now = self.now;
         let due = self
-            .worker
-            .local
+            .workers
+            .local()
             .clients
             .all
             .iter()
-            .map(|(&id, it)| (id, it.heard_at + CLIENT_SILENCE, it.holds));
+            .map(|(&id, it)| (id, it.shared.heard_at.get() + CLIENT_SILENCE, it.shared.holds.get()));
         for (id, due, holds) in Vec::from_iter(due.filter(|&(_, due, _)| due <= now + PROBE_BEFORE_CLOSING)) {
             if due <= now {
-                if self.read_context().has_vanished(id) {
+                if self.context().read().has_vanished(id) {
                     self.note_departure(id, Evidence::Doubtful);
                 }
                 self.dismiss(id, Error::new(Code::Unavailable, "the connection was silent for a minute"));
@@ -126,17 +136,19 @@ impl Node {
 
     /// Says how much of what was polled for a client the socket has yet to take.
     pub fn handle_backlog(&mut self, id: ConnectionId, bytes: usize) {
-        self.worker.local.clients.set_backlog(id, bytes);
+        if self.workers.local().clients.set_backlog(id, bytes).next().is_some() {
+            self.workers.iter_mut().for_each(|worker| worker.local.clients.serve_again(id));
+        }
     }
 
     /// Says whether clients together have left so much unread that the slow ones among them should be given less.
     pub fn handle_short_of_buffers(&mut self, is_short: bool) {
-        self.worker.local.clients.is_short = is_short;
+        self.workers.iter_mut().for_each(|worker| worker.local.clients.is_short = is_short);
     }
 
     /// The memory that is kept for requests which a client has given up, until it reads what it has been sent.
     pub fn stale_bytes(&self, id: ConnectionId) -> usize {
-        self.worker.local.clients.stale_bytes(id)
+        self.workers.iter().map(|worker| worker.local.clients.stale_bytes(id)).sum()
     }
 
     /// Says whether clients' calls are waiting so long to be read that sends had better be refused.
@@ -146,13 +158,23 @@ impl Node {
 
     /// Tells a client why, and has its connection closed.
     pub fn dismiss(&mut self, id: ConnectionId, why: Error) {
-        self.worker.unbind(id, &self.view, self.now);
-        self.worker.local.clients.dismiss(id, why);
+        for worker in self.workers.iter_mut() {
+            worker.unbind(id, &self.view, self.now);
+            // The driver closes the connection after the first of these.
+            worker.local.clients.dismiss(id, why.clone());
+        }
     }
 
     /// Takes one request from a client.
     pub fn handle_request(&mut self, id: ConnectionId, request: Request) {
-        if let Some(request) = self.worker.handle_request(id, request, &self.view, self.now) {
+        if self.workers.count() > 1 {
+            self.open_requests_of(id);
+        }
+        let worker = match shard_of_request(&request) {
+            Some(shard) => self.workers.of_mut(shard),
+            None => self.workers.first_mut(),
+        };
+        if let Some(request) = worker.handle_request(id, request, &self.view, self.now) {
             self.answer_request(id, request);
         }
     }
@@ -160,15 +182,11 @@ impl Node {
     /// Takes a request that concerns the connection or the node, and no shard's leader.
     fn answer_request(&mut self, id: ConnectionId, request: Request) {
         let Some(connection) =
-            self.worker.local.clients.all.get_mut(&id).filter(|connection| !connection.closing)
+            self.workers.local_mut().clients.all.get_mut(&id).filter(|connection| !connection.closing)
         else {
             return;
         };
-        // These are the relay's words, and no sign that its client lives.
-        if connection.is_relayed && matches!(request.kind, Some(request::Kind::Unreachable(_))) {
-            return connection.unreachable_at = self.now;
-        }
-        connection.heard_at = self.now;
+        connection.shared.heard_at.advance_to(self.now);
         if let Some(relay) = &mut connection.relay {
             return relay.early.push(request);
         }
@@ -186,7 +204,7 @@ impl Node {
         if let (Some(grants), Some(kind)) = (&connection.grants, &request.kind)
             && let Err(error) = guard::check_request(grants, kind)
         {
-            self.worker.local.clients.forbidden += 1;
+            self.workers.local_mut().clients.forbidden += 1;
             return self.dismiss(id, error);
         }
         use request::Kind::{Renew, Salvage, Status, Vouch};
@@ -196,7 +214,9 @@ impl Node {
             return self.dismiss(id, error);
         }
         match request.kind {
-            Some(request::Kind::Ping(_)) => self.worker.local.clients.send(id, event::Kind::Pong(Empty {})),
+            Some(request::Kind::Ping(_)) => {
+                self.workers.local_mut().clients.send(id, event::Kind::Pong(Empty {}))
+            }
             Some(request::Kind::Status(request)) => {
                 if request.probe {
                     self.probe_shards();
@@ -220,15 +240,6 @@ impl Node {
             }
             Some(request::Kind::Renew(token)) if is_greeted => self.renew(id, token),
             Some(request::Kind::HungUp(_)) if is_greeted => self.end_relayed(id),
-            Some(request::Kind::Cluster(_)) if is_greeted => self.describe_to(id),
-            // This node does not lead the shard.
-            Some(request::Kind::Open(open)) if is_greeted => {
-                let replica = self.worker.shards.get(ShardId(open.shard));
-                let route = replica.map_or(Route { shard: open.shard, ..Route::default() }, Shard::route);
-                // The client may be looking for the shard where it no longer is.
-                self.announce_to(id);
-                self.worker.local.clients.send(id, event::Kind::Closed(route));
-            }
             Some(_) => {
                 self.dismiss(id, Error::new(Code::BadRequest, "a connection must begin with one `Hello`"))
             }
@@ -240,7 +251,7 @@ impl Node {
 
     fn send_status(&mut self, id: ConnectionId) {
         let status = self.status();
-        self.worker.local.clients.send(id, event::Kind::Status(status));
+        self.workers.local_mut().clients.send(id, event::Kind::Status(status));
     }
 
     /// Accepts a `Hello`. `verified` has the rights of its token, and the id that stands for this client and subject.
@@ -252,7 +263,7 @@ impl Node {
     ) -> Result<(), Error> {
         let sent_client = guard::client_of(&hello)?;
         if let Some(relay) = self.relay_for(id, &hello) {
-            self.worker.local.clients.all.get_mut(&id).expect("it has just sent this").relay =
+            self.workers.local_mut().clients.all.get_mut(&id).expect("it has just sent this").relay =
                 Some(Box::new(relay));
             return Ok(());
         }
@@ -265,21 +276,22 @@ impl Node {
             expires_in,
             node: self.view.node.0,
             cluster: (hello.cluster_version < cluster.version).then(|| cluster.clone()),
-            routes: self.worker.shards.iter().map(Shard::route).filter(|route| route.leader != 0).collect(),
+            routes: self.workers.shards().map(Shard::route).filter(|route| route.leader != 0).collect(),
         };
-        if let Some(connection) = self.worker.local.clients.all.get_mut(&id) {
+        if let Some(connection) = self.workers.local_mut().clients.all.get_mut(&id) {
             (connection.client, connection.name) = (Some(client), hello.name);
-            connection.grants = grants.map(Box::new);
+            connection.grants = grants.map(Arc::new);
             connection.is_relayed = hello.relay_hops > 0;
             let relays = hello.relayed_by.iter().take(MAX_HOPS as usize).map(|&node| NodeId(node));
             connection.relays = relays.filter(|&node| node != self.view.node).collect();
-            connection.cluster_version = hello.cluster_version.max(cluster.version);
+            connection.shared.raise_cluster_version(hello.cluster_version.max(cluster.version));
             if hello.relay_id != 0 {
                 connection.relay_id = hello.relay_id;
-                self.worker.local.clients.by_relay_id.insert(hello.relay_id, id);
+                self.workers.local_mut().clients.by_relay_id.insert(hello.relay_id, id);
             }
         }
-        self.worker.local.clients.send(id, event::Kind::Welcome(welcome));
+        self.workers.local_mut().clients.send(id, event::Kind::Welcome(welcome));
+        self.workers.mirror_connection(id);
         Ok(())
     }
 
@@ -290,7 +302,7 @@ impl Node {
 
     /// Says how long the disk took to write and sync a batch.
     pub fn record_sync(&mut self, took: Duration) {
-        self.worker.local.timings.sync.get_or_insert_default().record(took, 1);
+        self.workers.local_mut().timings.sync.get_or_insert_default().record(took, 1);
     }
 
     /// How the node is, and why.
@@ -300,10 +312,10 @@ impl Node {
         let lacking = self.witnessing.lacking(self.now);
         let is_waiting = |replica: &&Shard| replica.repair_status() == Repair::Waiting;
         let unrepairable: Vec<ShardId> =
-            self.worker.shards.iter().filter(is_waiting).map(|it| it.shard).collect();
-        let damaged = self.worker.shards.iter().find(|replica| replica.is_damaged_beyond_repair());
-        let incomplete = self.worker.shards.iter().find(|replica| replica.missing_messages() > 0);
-        let refuses_subjects = self.worker.quotas.writers.is_refusing(self.now);
+            self.workers.shards().filter(is_waiting).map(|it| it.shard).collect();
+        let damaged = self.workers.shards().find(|replica| replica.is_damaged_beyond_repair());
+        let incomplete = self.workers.shards().find(|replica| replica.missing_messages() > 0);
+        let refuses_subjects = self.workers.quotas().writers.is_refusing(self.now);
         let unled = self.unled_shards().first().copied();
         let (state, detail) = match behind {
             // Operators are told to vouch for nodes that are `waiting`, which would condemn this one's former disk.
@@ -360,14 +372,11 @@ impl Node {
             ),
             false => detail,
         };
-        let sum = |size: fn(&Shard) -> usize| self.worker.shards.iter().map(size).sum::<usize>() as u64;
+        let sum = |size: fn(&Shard) -> usize| self.workers.shards().map(size).sum::<usize>() as u64;
         let now = self.now;
-        let waits = self
-            .worker
-            .shards
-            .iter()
-            .filter_map(Shard::leader)
-            .map(|leader| leader.reads().longest_wait(&self.worker.local.jobs, now));
+        let waits = self.workers.shards().filter_map(|replica| {
+            Some(replica.leader()?.reads().longest_wait(&self.workers.of(replica.shard).local.jobs, now))
+        });
         let read_wait = waits.max().unwrap_or_default();
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.channels())),
@@ -382,24 +391,21 @@ impl Node {
             ("waiting_reads", sum(|replica| replica.leader().map_or(0, |leader| leader.reads().len()))),
             ("read_wait_millis", read_wait.as_millis() as u64),
             ("reads_behind", (read_wait >= STALL).into()),
-            (
-                "disk_slow",
-                (self.slowness.was_slow(now) || self.worker.local.read_pace.is_troubled(now)).into(),
-            ),
+            ("disk_slow", (self.slowness.was_slow(now) || self.have_reads_suffered()).into()),
             ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),
             ("excused_witnesses", self.excused_witnesses() as u64),
             ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
-            ("missing_messages", self.worker.shards.iter().map(Shard::missing_messages).sum()),
+            ("missing_messages", self.workers.shards().map(Shard::missing_messages).sum()),
             ("replicas_without_room", without_room as u64),
-            ("refused_tokens", self.worker.local.clients.refused_tokens),
-            ("forbidden", self.worker.local.clients.forbidden),
-            ("connections", self.worker.local.clients.all.len() as u64),
+            ("refused_tokens", self.workers.local().clients.refused_tokens),
+            ("forbidden", self.workers.local().clients.forbidden),
+            ("connections", self.workers.local().clients.all.len() as u64),
         ];
         let counters = self
-            .worker
-            .local
+            .workers
+            .local()
             .counters
             .named()
             .into_iter()
@@ -409,16 +415,11 @@ impl Node {
         NodeStatus {
             node: self.view.node.0,
             disk: self.disk,
-            timings: Some(self.worker.local.timings.clone()),
+            timings: Some(self.workers.local().timings.clone()),
             state: state.into(),
             detail,
             cluster_version: self.view.cluster.version,
-            replicas: self
-                .worker
-                .shards
-                .iter()
-                .map(|replica| self.replica_status(replica, leaders))
-                .collect(),
+            replicas: self.workers.shards().map(|replica| self.replica_status(replica, leaders)).collect(),
             has_nothing_planned: self.has_nothing_planned(),
             peers: self.peer_statuses(),
             joiners: self.joiners.recent(self.now),
@@ -434,15 +435,16 @@ impl Node {
         let topics = topics.map(|topic| self.stats(topic, [replica].into_iter()));
         ReplicaStatus {
             unread_topics: within_share(topics.filter(|topic| topic.unread_channels > 0).collect(), leaders),
-            service: replica.service(self.read_context()).into(),
+            service: replica.service(self.read_context(replica)).into(),
             ..replica.status()
         }
     }
 
     /// The detail of a node whose `replica` lacks messages.
     fn why_incomplete(&self, replica: &Shard) -> String {
-        let sources =
-            Vec::from_iter(replica.possible_sources(self.read_context()).iter().map(NodeId::to_string));
+        let sources = Vec::from_iter(
+            replica.possible_sources(self.read_context(replica)).iter().map(NodeId::to_string),
+        );
         let outlook = match sources.is_empty() {
             true => "no node has an intact copy, so calls that need one are refused".to_owned(),
             false => format!(

@@ -18,7 +18,6 @@ use runnel_shard::shard::Shard;
 
 use super::Node;
 use super::checkpoint::work;
-use super::tally::Tally;
 
 /// A replica waits this long for reclaiming to make room. Then it asks to be moved, or discards its outdated copy.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,12 +46,12 @@ pub struct RoomKeeper {
 impl Node {
     pub(super) fn fullness_reported(&mut self, is_nearly_full: bool) {
         self.room_keeper.is_nearly_full = is_nearly_full;
-        self.update_health(work(&self.tally, &self.worker.local.counters));
+        self.update_health(work(&self.tally, &self.workers.local().counters));
     }
 
     pub(super) fn room_reported(&mut self, room: Room) {
-        let work = work(&self.tally, &self.worker.local.counters);
-        self.worker.quotas.room.reported(room, work - self.tally.unsynced_bytes());
+        let work = work(&self.tally, &self.workers.local().counters);
+        self.workers.quotas_mut().room.reported(room, work - self.tally.unsynced_bytes());
         self.update_health(work);
         self.pause_followers();
     }
@@ -65,7 +64,7 @@ impl Node {
         }
         let keeper = &mut self.room_keeper;
         if cluster.version > self.view.cluster.version
-            && self.worker.quotas.room.headroom() < cluster.encoded_len() as u64
+            && self.workers.quotas().room.headroom() < cluster.encoded_len() as u64
         {
             if self.now < keeper.next_description_at {
                 return;
@@ -77,42 +76,40 @@ impl Node {
 
     /// Updates what heartbeats say about the disk.
     fn update_health(&mut self, work: u64) {
-        self.worker.quotas.room.count_work(work);
+        self.workers.quotas_mut().room.count_work(work);
         let unsaved = |it: &Shard| it.state.unsaved_bytes() + it.leader().map_or(0, Leader::promised_bytes);
-        self.worker.quotas.room.set_unsaved(self.worker.shards.iter().map(unsaved).sum());
-        self.worker.quotas.room.stuck_bytes = self.worker.shards.iter().map(Shard::stuck_bytes).sum();
-        self.worker.quotas.room.sessions =
-            self.worker.shards.iter().map(|it| it.state.summary.sessions.len() as u64).sum();
-        let has_log_only = self.worker.shards.iter().any(Shard::is_log_only);
+        let unsaved = self.workers.shards().map(unsaved).sum();
+        self.workers.quotas_mut().room.set_unsaved(unsaved);
+        self.workers.quotas_mut().room.stuck_bytes = self.workers.shards().map(Shard::stuck_bytes).sum();
+        self.workers.quotas_mut().room.sessions =
+            self.workers.shards().map(|it| it.state.summary.sessions.len() as u64).sum();
+        let has_log_only = self.workers.shards().any(Shard::is_log_only);
         let for_logs = match has_log_only {
             // The last eighth of their room is for deletes.
             true => self.room_for_log_only().saturating_sub(self.log_only_limit() / 8),
             false => u64::MAX,
         };
-        let last_room = self.worker.quotas.room.last_room().min(if has_log_only {
+        let last_room = self.workers.quotas().room.last_room().min(if has_log_only {
             self.room_for_log_only()
         } else {
             u64::MAX
         });
         self.view.health.nearly_full =
-            self.room_keeper.is_nearly_full || self.worker.quotas.room.is_bound_to_fill();
-        self.view.health.room_for_moves = self.worker.quotas.room.for_moves();
-        self.view.health.subject_share = self.worker.quotas.room.subject_share();
-        self.view.health.refuses_subjects = self.worker.quotas.writers.is_refusing(self.now);
-        if let Some(free_bytes) = self.worker.quotas.room.free_bytes() {
-            self.worker.quotas.writers.forget(
-                free_bytes,
-                self.worker.quotas.room.above_threshold() > 0,
-                self.now,
-            );
+            self.room_keeper.is_nearly_full || self.workers.quotas().room.is_bound_to_fill();
+        self.view.health.room_for_moves = self.workers.quotas().room.for_moves();
+        self.view.health.subject_share = self.workers.quotas().room.subject_share();
+        self.view.health.refuses_subjects = self.workers.quotas().writers.is_refusing(self.now);
+        if let Some(free_bytes) = self.workers.quotas().room.free_bytes() {
+            let has_room = self.workers.quotas().room.above_threshold() > 0;
+            self.workers.quotas_mut().writers.forget(free_bytes, has_room, self.now);
         }
         let is_full = self.view.health.nearly_full || has_log_only;
         self.view.health.is_full_and_needed =
-            is_full && self.worker.shards.iter().any(|it| it.leads() || it.demand.catch_up.is_needed);
+            is_full && self.workers.shards().any(|it| it.leads() || it.demand.catch_up.is_needed);
         (self.view.health.shard_allowance, self.view.health.last_allowance) = if is_full {
-            let shards = self.worker.shards.iter().count();
+            let shards = self.workers.shards().count();
             (
-                shard_allowance(self.worker.quotas.room.headroom().min(for_logs), shards),
+                shard_allowance(self.workers.quotas().room.headroom().min(for_logs), shards),
                 last_allowance(last_room, shards),
             )
         } else {
@@ -121,14 +118,14 @@ impl Node {
     }
 
     fn log_only_bytes(&self) -> u64 {
-        self.worker.shards.iter().map(Shard::log_only_bytes).sum()
+        self.workers.shards().map(Shard::log_only_bytes).sum()
     }
 
     /// How much the log-only replicas may take together. Their entries stay in memory, and checkpoints write them
     /// again before the segments with their old places can go. So they must fit twice, in the room that they already
     /// have and the room for carrying. Taking an entry therefore does not lower the limit.
     fn log_only_limit(&self) -> u64 {
-        let room = &self.worker.quotas.room;
+        let room = &self.workers.quotas().room;
         let free = room.for_carrying().saturating_sub(room.stuck_bytes);
         self.view.config.backlog_bytes.min(free.saturating_add(self.log_only_bytes()) / 2)
     }
@@ -137,10 +134,13 @@ impl Node {
         self.log_only_limit().saturating_sub(self.log_only_bytes())
     }
 
-    pub(super) fn tick_room(&mut self, tally: &Tally) {
-        self.update_health(work(tally, &self.worker.local.counters));
-        self.worker.quotas.room.expected_bytes = self.worker.shards.iter().map(Shard::expected_bytes).sum();
-        self.worker.quotas.room.is_relied_on = self.worker.shards.iter().any(Shard::is_relied_on);
+    pub(super) fn tick_room(&mut self) {
+        self.update_health(work(&self.tally, &self.workers.local().counters));
+        let pulls = self.workers.shards().filter(|replica| replica.is_pulling()).count();
+        let expected_bytes = self.workers.shards().map(Shard::expected_bytes).sum();
+        self.workers.quotas_mut().recount_pulls(pulls, expected_bytes);
+        let is_relied_on = self.workers.shards().any(Shard::is_relied_on);
+        self.workers.quotas_mut().room.is_relied_on = is_relied_on;
         self.pause_followers();
         self.discard_a_copy();
         self.unpin_log();
@@ -149,13 +149,13 @@ impl Node {
         let is_short = self.view.config.needs_tokens && self.view.health.subject_share.is_some();
         let wanted = if self.replicas_without_room() > 0 || is_short && self.are_subjects_refused() {
             RoomWanted::Here
-        } else if is_short || self.worker.shards.iter().any(Shard::has_follower_without_room) {
+        } else if is_short || self.workers.shards().any(Shard::has_follower_without_room) {
             RoomWanted::Soon
         } else {
             RoomWanted::No
         };
         // Only a checkpoint tells the store that room is wanted, or that a space has been given up.
-        let spaces = || self.worker.shards.iter().flat_map(Shard::spaces);
+        let spaces = || self.workers.shards().flat_map(Shard::spaces);
         if wanted != self.room_keeper.wanted || !spaces().eq(self.room_keeper.spaces.iter().copied()) {
             self.checkpoints.has_garbage = true;
             (self.room_keeper.wanted, self.room_keeper.spaces) = (wanted, spaces().collect());
@@ -174,31 +174,34 @@ impl Node {
     fn pause_followers(&mut self) {
         self.pause_log_only_replicas();
         let (mut followers, needs_log_only) = (Vec::new(), self.needs_log_only());
-        let (shards, cx) = self.worker.split(&self.view, self.now);
-        for replica in shards.iter_mut() {
-            if replica.leads() {
-                // It lacks nothing when it next follows.
-                replica.demand.catch_up.log_bytes = Some(0);
-            }
-            // A backlog can arrive faster than the store notices that the disk has become nearly full. One of unknown
-            // size, as after a start, is begun only with room to spare.
-            let is_judged =
-                cx.quotas.room.above_threshold() == 0 || replica.demand.catch_up.log_bytes.is_some();
-            if is_judged && !replica.leads() && !replica.demand.is_paused {
-                let (room, is_log_only) = (&cx.quotas.room, replica.is_log_only());
-                let for_needed = room.for_needed_entries();
-                let limit = if !replica.demand.catch_up.is_needed {
-                    room.above_reserve()
-                } else if is_log_only {
-                    // Other followers may have used all the room for needed entries, and this is the last resort.
-                    for_needed.max(room.headroom() / 4 * 3)
-                } else if needs_log_only && replica.could_become_log_only(cx.read()) {
-                    // One shard that caught up in the reserve would leave too little for the logs of many.
-                    room.above_reserve().max(for_needed / 16)
-                } else {
-                    for_needed
-                };
-                followers.push((limit, is_log_only || !replica.awaits_transfer(), &mut replica.demand));
+        self.workers.settle_accounts(self.now);
+        for worker in self.workers.iter_mut() {
+            let (shards, cx) = worker.split(&self.view, self.now);
+            for replica in shards.iter_mut() {
+                if replica.leads() {
+                    // It lacks nothing when it next follows.
+                    replica.demand.catch_up.log_bytes = Some(0);
+                }
+                // A backlog can arrive faster than the store notices that the disk has become nearly full. One of unknown
+                // size, as after a start, is begun only with room to spare.
+                let is_judged =
+                    cx.quotas.room.above_threshold() == 0 || replica.demand.catch_up.log_bytes.is_some();
+                if is_judged && !replica.leads() && !replica.demand.is_paused {
+                    let (room, is_log_only) = (&cx.quotas.room, replica.is_log_only());
+                    let for_needed = room.for_needed_entries();
+                    let limit = if !replica.demand.catch_up.is_needed {
+                        room.above_reserve()
+                    } else if is_log_only {
+                        // Other followers may have used all the room for needed entries, and this is the last resort.
+                        for_needed.max(room.headroom() / 4 * 3)
+                    } else if needs_log_only && replica.could_become_log_only(cx.read()) {
+                        // One shard that caught up in the reserve would leave too little for the logs of many.
+                        room.above_reserve().max(for_needed / 16)
+                    } else {
+                        for_needed
+                    };
+                    followers.push((limit, is_log_only || !replica.awaits_transfer(), &mut replica.demand));
+                }
             }
         }
         followers.sort_by_key(|(.., demand)| {
@@ -216,10 +219,10 @@ impl Node {
     /// Whether some replica is log-only or will have to be, because the shards that lack a member cannot all catch up.
     fn needs_log_only(&self) -> bool {
         let followers =
-            self.worker.shards.iter().filter(|it| !it.leads() && it.lacks_a_member(self.read_context()));
+            self.workers.shards().filter(|it| !it.leads() && it.lacks_a_member(self.read_context(it)));
         let backlogs = followers.filter_map(|it| it.demand.catch_up.log_bytes).fold(0, u64::saturating_add);
-        backlogs >= self.worker.quotas.room.for_needed_entries()
-            || self.worker.shards.iter().any(Shard::is_log_only)
+        backlogs >= self.workers.quotas().room.for_needed_entries()
+            || self.workers.shards().any(Shard::is_log_only)
     }
 
     /// Pauses the log-only replicas whose backlogs do not fit in their common limit, and lets all other replicas go on.
@@ -231,10 +234,10 @@ impl Node {
         // An election or a delete fits even if the limit has fallen below what the replicas have, as it does while
         // their entries are on the disk twice.
         let in_memory = self.view.config.backlog_bytes.saturating_sub(self.log_only_bytes());
-        let shards = self.worker.shards.iter().count().max(1) as u64;
-        let small = in_memory.min(self.worker.quotas.room.headroom()) / SMALL_BACKLOG_DIVISOR / shards;
+        let shards = self.workers.shards().count().max(1) as u64;
+        let small = in_memory.min(self.workers.quotas().room.headroom()) / SMALL_BACKLOG_DIVISOR / shards;
         let mut backlogs = Vec::new();
-        for replica in self.worker.shards.iter_mut() {
+        for replica in self.workers.shards_mut() {
             replica.demand.is_paused = false;
             if let Some(bytes) = replica.demand.catch_up.log_bytes.filter(|_| replica.is_log_only()) {
                 backlogs.push((replica.log_only_bytes() == 0, bytes, &mut replica.demand));
@@ -252,27 +255,25 @@ impl Node {
 
     /// Discards one outdated copy if no transfer has fitted for a while, and all shards would fit without such copies.
     fn discard_a_copy(&mut self) {
-        let keeper = &mut self.room_keeper;
-        if self.worker.shards.iter().any(Shard::is_pulling) {
-            keeper.next_discard_at = self.now + ROOM_TIMEOUT;
+        if self.workers.shards().any(Shard::is_pulling) {
+            self.room_keeper.next_discard_at = self.now + ROOM_TIMEOUT;
         }
         let is_stuck = |replica: &&Shard| replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
-        let candidates = self.worker.shards.iter().filter(is_stuck).filter(|replica| replica.can_discard());
+        let candidates = self.workers.shards().filter(is_stuck).filter(|replica| replica.can_discard());
         let Some(largest) =
-            candidates.max_by_key(|replica| self.worker.quotas.room.size_of(replica.state.space))
+            candidates.max_by_key(|replica| self.workers.quotas().room.size_of(replica.state.space))
         else {
             return;
         };
         // A replica that is only moving here can wait, so it does not count.
-        let resident = self.worker.shards.iter().filter(|replica| !replica.is_empty());
-        let cx = self.worker.read_context(&self.view, self.now);
-        let needed = resident.map(|replica| replica.current_bytes(cx)).sum();
+        let resident = self.workers.shards().filter(|replica| !replica.is_empty());
+        let needed = resident.map(|replica| replica.current_bytes(self.read_context(replica))).sum();
         // While all of the shard's disks are full, none will have room to spare, and this one stops no sends by filling.
-        let may_fill = largest.demand.catch_up.is_needed && !self.worker.quotas.room.is_relied_on;
-        let fits = self.worker.quotas.room.could_hold(needed)
-            || may_fill && self.worker.quotas.room.could_barely_hold(needed);
-        if self.now >= keeper.next_discard_at && fits {
-            keeper.next_discard_at = self.now + DISCARD_GAP;
+        let may_fill = largest.demand.catch_up.is_needed && !self.workers.quotas().room.is_relied_on;
+        let fits = self.workers.quotas().room.could_hold(needed)
+            || may_fill && self.workers.quotas().room.could_barely_hold(needed);
+        if self.now >= self.room_keeper.next_discard_at && fits {
+            self.room_keeper.next_discard_at = self.now + DISCARD_GAP;
             self.with_shard(largest.shard, Shard::discard);
         }
     }
@@ -281,15 +282,12 @@ impl Node {
     /// The log would otherwise grow until the disk is full, and no delete could make room.
     fn unpin_log(&mut self) {
         if !self.checkpoints.is_log_pinned
-            || self.worker.quotas.room.stuck_bytes <= self.worker.quotas.room.for_carrying()
+            || self.workers.quotas().room.stuck_bytes <= self.workers.quotas().room.for_carrying()
         {
             return;
         }
-        let candidates = self
-            .worker
-            .shards
-            .iter()
-            .filter(|it| it.stuck_bytes() > 0 && it.can_discard() && !it.is_pulling());
+        let candidates =
+            self.workers.shards().filter(|it| it.stuck_bytes() > 0 && it.can_discard() && !it.is_pulling());
         if let Some(shard) = candidates.max_by_key(|replica| replica.stuck_bytes()).map(|it| it.shard) {
             self.with_shard(shard, Shard::discard);
             // The next checkpoint judges whether that was enough.
@@ -302,12 +300,12 @@ impl Node {
     pub fn needs_room_to_rebuild(&self) -> bool {
         let is_stuck = |replica: &Shard| replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
         let may_need_it = |replica: &Shard| replica.may_need_set_aside_data(self.now);
-        self.worker.shards.iter().any(is_stuck) && !self.worker.shards.iter().any(may_need_it)
+        self.workers.shards().any(is_stuck) && !self.workers.shards().any(may_need_it)
     }
 
     /// How many of the node's replicas cannot catch up for lack of room.
     pub(super) fn replicas_without_room(&self) -> usize {
-        self.worker.shards.iter().filter(|replica| replica.waited_for_room(self.now).is_some()).count()
+        self.workers.shards().filter(|replica| replica.waited_for_room(self.now).is_some()).count()
     }
 
     /// For the control group: the sizes of the shards that this node leads, and its replicas that have long had no room.
@@ -315,7 +313,7 @@ impl Node {
         let describe = |replica: &Shard| {
             let is_stalled = replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
             let is_blocking = is_stalled && replica.has_vote() && replica.demand.catch_up.is_stopped;
-            let bytes = replica.current_bytes(self.read_context());
+            let bytes = replica.current_bytes(self.read_context(replica));
             (is_stalled || replica.leads()).then_some(ShardRoom {
                 shard: replica.shard.0,
                 bytes,
@@ -323,7 +321,7 @@ impl Node {
                 is_blocking,
             })
         };
-        self.worker.shards.iter().filter_map(describe).collect()
+        self.workers.shards().filter_map(describe).collect()
     }
 
     /// What this node and those that it has heard from `within` some time say about their disks.
@@ -384,7 +382,7 @@ mod tests {
             let room = Room { free_bytes, threshold_bytes: 4_000, reserve_bytes: 2_000, ..Room::default() };
             broker.room_reported(room);
             assert!(!broker.view.health.nearly_full);
-            let demand = &broker.worker.shards.get(ShardId(1)).unwrap().demand;
+            let demand = &broker.workers.shard(ShardId(1)).unwrap().demand;
             assert_eq!(demand.catch_up.log_bytes, None);
             assert_eq!(demand.is_paused, is_paused, "with {free_bytes} bytes free");
         }
@@ -406,7 +404,7 @@ mod tests {
     fn stuck_broker(free_bytes: u64, on_others: u64) -> Node {
         let mut broker = started_broker();
         let (from, to) = (ReplicaId::founder(NodeId(1)).0, ReplicaId::founder(NodeId(3)).0);
-        let (shards, mut cx) = broker.worker.split(&broker.view, broker.now);
+        let (shards, mut cx) = broker.workers.first_mut().split(&broker.view, broker.now);
         let (replica, cx) = (shards.touch(ShardId(1)).unwrap(), &mut cx);
         let entries = vec![Entry { term: 2, membership: false, data: vec![0; 1_000].into() }];
         let kind = raft::eraftpb::MessageType::MsgAppend as i32;
@@ -431,9 +429,9 @@ mod tests {
 
     #[test]
     fn no_call_may_take_the_room_that_a_stuck_replica_needs_for_its_entries() {
-        assert_eq!(stuck_broker(1_500, 2).worker.quotas.room.headroom(), 500);
+        assert_eq!(stuck_broker(1_500, 2).workers.quotas().room.headroom(), 500);
         assert!(
-            stuck_broker(900, 2).worker.quotas.room.for_needed_entries() > 0,
+            stuck_broker(900, 2).workers.quotas().room.for_needed_entries() > 0,
             "it could never get unstuck"
         );
     }
@@ -442,8 +440,8 @@ mod tests {
     fn a_replica_that_pins_the_log_is_discarded_if_both_others_have_more() {
         for (free_bytes, on_others, has_copy) in [(900, 3, false), (900, 2, true), (1_100, 3, true)] {
             let mut broker = stuck_broker(free_bytes, on_others);
-            broker.tick_room(&Tally::default());
-            assert_eq!(broker.worker.shards.get(ShardId(1)).unwrap().has_copy(), has_copy);
+            broker.tick_room();
+            assert_eq!(broker.workers.shard(ShardId(1)).unwrap().has_copy(), has_copy);
         }
     }
 
@@ -452,8 +450,8 @@ mod tests {
         let mut broker = started_broker();
         let node = broker.view.node;
         broker
-            .worker
-            .quotas
+            .workers
+            .quotas_mut()
             .room
             .reported(Room { free_bytes: 1_000, reserve_bytes: 200, ..Room::default() }, 0);
         let large = CatchUp { log_bytes: Some(850), is_needed: true, ..CatchUp::default() };
@@ -471,7 +469,7 @@ mod tests {
             broker.with_shard(ShardId(shard), |replica, cx| replica.reported(NodeId(1), report, None, cx));
         }
         broker.pause_followers();
-        broker.worker.shards.get(ShardId(2)).unwrap().demand.is_paused
+        broker.workers.shard(ShardId(2)).unwrap().demand.is_paused
     }
 
     #[test]

@@ -63,7 +63,7 @@ impl Node {
             return Err(Error::new(Code::Unsafe, message));
         }
         let now = self.time_of_salvage()?;
-        let epoch = self.worker.local.random().max(1);
+        let epoch = self.workers.local_mut().random().max(1);
         let cluster = salvage::describe(&self.view.cluster, order, now, epoch)?;
         tracing::error!(lost = ?order.lost, "an operator has ordered a salvage: acknowledged data may be lost");
         let awaits_only_leaders = !self.unled_shards().is_empty() && self.witnessing.awaited().is_empty();
@@ -126,16 +126,16 @@ impl Node {
             let is_kept = |replica: &Shard| {
                 is_source && shard != ShardId::CONTROL && replica.has_copy() && !replica.has_lost_checkpoint()
             };
-            if self.worker.shards.get(shard).is_some_and(|replica| !is_kept(replica)) {
+            if self.workers.shard(shard).is_some_and(|replica| !is_kept(replica)) {
                 self.delete_replica(shard, log);
             }
             if is_source {
                 tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
-                if self.worker.shards.get(shard).is_none() {
+                if self.workers.shard(shard).is_none() {
                     self.add_empty_shard(shard);
                 }
                 self.with_shard(shard, |replica, cx| replica.salvage(version, cx, log));
-                self.worker.await_sync(shard);
+                self.workers.of_mut(shard).await_sync(shard);
                 self.witnessing.gain_data();
                 // The operator has chosen this disk, knowing that the others have lost theirs.
                 self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
@@ -192,6 +192,6 @@ mod tests {
         broker.salvage(&order).unwrap();
         broker.follow_description(&mut NoLog);
         // Without a copy it would take no entries from a later leader, and refuse candidates of its own new group.
-        assert!(broker.worker.shards.get(ShardId(1)).unwrap().has_copy());
+        assert!(broker.workers.shard(ShardId(1)).unwrap().has_copy());
     }
 }

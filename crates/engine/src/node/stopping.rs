@@ -51,7 +51,7 @@ impl Node {
         self.stopping = Some(Stopping { since: now, led: (usize::MAX, now) });
         (self.is_stopping, self.ticks.is_quiet) = (true, false);
         tracing::info!(leads = self.count_led(), "stopping");
-        let stranded = self.worker.shards.iter().filter(|replica| self.is_needed_by(replica));
+        let stranded = self.workers.shards().filter(|replica| self.is_needed_by(replica));
         let shards: Vec<u32> = stranded.map(|replica| replica.shard.0).collect();
         if !shards.is_empty() && self.view.health.serving && self.view.cluster.members.len() > 1 {
             tracing::warn!(
@@ -70,7 +70,7 @@ impl Node {
             stopping.led = (led, now);
         }
         // Its vote, and its word that it follows, spare the last successor the wait for its lease to end.
-        let has_successors = led == 0 && self.worker.shards.iter().all(|replica| replica.route().leader != 0);
+        let has_successors = led == 0 && self.workers.shards().all(|replica| replica.route().leader != 0);
         let linger = if has_successors { LINGER } else { TIMEOUT };
         let is_alone = self.view.cluster.members.len() == 1 || !self.view.health.serving;
         is_alone || now >= stopping.since + LONGEST || now >= stopping.led.1 + linger && !is_awaited
@@ -79,14 +79,13 @@ impl Node {
     /// Whether this node's last requests might find nobody to end through once it has stopped. A node that votes in no
     /// shard can't tell from its replicas that the whole cluster is stopping, so it goes by any peer that is.
     pub fn must_end_requests_first(&self) -> bool {
-        let votes =
-            self.worker.shards.iter().any(|replica| replica.status().voters.contains(&self.view.node.0));
+        let votes = self.workers.shards().any(|replica| replica.status().voters.contains(&self.view.node.0));
         self.is_needed() || !votes && self.present_peers().any(|peer| peer.health.is_stopping)
     }
 
     /// Whether some shard has no majority without this node and the peers that are stopping.
     fn is_needed(&self) -> bool {
-        self.worker.shards.iter().any(|replica| self.is_needed_by(replica))
+        self.workers.shards().any(|replica| self.is_needed_by(replica))
     }
 
     /// The peers that still run. One that shares no shard with this node sends heartbeats only slowly.
@@ -95,7 +94,7 @@ impl Node {
     }
 
     fn count_led(&self) -> usize {
-        self.worker.shards.iter().filter(|replica| replica.status().role() == Role::Leader).count()
+        self.workers.shards().filter(|replica| replica.status().role() == Role::Leader).count()
     }
 
     fn is_needed_by(&self, replica: &Shard) -> bool {

@@ -148,7 +148,7 @@ impl Node {
         let (node, ahead_ms) = (self.view.node.0, self.view.clock.leap_millis());
         match leap {
             Some(leap) if leap.is_quarantined => {
-                self.worker.local.counters.clock_leaps += 1;
+                self.workers.local_mut().counters.clock_leaps += 1;
                 tracing::warn!(
                     node,
                     ahead_ms,
@@ -172,7 +172,7 @@ impl Node {
         }
         self.timekeeping.saved_at = Some(self.now);
         if let Some(clock) = self.saved_clock() {
-            Note { clock: Some(clock), ..Note::default() }.append(self.worker.quotas.next_space(), log);
+            Note { clock: Some(clock), ..Note::default() }.append(self.workers.quotas().next_space(), log);
         }
     }
 

@@ -100,7 +100,7 @@ impl Node {
     }
 
     pub(super) fn led(&self) -> impl Iterator<Item = &Shard> {
-        self.worker.shards.iter().filter(|replica| replica.leader().is_some())
+        self.workers.shards().filter(|replica| replica.leader().is_some())
     }
 
     fn has_seat(&self, node: NodeId) -> bool {
@@ -136,7 +136,7 @@ impl Node {
         self.usages.sums.retain(|topic, _| limited.contains(topic));
         self.usages.own.retain(|topic, _| limited.contains(topic));
         let mut due = Vec::from_iter(self.view.cluster.topics.iter().filter(is_limited));
-        let count = MAX_COUNTS / self.worker.shards.iter().count().max(1);
+        let count = MAX_COUNTS / self.workers.shards().count().max(1);
         if due.len() > count {
             due.sort_by_key(|topic| (topic.id <= self.usages.last_counted, topic.id));
             due.truncate(count);
@@ -190,9 +190,8 @@ impl Node {
                 is_leaderless: replica.route().leader == 0,
             }
         };
-        self.worker
-            .shards
-            .iter()
+        self.workers
+            .shards()
             .filter(|replica| replica.shard != ShardId::CONTROL && replica.is_rebuilt())
             .map(usage)
             .collect()

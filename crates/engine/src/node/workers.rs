@@ -1,4 +1,4 @@
-//! How the node calls into its worker's shards, and what it does about their events.
+//! How the node calls into its workers' shards, and what it does about their events.
 
 use runnel_cluster::peer::Kind;
 use runnel_proto::{NodeId, ShardId};
@@ -11,16 +11,17 @@ use super::Node;
 impl Node {
     /// For a call that needs none of the worker's shards. Its events wait until [`Node::take_events`].
     pub(super) fn context(&mut self) -> Context<'_> {
-        self.worker.split(&self.view, self.now).1
+        self.workers.first_mut().split(&self.view, self.now).1
     }
 
-    pub(super) fn read_context(&self) -> ReadContext<'_> {
-        self.worker.read_context(&self.view, self.now)
+    /// For a question to one shard.
+    pub(super) fn read_context(&self, replica: &Shard) -> ReadContext<'_> {
+        self.workers.of(replica.shard).read_context(&self.view, self.now)
     }
 
     /// Acts on a shard, if it is here, and has it advanced in this turn.
     pub(super) fn with_shard(&mut self, shard: ShardId, act: impl FnOnce(&mut Shard, &mut Context)) {
-        let (shards, mut cx) = self.worker.split(&self.view, self.now);
+        let (shards, mut cx) = self.workers.of_mut(shard).split(&self.view, self.now);
         if let Some(replica) = shards.touch(shard) {
             act(replica, &mut cx);
         }
@@ -29,14 +30,18 @@ impl Node {
 
     /// The same for every shard, in the order of their ids.
     pub(super) fn with_shards(&mut self, mut act: impl FnMut(&mut Shard, &mut Context)) {
-        let (shards, mut cx) = self.worker.split(&self.view, self.now);
-        shards.touch_all(|replica| act(replica, &mut cx));
+        for shard in self.workers.assignment().shards() {
+            let (shards, mut cx) = self.workers.of_mut(shard).split(&self.view, self.now);
+            if let Some(replica) = shards.touch(shard) {
+                act(replica, &mut cx);
+            }
+        }
         self.take_events();
     }
 
     /// Like [`Node::with_shard`], for a shard that this node leads.
     pub(super) fn with_leader(&mut self, shard: ShardId, act: impl FnOnce(Leading)) {
-        self.worker.with_leader(shard, &self.view, self.now, act);
+        self.workers.of_mut(shard).with_leader(shard, &self.view, self.now, act);
         self.take_events();
     }
 
@@ -52,7 +57,7 @@ impl Node {
     /// Makes a replica that has nothing yet.
     pub(super) fn add_empty_shard(&mut self, shard: ShardId) {
         let replica = Shard::empty(shard, &mut self.context());
-        self.worker.shards.insert(replica);
+        self.workers.insert(replica);
     }
 
     /// Sends to another node.
@@ -60,11 +65,12 @@ impl Node {
         self.context().send(to, kind);
     }
 
-    /// Acts on all that the worker and its shards have emitted.
+    /// Acts on all that the workers and their shards have emitted.
     #[inline]
     pub(super) fn take_events(&mut self) {
-        for event in self.worker.out.take_events() {
-            self.take_event(event);
+        if self.workers.iter().any(|worker| worker.out.has_events()) {
+            let events = Vec::from_iter(self.workers.iter_mut().flat_map(|worker| worker.out.take_events()));
+            events.into_iter().for_each(|event| self.take_event(event));
         }
     }
 
@@ -78,6 +84,8 @@ impl Node {
                 self.distrust = Some("the index has a record that can't be read".into());
             }
             NodeEvent::CheckpointWanted => self.is_checkpoint_wanted = true,
+            // It has only asked for this turn, in which the checkpoint goes on.
+            NodeEvent::CheckpointCollected => {}
             NodeEvent::TopicsApplied => peers.check_topics = true,
             NodeEvent::PeerAddressed(node) => _ = peers.all.entry(node).or_default(),
             NodeEvent::HeartbeatWanted(node) => peers.heartbeat_soon(node),

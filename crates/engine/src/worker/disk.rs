@@ -5,33 +5,64 @@ use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Job, JobId, Missing};
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
-use runnel_shard::context::{Local, NodeEvent, NodeView, Purpose};
+use runnel_shard::context::{Jobs, Local, NodeEvent, NodeView, Purpose};
 
-use super::{Shards, Worker};
+use super::Worker;
+
+/// Whom some news from the disk is for.
+pub(super) enum Addressee {
+    Shard(ShardId),
+    Space(SpaceId),
+    Node,
+}
+
+impl Addressee {
+    pub fn of(done: &Done) -> Addressee {
+        match *done {
+            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => Addressee::Node,
+            Done::Loaded(space, _) | Done::Damaged(space, _) | Done::DamagedMessages(space) => {
+                Addressee::Space(space)
+            }
+            Done::Read(job, _)
+            | Done::Measured(job, _)
+            | Done::Listed(job, _)
+            | Done::Unfinished(job, _)
+            | Done::Skipped(job)
+            | Done::Entries(job, _)
+            | Done::Exported(job, _)
+            | Done::Imported(job, _)
+            | Done::Unrepaired(job, _)
+            | Done::Repaired(job, _)
+            | Done::Copies(job, _) => Addressee::Shard(Jobs::shard_of(job)),
+        }
+    }
+}
 
 impl Worker {
-    /// Passes a result to the shard that awaits it. Gives back any news that is for the node itself.
-    pub fn handle_done(&mut self, done: Done, view: &NodeView, now: Instant) -> Option<Done> {
+    /// Passes a result to the shard that awaits it.
+    pub(crate) fn handle_done(&mut self, done: Done, view: &NodeView, now: Instant) {
         if let Done::Read(job, _) | Done::Skipped(job) = done {
             self.unrepaired_reads.forget(job);
         }
         let (shards, mut cx) = self.split(view, now);
         match done {
-            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => return Some(done),
+            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => {
+                unreachable!("the node takes these")
+            }
             Done::Loaded(space, records) => {
-                let replica = shard_of(shards, space).and_then(|shard| shards.touch(shard));
+                let replica = shards.of_space(space).and_then(|shard| shards.touch(shard));
                 if replica.is_some_and(|replica| replica.state.loaded(&records).is_err()) {
                     cx.out.emit(NodeEvent::UnreadableRecord);
                 }
             }
             Done::Damaged(space, why) => {
-                if let Some(replica) = shard_of(shards, space).and_then(|shard| shards.touch(shard)) {
+                if let Some(replica) = shards.of_space(space).and_then(|shard| shards.touch(shard)) {
                     replica.found_damage(&why, &mut cx);
                 }
             }
             Done::Read(job, result) => {
                 let (shard, _) = finish(cx.local, job);
-                let replica = shards.touch(shard)?;
+                let Some(replica) = shards.touch(shard) else { return };
                 let missing = result.as_ref().err().copied();
                 let stranded =
                     replica.leading(&mut cx).and_then(|mut leading| leading.read_done(job, result));
@@ -51,7 +82,7 @@ impl Worker {
             }
             Done::Unrepaired(id, job) => self.read_unrepaired(id, job, view, now),
             Done::DamagedMessages(space) => {
-                if let Some(replica) = shard_of(shards, space).and_then(|shard| shards.touch(shard)) {
+                if let Some(replica) = shards.of_space(space).and_then(|shard| shards.touch(shard)) {
                     replica.messages_damaged(&mut cx);
                 }
             }
@@ -76,10 +107,10 @@ impl Worker {
                 }
             }
             Done::Unfinished(job, rest) => {
-                let leading = shards.get_mut(cx.local.jobs.shard_of(job)).and_then(|it| it.leading(&mut cx));
+                let leading = shards.get_mut(Jobs::shard_of(job)).and_then(|it| it.leading(&mut cx));
                 match (leading.is_some_and(|mut leading| leading.read_paused(job, &rest)), rest) {
                     (true, Job::Read(_, read)) => {
-                        return self.handle_done(Done::Read(job, Ok(read.so_far)), view, now);
+                        self.handle_done(Done::Read(job, Ok(read.so_far)), view, now)
                     }
                     (_, rest) => cx.local.jobs.go_on(rest),
                 }
@@ -124,7 +155,6 @@ impl Worker {
                 }
             }
         }
-        None
     }
 }
 
@@ -134,8 +164,4 @@ fn finish(local: &mut Local, job: JobId) -> (ShardId, Purpose) {
         local.clients.read_finished(connection, kind);
     }
     (shard, purpose)
-}
-
-fn shard_of(shards: &Shards, space: SpaceId) -> Option<ShardId> {
-    shards.iter().find(|replica| replica.state.space == space).map(|replica| replica.shard)
 }

@@ -9,12 +9,23 @@ use runnel_shard::shard::Shard;
 
 use super::Worker;
 
+/// The shard that a peer's message is for, unless it is for the node.
+#[inline]
+pub fn shard_of_message(kind: &Kind) -> Option<ShardId> {
+    match kind {
+        Kind::Raft(message) | Kind::LogOffer(message) => Some(ShardId(message.shard)),
+        Kind::Chunk(chunk) | Kind::Pull(chunk) => Some(ShardId(chunk.shard)),
+        Kind::Wanted(copies) | Kind::Found(copies) => Some(ShardId(copies.shard)),
+        Kind::Mark(_) | Kind::Heartbeat(_) | Kind::Time(_) | Kind::Cluster(_) | Kind::Join(_) => None,
+    }
+}
+
 impl Worker {
     /// Passes a message to the shard that it is for.
     ///
     /// The node must be serving, and willing to listen to the sender.
     #[inline]
-    pub fn handle_peer(&mut self, from: NodeId, kind: Kind, view: &NodeView, now: Instant) {
+    pub(crate) fn handle_peer(&mut self, from: NodeId, kind: Kind, view: &NodeView, now: Instant) {
         let (shards, mut cx) = self.split(view, now);
         match kind {
             Kind::Raft(message) => {

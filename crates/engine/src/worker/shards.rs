@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use runnel_model::ids::SpaceId;
 use runnel_proto::ShardId;
 use runnel_shard::shard::Shard;
 
@@ -12,14 +13,17 @@ pub struct Shards {
     /// Those that must be advanced in this turn, in the order in which they were touched.
     touched: VecDeque<ShardId>,
     is_touched: Vec<bool>,
+    /// By id: the work that each has done, as [`ShardLoad`](super::ShardLoad) counts it.
+    work: Vec<u64>,
 }
 
 impl Shards {
-    pub fn insert(&mut self, replica: Shard) {
+    pub fn insert(&mut self, replica: Box<Shard>) {
         let (shard, length) = (replica.shard, self.all.len().max(replica.shard.0 as usize + 1));
         self.all.resize_with(length, || None);
         self.is_touched.resize(length, false);
-        self.all[shard.0 as usize] = Some(Box::new(replica));
+        self.work.resize(length, 0);
+        self.all[shard.0 as usize] = Some(replica);
         self.touch(shard);
     }
 
@@ -29,6 +33,10 @@ impl Shards {
 
     pub fn get(&self, shard: ShardId) -> Option<&Shard> {
         self.all.get(shard.0 as usize)?.as_deref()
+    }
+
+    pub fn of_space(&self, space: SpaceId) -> Option<ShardId> {
+        self.iter().find(|replica| replica.state.space == space).map(|replica| replica.shard)
     }
 
     /// A shard, for a change that gives it nothing to do.
@@ -67,6 +75,19 @@ impl Shards {
                 act(replica);
             }
         }
+    }
+
+    pub(super) fn touched(&self) -> Vec<ShardId> {
+        self.touched.iter().copied().collect()
+    }
+
+    pub(super) fn count_work(&mut self, shard: ShardId, work: u64) {
+        self.work[shard.0 as usize] += work;
+    }
+
+    pub(super) fn take_work(&mut self) -> impl Iterator<Item = (ShardId, u64)> {
+        let work = self.work.iter_mut().map(std::mem::take);
+        self.all.iter().zip(work).filter_map(|(replica, work)| Some((replica.as_ref()?.shard, work)))
     }
 
     pub fn has_touched(&self) -> bool {

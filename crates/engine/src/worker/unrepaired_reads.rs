@@ -9,7 +9,7 @@ use std::time::Duration;
 use runnel_model::storage::{Done, Job, JobId, Missing};
 use runnel_model::time::Instant;
 use runnel_proto::{Position, ShardId};
-use runnel_shard::context::{NodeView, Purpose};
+use runnel_shard::context::{Jobs, NodeView, Purpose};
 use runnel_shard::shard::RepairProgress;
 
 use super::Worker;
@@ -37,6 +37,10 @@ struct UnrepairedRead {
 }
 
 impl UnrepairedReads {
+    pub fn move_shard(&mut self, shard: ShardId, to: &mut UnrepairedReads) {
+        to.0.extend(self.0.extract_if(.., |_, read| read.shard == shard));
+    }
+
     /// Call when a job has its result.
     #[inline]
     pub fn forget(&mut self, id: JobId) {
@@ -53,7 +57,7 @@ fn place_of(job: &Job) -> Option<Position> {
 impl Worker {
     /// Takes a read that has come to a missing message.
     pub(super) fn read_unrepaired(&mut self, id: JobId, job: Job, view: &NodeView, now: Instant) {
-        let (shard, reads) = (self.local.jobs.shard_of(id), &mut self.unrepaired_reads.0);
+        let (shard, reads) = (Jobs::shard_of(id), &mut self.unrepaired_reads.0);
         let earlier = reads.remove(&id);
         let has_room = reads.len() < if job.has_paused() { MAX_WAITING_WITH_MESSAGES } else { MAX_WAITING };
         let Some(replica) = self.shards.get(shard).filter(|_| has_room) else {

@@ -437,6 +437,11 @@ impl Consensus {
         }
     }
 
+    /// Whether [`Consensus::write`] has entries to append.
+    pub fn has_unwritten(&self) -> bool {
+        !self.raft.raft_log.unstable.entries.is_empty()
+    }
+
     /// Appends the new entries to the node's log. `noted` is where the replica's identity, with its vote,
     /// has just been written.
     pub fn write(

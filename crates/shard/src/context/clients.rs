@@ -1,4 +1,4 @@
-//! The node's client connections, each with its output and its ready set.
+//! The node's client connections as one worker has them, each with the output and the ready set of that worker's shards.
 //!
 //! A connection's ready set holds what has something to send and waits for its turn. It is served first come, first
 //! served, a bounded piece at a time, and only while the connection has room. So a frozen client costs its own queue and
@@ -9,6 +9,7 @@
 //! one instant. They enter one connection at a time, so that their messages and commits share packets.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use runnel_model::command::ClientId;
@@ -20,8 +21,9 @@ use runnel_proto::grants::Grants;
 use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};
 
-use super::Lane;
+use super::connection::SharedConnection;
 use super::relay::Relay;
+use super::{Lane, Shared};
 use crate::state::HoldId;
 
 /// How much one iteration of the engine serves from memory to holds, and again to calls, so that live messages go between.
@@ -40,6 +42,8 @@ const NODE_FACTOR: usize = 4;
 const MODEST: usize = 1_024;
 /// How many of a connection's resumed holds enter its ready set together.
 const RESUMED_AT_ONCE: usize = 16;
+/// Output below this part of a connection's room is not counted on its way to the socket, which spares a shared write.
+const UNCOUNTED_OUTPUT_DIVISOR: usize = 16;
 /// An idle client pings every five seconds.
 const LATELY: Duration = Duration::from_secs(6);
 
@@ -96,15 +100,17 @@ pub enum Verifying {
     Renewal { next: Option<String> },
 }
 
+/// Only the first worker has a connection that has not been welcomed. From then on every worker has it.
 #[derive(Default)]
 pub struct Connection {
+    pub shared: Arc<SharedConnection>,
     /// Set by its `Hello`.
     pub client: Option<ClientId>,
     /// The subject of its access token.
     pub subject: SubjectId,
     pub name: String,
     /// What it may do, once it has been welcomed, unless that is everything.
-    pub grants: Option<Box<Grants>>,
+    pub grants: Option<Arc<Grants>>,
     pub verifying: Option<Box<Verifying>>,
     /// Set in place of `client` if its `Hello` is for another node, until the driver takes the connection.
     pub relay: Option<Box<Relay>>,
@@ -116,31 +122,11 @@ pub struct Connection {
     pub relay_id: u64,
     /// It has shown a node's certificate.
     pub is_node: bool,
-    /// In all shards: its holds, its queries that wait, and how many of those may become holds.
-    pub holds: usize,
-    pub waiting: usize,
-    pub attaching: usize,
-    pub follows: usize,
-    /// Its `read` and `list` calls that wait for their turn.
-    waiting_pages: usize,
-    /// The second in which it last asked something costly, and how much it has asked in that.
-    asked: (u64, u32),
-    /// Of the newest description that it has.
-    pub cluster_version: u64,
-    /// A newer one, which is offered in the next packet that it gets anyway.
+    /// The version of a description that the client lacks, which is offered in the next packet that it gets anyway.
     pub offer: Option<u64>,
-    pub heard_at: Instant,
-    /// When the latest [probe](super::probes) was sent that its machine, or each of its relays, has answered.
-    pub acknowledged_at: Instant,
-    /// When a probe was last answered so late that a cut may just have ended.
-    pub reachable_since: Instant,
-    /// When its relay last said that its machine acknowledges nothing.
-    pub unreachable_at: Instant,
     /// Nothing more is taken from it, and it is closed once its output has gone.
     pub closing: bool,
     out: frame::Writer,
-    /// Bytes that the driver has taken and the socket has not.
-    backlog: usize,
     ready: VecDeque<(ShardId, Turn)>,
     /// For each [`ReadKind`].
     slots: [Slots; 4],
@@ -152,7 +138,7 @@ pub struct Connection {
 
 impl Connection {
     fn turn_users(&self) -> usize {
-        self.holds + self.follows + self.waiting_pages
+        self.shared.holds.get() + self.shared.follows.get() + self.shared.waiting_pages.get()
     }
 
     fn turn_queues(&self) -> impl Iterator<Item = &VecDeque<(ShardId, Turn)>> {
@@ -174,14 +160,17 @@ impl Connection {
     }
 
     fn has_too_many_turns(&self) -> bool {
-        self.turn_queues().map(VecDeque::len).sum::<usize>() > 2 * self.turn_users() + MAX_STALE_TURNS
+        let turns: usize = self.turn_queues().map(VecDeque::len).sum();
+        turns > MAX_STALE_TURNS && turns > 2 * self.turn_users() + MAX_STALE_TURNS
     }
 }
 
 pub struct Clients {
+    /// The index of the worker that has these.
+    worker: usize,
     pub all: Map<ConnectionId, Connection>,
     pub by_relay_id: Map<u64, ConnectionId>,
-    pub(super) probes: Map<ConnectionId, super::probes::Probe>,
+    pub(super) probes: Shared<Map<ConnectionId, super::probes::Probe>>,
     /// Connections and renewals that were refused for a missing, bad or expired access token.
     pub refused_tokens: u64,
     /// Calls and requests that an access token did not grant.
@@ -191,8 +180,8 @@ pub struct Clients {
     pub is_short: bool,
     shared_floor: PerConnection,
     /// Of the connections that have a token: their holds, and their follows and pages that wait.
-    holds: Shares,
-    waiting_reads: Shares,
+    holds: Shared<Shares>,
+    waiting_reads: Shared<Shares>,
     /// All output that the driver has yet to take.
     gathered: usize,
     /// How much of that is messages that had waited, and were still in memory.
@@ -209,16 +198,17 @@ pub struct Clients {
 impl Clients {
     pub fn new(room: usize, shared_floor: PerConnection, seed: u64) -> Clients {
         Clients {
+            worker: 0,
             all: Map::default(),
             refused_tokens: 0,
             forbidden: 0,
             room,
             is_short: false,
             shared_floor,
-            holds: Shares::default(),
-            waiting_reads: Shares::default(),
+            holds: Shared::default(),
+            waiting_reads: Shared::default(),
             by_relay_id: Map::default(),
-            probes: Map::default(),
+            probes: Shared::default(),
             gathered: 0,
             copied_for_holds: 0,
             copied_for_calls: 0,
@@ -226,6 +216,64 @@ impl Clients {
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
             seed,
+        }
+    }
+
+    /// The same connections and limits, for a new worker.
+    pub fn for_worker(&self, worker: usize) -> Clients {
+        let mut clients = Clients {
+            worker,
+            probes: self.probes.clone(),
+            is_short: self.is_short,
+            holds: self.holds.clone(),
+            waiting_reads: self.waiting_reads.clone(),
+            resuming: self.resuming.for_worker(),
+            ..Clients::new(self.room, self.shared_floor, self.seed)
+        };
+        self.all.iter().for_each(|(&id, connection)| clients.mirror(id, connection));
+        clients
+    }
+
+    /// Takes from the first worker who a client is and what it may do, if it has been welcomed.
+    pub fn mirror(&mut self, id: ConnectionId, original: &Connection) {
+        if original.client.is_some() {
+            let copy = || Connection {
+                shared: original.shared.clone(),
+                client: original.client,
+                subject: original.subject,
+                name: original.name.clone(),
+                is_relayed: original.is_relayed,
+                relays: original.relays.clone(),
+                closing: original.closing,
+                ..Connection::default()
+            };
+            self.all.entry(id).or_insert_with(copy).grants.clone_from(&original.grants);
+        }
+    }
+
+    /// Gives another worker a shard's places in the ready sets.
+    pub fn move_shard(&mut self, shard: ShardId, to: &mut Clients) {
+        fn transfer<T: Copy>(
+            shard: ShardId,
+            from: &mut VecDeque<(ShardId, T)>,
+            to: &mut VecDeque<(ShardId, T)>,
+        ) {
+            to.extend(from.iter().filter(|(of, _)| *of == shard));
+            from.retain(|(of, _)| *of != shard);
+        }
+        for (&id, ours) in self.all.iter_mut().filter(|(_, connection)| connection.client.is_some()) {
+            let theirs = to.all.get_mut(&id).expect("every worker has every welcomed connection");
+            // This worker may have dropped a call, so none that came after it may be taken.
+            theirs.closing |= ours.closing;
+            transfer(shard, &mut ours.ready, &mut theirs.ready);
+            transfer(shard, &mut ours.resumed, &mut theirs.resumed);
+            for (ours, theirs) in ours.slots.iter_mut().zip(&mut theirs.slots) {
+                transfer(shard, &mut ours.waiting, &mut theirs.waiting);
+            }
+            if !theirs.resumed.is_empty() {
+                to.resuming.join(to.ranked(id));
+            }
+            to.serve_again(id);
         }
     }
 
@@ -264,43 +312,45 @@ impl Clients {
 
     /// Counts something that costs the node much more than its sender, unless that is too much for this second.
     pub fn charge(&mut self, id: ConnectionId, cost: u32, most: u32, now: Instant) -> Result<(), Error> {
-        let Some(Connection { asked, .. }) = self.all.get_mut(&id) else { return Ok(()) };
-        let before = if asked.0 == now.since(Instant::ZERO).as_secs() { asked.1 } else { 0 };
-        if before >= most {
+        if self.all.get(&id).is_some_and(|connection| !connection.shared.ask(cost, most, now)) {
             let why =
                 "the connection has asked too many costly questions; slow down, or raise --max-questions";
             return Err(Error::new(Code::Overloaded, why));
         }
-        *asked = (now.since(Instant::ZERO).as_secs(), before.saturating_add(cost));
         Ok(())
     }
 
     pub fn count_holds(&mut self, id: ConnectionId, change: isize) {
-        if let Some(connection) = self.all.get_mut(&id) {
-            connection.holds = connection.holds.strict_add_signed(change);
-            count_share(&mut self.holds, connection, change);
+        if let Some(connection) = self.all.get(&id) {
+            connection.shared.holds.add(change);
+            count_share(&self.holds, connection, change);
         }
     }
 
     pub fn count_follows(&mut self, id: ConnectionId, change: isize) {
-        if let Some(connection) = self.all.get_mut(&id) {
-            connection.follows = connection.follows.strict_add_signed(change);
-            count_share(&mut self.waiting_reads, connection, change);
+        if let Some(connection) = self.all.get(&id) {
+            connection.shared.follows.add(change);
+            count_share(&self.waiting_reads, connection, change);
         }
     }
 
     pub fn count_pages(&mut self, id: ConnectionId, change: isize) {
-        if let Some(connection) = self.all.get_mut(&id) {
-            connection.waiting_pages = connection.waiting_pages.strict_add_signed(change);
-            count_share(&mut self.waiting_reads, connection, change);
+        if let Some(connection) = self.all.get(&id) {
+            connection.shared.waiting_pages.add(change);
+            count_share(&self.waiting_reads, connection, change);
         }
     }
 
+    /// Call it only when no shard on any worker has the connection bound.
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(gone) = self.all.remove(&id) {
             self.by_relay_id.remove(&gone.relay_id);
-            count_share(&mut self.holds, &gone, -(gone.holds as isize));
-            count_share(&mut self.waiting_reads, &gone, -((gone.follows + gone.waiting_pages) as isize));
+            count_share(&self.holds, &gone, -(gone.shared.holds.take() as isize));
+            count_share(
+                &self.waiting_reads,
+                &gone,
+                -((gone.shared.follows.take() + gone.shared.waiting_pages.take()) as isize),
+            );
         }
     }
 
@@ -318,8 +368,8 @@ impl Clients {
     pub fn has_room(&self, id: ConnectionId) -> bool {
         self.gathered < ALL_TURN_BYTES
             && self.all.get(&id).is_some_and(|connection| {
-                connection.out.len() + connection.backlog < self.room
-                    && !(self.is_short && connection.backlog >= self.room / 4)
+                let backlog = connection.shared.backlog.bytes();
+                connection.out.len() + backlog < self.room && !(self.is_short && backlog >= self.room / 4)
             })
     }
 
@@ -375,7 +425,11 @@ impl Clients {
     /// Queues a hold whose suspension or back-off has ended.
     pub fn enqueue_resumed(&mut self, id: ConnectionId, shard: ShardId, hold: HoldId) {
         // A hold that is restarted leaves its entry behind. The limit keeps a client from piling those up.
-        match self.all.get_mut(&id).filter(|connection| connection.resumed.len() < connection.holds) {
+        match self
+            .all
+            .get_mut(&id)
+            .filter(|connection| connection.resumed.len() < connection.shared.holds.get())
+        {
             Some(connection) => {
                 connection.resumed.push_back((shard, hold));
                 self.resuming.join(self.ranked(id));
@@ -409,8 +463,14 @@ impl Clients {
         self.resuming.due_at()
     }
 
-    pub fn set_backlog(&mut self, id: ConnectionId, bytes: usize) {
-        self.update(id, |connection| connection.backlog = bytes);
+    /// Gives the workers whose ready sets have waited for this connection, and must [serve it again](Self::serve_again).
+    #[inline]
+    pub fn set_backlog(&self, id: ConnectionId, bytes: usize) -> impl Iterator<Item = usize> + use<> {
+        self.all.get(&id).map(|connection| connection.shared.backlog.report(bytes)).into_iter().flatten()
+    }
+
+    pub fn serve_again(&mut self, id: ConnectionId) {
+        self.update(id, |_| {});
     }
 
     pub fn read_started(&mut self, id: ConnectionId, kind: ReadKind) {
@@ -433,7 +493,7 @@ impl Clients {
 
     /// How many are known to get through. A connection that was cut stays open for much longer.
     pub fn heard_lately(&self, now: Instant) -> u32 {
-        self.all.values().filter(|connection| now < connection.heard_at + LATELY).count() as u32
+        self.all.values().filter(|connection| now < connection.shared.heard_at.get() + LATELY).count() as u32
     }
 
     pub fn may_have_turns(&self) -> bool {
@@ -445,7 +505,7 @@ impl Clients {
         loop {
             let may_serve = self.gathered < ALL_TURN_BYTES && self.copied_for_holds < MAX_COPIED_BYTES;
             let id = self.to_serve.pop_front_if(|_| may_serve)?;
-            let has_room = self.has_room(id);
+            let has_room = self.has_room(id) || self.await_room(id);
             let Some(connection) = self.all.get_mut(&id) else { continue };
             match has_room.then(|| connection.next_turn()).flatten() {
                 Some((shard, turn)) => {
@@ -465,6 +525,14 @@ impl Clients {
         }
     }
 
+    /// Asks to hear of the driver's next report on a connection. Says whether there is room after all.
+    fn await_room(&self, id: ConnectionId) -> bool {
+        if let Some(connection) = self.all.get(&id) {
+            connection.shared.backlog.block(self.worker);
+        }
+        self.has_room(id)
+    }
+
     /// A connection's output, and whether it is to be closed after that.
     pub fn poll(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
         loop {
@@ -473,7 +541,9 @@ impl Clients {
                 return None;
             };
             if let Some(connection) = self.all.get_mut(&id) {
-                connection.backlog += connection.out.len();
+                if connection.out.len() >= self.room / UNCOUNTED_OUTPUT_DIVISOR {
+                    connection.shared.backlog.add(connection.out.len());
+                }
                 return Some((id, connection.out.take(), connection.closing));
             }
         }
@@ -482,14 +552,15 @@ impl Clients {
 
 /// Clients without a token are trusted: they are the nodes' own, or those of a cluster that trusts everyone.
 #[inline]
-fn count_share(shares: &mut Shares, connection: &Connection, change: isize) {
+fn count_share(shares: &Shared<Shares>, connection: &Connection, change: isize) {
     if connection.subject != SubjectId::NO_TOKEN {
-        shares.count(connection.subject, change);
+        shares.lock().count(connection.subject, change);
     }
 }
 
-fn admits(shares: &Shares, subject: SubjectId, limit: usize) -> bool {
-    subject == SubjectId::NO_TOKEN || shares.admits(subject, 1, limit.saturating_mul(NODE_FACTOR), MODEST)
+fn admits(shares: &Shared<Shares>, subject: SubjectId, limit: usize) -> bool {
+    subject == SubjectId::NO_TOKEN
+        || shares.lock().admits(subject, 1, limit.saturating_mul(NODE_FACTOR), MODEST)
 }
 
 #[cold]
@@ -518,17 +589,19 @@ mod tests {
     fn more_connections_give_a_subject_no_more_room_and_it_leaves_some_for_others() {
         let (mut clients, limits) = (connected([MALLORY; 8]), PerConnection::default());
         for id in (0..8).map(ConnectionId) {
-            while clients.all[&id].follows < limits.waiting
+            while clients.all[&id].shared.follows.get() < limits.waiting
                 && clients.has_room_to_read(MALLORY, limits.waiting)
             {
                 clients.count_follows(id, 1_024);
             }
-            while clients.all[&id].holds < limits.holds && clients.has_room_to_hold(MALLORY, limits.holds) {
+            while clients.all[&id].shared.holds.get() < limits.holds
+                && clients.has_room_to_hold(MALLORY, limits.holds)
+            {
                 clients.count_holds(id, 1_024);
             }
         }
-        assert_eq!(clients.all.values().map(|it| it.follows).sum::<usize>(), 917_504);
-        assert_eq!(clients.all.values().map(|it| it.holds).sum::<usize>(), 3_670_016);
+        assert_eq!(clients.all.values().map(|it| it.shared.follows.get()).sum::<usize>(), 917_504);
+        assert_eq!(clients.all.values().map(|it| it.shared.holds.get()).sum::<usize>(), 3_670_016);
         let has_room = |clients: &Clients, subject| {
             [
                 clients.has_room_to_read(subject, limits.waiting),

@@ -1,7 +1,8 @@
 //! The jobs that wait for the disk, and what each one's result is for.
 
 use std::collections::VecDeque;
-
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use runnel_model::config::STALL;
@@ -13,6 +14,9 @@ use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
 
 use super::ReadKind;
+
+/// The low bits of a [`JobId`] are its shard, so that any worker can tell where a result must go.
+const SHARD_BITS: u32 = 20;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -45,7 +49,6 @@ impl Purpose {
 
 /// A job whose result a shard expects.
 struct Expected {
-    shard: ShardId,
     purpose: Purpose,
     /// Only a client's read has one.
     ticket: Option<Ticket>,
@@ -78,14 +81,15 @@ pub struct Jobs {
     waiting: Vec<(Address, Job)>,
     synced: Address,
     expected: Map<JobId, Expected>,
-    last_id: u64,
+    /// How many ids all workers have given out.
+    issued: Arc<AtomicU64>,
     /// How many are for followers, which are rate-limited so that catching up does not crowd out clients.
     pub for_followers: usize,
     /// The chunks that are being made, each as the node that pulls, the transfer and the chunk's number.
     exports: Vec<(NodeId, u64, u64)>,
     leaders_reads: usize,
     /// Whether one of the leaders' reads has ended or paused since the last tick.
-    has_progressed: bool,
+    pub has_progressed: bool,
     /// The last tick at which that was so, or at which there was no such read.
     progressed_at: Instant,
     /// For how long a thread has been at one of the leaders' reads without a pause, as the driver has said last.
@@ -93,14 +97,62 @@ pub struct Jobs {
 }
 
 impl Jobs {
+    /// For a new worker, which has no jobs yet.
+    pub fn for_worker(&self) -> Jobs {
+        let Jobs { synced, progressed_at, longest_read, .. } = *self;
+        Jobs { issued: self.issued.clone(), synced, progressed_at, longest_read, ..Jobs::default() }
+    }
+
+    /// Gives another worker a shard's jobs. Says what those are for that are not suspended.
+    pub fn move_shard(&mut self, shard: ShardId, to: &mut Jobs) -> Vec<Purpose> {
+        let is_moving = |job: &Job| job.id().is_some_and(|id| Jobs::shard_of(id) == shard);
+        let (moving, staying): (VecDeque<Job>, _) = self.ready.drain(..).partition(is_moving);
+        self.ready = staying;
+        to.ready.extend(moving);
+        for (address, job) in self.waiting.extract_if(.., |(_, job)| is_moving(job)) {
+            to.push_after(address, job);
+        }
+        let mut running = Vec::new();
+        for (id, expected) in Vec::from_iter(self.expected.extract_if(|&id, _| Jobs::shard_of(id) == shard)) {
+            if !expected.is_suspended {
+                self.uncount(expected.purpose);
+                to.count(expected.purpose);
+                running.push(expected.purpose);
+            }
+            to.expected.insert(id, expected);
+        }
+        running
+    }
+
+    /// Gives another worker the jobs that are left when all shards have moved.
+    pub fn move_rest(&mut self, to: &mut Jobs) {
+        assert!(self.expected.is_empty() && self.waiting.is_empty(), "these go with their shards");
+        to.ready.append(&mut self.ready);
+    }
+
     /// An id for a job whose result a shard expects.
     pub fn expect(&mut self, shard: ShardId, purpose: Purpose) -> JobId {
-        self.last_id += 1;
+        assert!(shard.0 >> SHARD_BITS == 0, "a shard's number fits in a job's id");
+        let id = JobId((self.issued.fetch_add(1, Ordering::Relaxed) + 1) << SHARD_BITS | u64::from(shard.0));
+        self.count(purpose);
+        self.expected.insert(id, Expected { purpose, ticket: None, is_suspended: false });
+        id
+    }
+
+    fn count(&mut self, purpose: Purpose) {
         self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
         self.leaders_reads += usize::from(purpose.is_leaders_read());
-        self.expected
-            .insert(JobId(self.last_id), Expected { shard, purpose, ticket: None, is_suspended: false });
-        JobId(self.last_id)
+        if let Purpose::Export { to, transfer, number } = purpose {
+            self.exports.push((to, transfer, number));
+        }
+    }
+
+    fn uncount(&mut self, purpose: Purpose) {
+        self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
+        self.leaders_reads -= usize::from(purpose.is_leaders_read());
+        if let Purpose::Export { to, transfer, number } = purpose {
+            self.exports.retain(|export| *export != (to, transfer, number));
+        }
     }
 
     /// The same for a chunk, unless it has a job already. A repeated pull would only keep a second thread waiting.
@@ -108,7 +160,6 @@ impl Jobs {
         if self.exports.contains(&(to, transfer, number)) {
             return None;
         }
-        self.exports.push((to, transfer, number));
         Some(self.expect(shard, Purpose::Export { to, transfer, number }))
     }
 
@@ -141,21 +192,15 @@ impl Jobs {
         self.expected[&id].ticket.as_ref().expect("it is a client's").cancel();
     }
 
-    pub fn shard_of(&self, id: JobId) -> ShardId {
-        self.expected[&id].shard
+    pub fn shard_of(id: JobId) -> ShardId {
+        ShardId((id.0 % (1 << SHARD_BITS)) as u32)
     }
 
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
-        let Expected { shard, purpose, .. } = self.expected.remove(&id).expect("a job has one result");
-        self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
-        if let Purpose::Export { to, transfer, number } = purpose {
-            self.exports.retain(|export| *export != (to, transfer, number));
-        }
-        if purpose.is_leaders_read() {
-            self.leaders_reads -= 1;
-            self.has_progressed = true;
-        }
-        (shard, purpose)
+        let Expected { purpose, .. } = self.expected.remove(&id).expect("a job has one result");
+        self.uncount(purpose);
+        self.has_progressed |= purpose.is_leaders_read();
+        (Jobs::shard_of(id), purpose)
     }
 
     /// Stops watching a leader's read that waits for something other than the disk.
@@ -212,13 +257,17 @@ impl Jobs {
         if address < self.synced { self.push(job) } else { self.waiting.push((address, job)) }
     }
 
+    pub fn awaits_sync(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Whether a client's read waits for a sync.
     pub fn has_unsynced_read(&self) -> bool {
         self.waiting.iter().any(|(_, job)| matches!(job, Job::Read(..)))
     }
 
     pub fn synced(&mut self, end: Address) {
-        self.synced = end;
+        self.synced = end.max(self.synced);
         self.ready.extend(self.waiting.extract_if(.., |(address, _)| *address < end).map(|(_, job)| job));
     }
 

@@ -6,19 +6,35 @@ use std::time::Duration;
 
 use runnel_model::time::Instant;
 
+use super::Shared;
+
 /// Members are served in rotation, and each turn delays the next by what it has cost.
 pub struct Lane<Member> {
     members: BTreeSet<Member>,
     last_served: Member,
-    /// When the next turn may begin.
-    busy_until: Instant,
+    /// When the next turn may begin. All workers keep to one pace together.
+    busy_until: Shared<Instant>,
     /// How much unused time the lane saves up, and may then spend at once.
     burst: Duration,
 }
 
 impl<Member: Copy + Default + Ord> Lane<Member> {
     pub fn new(burst: Duration) -> Self {
-        Lane { members: BTreeSet::new(), last_served: Member::default(), busy_until: Instant::ZERO, burst }
+        Lane {
+            members: BTreeSet::new(),
+            last_served: Member::default(),
+            busy_until: Shared::default(),
+            burst,
+        }
+    }
+
+    /// An empty lane for another worker, which shares this one's pace.
+    pub fn for_worker(&self) -> Self {
+        Lane { busy_until: self.busy_until.clone(), ..Lane::new(self.burst) }
+    }
+
+    pub fn move_members(&mut self, is_moving: impl FnMut(&Member) -> bool, to: &mut Self) {
+        to.members.extend(self.members.extract_if(.., is_moving));
     }
 
     /// Gives a member one turn, unless it is waiting for one already.
@@ -32,7 +48,7 @@ impl<Member: Copy + Default + Ord> Lane<Member> {
 
     /// When the next turn is due, if any member is waiting.
     pub fn due_at(&self) -> Option<Instant> {
-        (!self.members.is_empty()).then_some(self.busy_until)
+        (!self.members.is_empty()).then(|| *self.busy_until.lock())
     }
 
     /// Takes the member whose turn has come out of the lane.
@@ -45,7 +61,8 @@ impl<Member: Copy + Default + Ord> Lane<Member> {
 
     /// Counts the cost of a turn.
     pub fn charge(&mut self, cost: Duration, now: Instant) {
-        self.busy_until = self.busy_until.max(now.saturating_sub(self.burst)) + cost;
+        let mut busy_until = self.busy_until.lock();
+        *busy_until = busy_until.max(now.saturating_sub(self.burst)) + cost;
     }
 }
 

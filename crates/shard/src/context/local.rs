@@ -1,15 +1,16 @@
 //! What the shards of one worker share among themselves.
 
+use std::mem::take;
 use std::time::Duration;
 
 use runnel_model::config::Config;
 use runnel_model::counters::Counters;
 use runnel_model::ids::{Map, SessionId};
 use runnel_model::time::Instant;
-use runnel_proto::wire::Timings;
+use runnel_proto::wire::{Timing, Timings};
 use runnel_proto::{NodeId, ShardId};
 
-use super::{Clients, Jobs, Lane, ReadPace};
+use super::{Clients, Jobs, Lane, Purpose, ReadPace};
 
 /// The urgent lane's burst covers the messages that were in flight when a busy leader failed.
 const URGENT_BURST: Duration = Duration::from_millis(100);
@@ -44,6 +45,59 @@ impl Local {
             counters: Counters::default(),
             timings: Timings::default(),
             seed,
+        }
+    }
+
+    /// For a new worker, which has no shards yet.
+    pub fn for_worker(&mut self, worker: usize) -> Local {
+        Local {
+            clients: self.clients.for_worker(worker),
+            urgent_lane: self.urgent_lane.for_worker(),
+            background_lane: self.background_lane.for_worker(),
+            replicated_at: self.replicated_at.clone(),
+            jobs: self.jobs.for_worker(),
+            read_pace: self.read_pace.clone(),
+            counters: Counters::default(),
+            timings: Timings::default(),
+            seed: self.random(),
+        }
+    }
+
+    /// Gives another worker all that waits here for a shard.
+    pub fn move_shard(&mut self, shard: ShardId, to: &mut Local) {
+        self.clients.move_shard(shard, &mut to.clients);
+        self.urgent_lane.move_members(|(of, _)| *of == shard, &mut to.urgent_lane);
+        self.background_lane.move_members(|(of, _)| *of == shard, &mut to.background_lane);
+        for purpose in self.jobs.move_shard(shard, &mut to.jobs) {
+            if let Purpose::Client { connection, kind } = purpose {
+                self.clients.read_finished(connection, kind);
+                to.clients.read_started(connection, kind);
+            }
+        }
+    }
+
+    /// Moves another worker's counts into these.
+    pub fn take_counts(&mut self, other: &mut Local) {
+        self.counters.add(&take(&mut other.counters));
+        self.clients.forbidden += take(&mut other.clients.forbidden);
+        let Timings { acknowledgment, live_delivery, backlog_delivery, sync } = take(&mut other.timings);
+        for (sum, part) in [
+            (&mut self.timings.acknowledgment, acknowledgment),
+            (&mut self.timings.live_delivery, live_delivery),
+            (&mut self.timings.backlog_delivery, backlog_delivery),
+            (&mut self.timings.sync, sync),
+        ] {
+            if let Some(part) = part {
+                sum.get_or_insert_default().add_between(&Timing::default(), &part);
+            }
+        }
+    }
+
+    /// Takes another worker's evidence that peers are alive.
+    pub fn learn_of_peers(&mut self, other: &Local) {
+        for (&node, &at) in &other.replicated_at {
+            let known = self.replicated_at.entry(node).or_default();
+            *known = at.max(*known);
         }
     }
 

@@ -9,6 +9,7 @@
 //! | [`Outbox`] | The worker | Send to other nodes, and tell its own node of a [`NodeEvent`] |
 
 mod clients;
+mod connection;
 #[cfg(test)]
 mod fixture;
 mod jobs;
@@ -21,13 +22,16 @@ mod quotas;
 mod read_pace;
 mod relay;
 mod room;
+mod shared;
 mod timing;
 mod view;
 mod writers;
 
+use runnel_proto::wire::event;
 use runnel_proto::{Error, NodeId};
 
 pub use clients::{Clients, Connection, ReadKind, Turn, Verifying};
+pub use connection::MAX_WORKERS;
 #[cfg(test)]
 pub use fixture::Fixture;
 pub use jobs::{CopyRequest, Fetch, Jobs, Purpose};
@@ -40,9 +44,10 @@ pub use quotas::Quotas;
 pub use read_pace::{Deadline, ReadPace};
 pub use relay::Relay;
 pub use room::DiskRoom;
+pub use shared::Shared;
 pub use timing::{Extremes, SyncTimes};
 pub use view::{Load, NodeView, RestampProgress};
-pub use writers::{Bulk, Stock, Writers};
+pub use writers::{Bulk, Stock, WriterQuota};
 
 use runnel_cluster::peer::Kind;
 use runnel_model::ids::ConnectionId;
@@ -85,6 +90,31 @@ impl Context<'_> {
     #[inline]
     pub fn send(&mut self, to: NodeId, kind: Kind) {
         self.out.send(to, self.view.peers.mark, kind);
+    }
+
+    /// Lets a client know of the description. Where all nodes' copies to all clients would be a flood, it is
+    /// only offered, and the client asks one node.
+    pub fn announce_to(&mut self, id: ConnectionId) {
+        let (cluster, connections) = (&self.view.cluster, &mut self.local.clients.all);
+        if connections.len() * cluster.shards.len() <= self.view.config.described_shards {
+            self.describe_to(id);
+        } else if let Some(connection) = connections.get_mut(&id)
+            && connection.client.is_some()
+            && connection.shared.cluster_version() < cluster.version
+        {
+            connection.offer = Some(cluster.version);
+        }
+    }
+
+    /// Sends a client the description, unless it has this one.
+    pub fn describe_to(&mut self, id: ConnectionId) {
+        let cluster = &self.view.cluster;
+        if let Some(connection) = self.local.clients.all.get(&id)
+            && connection.client.is_some()
+            && connection.shared.raise_cluster_version(cluster.version)
+        {
+            self.local.clients.send(id, event::Kind::Cluster(cluster.clone()));
+        }
     }
 
     /// Counts against a connection's questions.

@@ -18,6 +18,8 @@ pub enum NodeEvent {
     UnreadableRecord,
     /// A damaged replica, here or on another node, is waiting for this node's next checkpoint.
     CheckpointWanted,
+    /// A worker has collected its part of a checkpoint.
+    CheckpointCollected,
     /// A shard has applied newer topics, which the control group's leader must look into.
     TopicsApplied,
     /// The first message has been sent to this peer.
@@ -50,6 +52,8 @@ pub struct Outbox {
     with_output: Vec<NodeId>,
     /// The frames for [`Lane::Clock`].
     times: Vec<(NodeId, Vec<u8>)>,
+    /// The mark of the newest sync that this worker has acted on before its node has heard of it.
+    synced_mark: Mark,
 }
 
 impl Outbox {
@@ -68,6 +72,17 @@ impl Outbox {
     #[inline]
     pub fn has_newer_cluster(&self) -> bool {
         self.events.iter().any(|event| matches!(event, NodeEvent::ClusterCommitted(_)))
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Whether an event is waiting that will make the node stop.
+    pub fn has_distrust(&self) -> bool {
+        self.events
+            .iter()
+            .any(|event| matches!(event, NodeEvent::Distrusted(_) | NodeEvent::UnreadableRecord))
     }
 
     #[inline]
@@ -91,6 +106,7 @@ impl Outbox {
     /// Tells a node how far this disk has got, unless it knows. Whoever gets a confirmation is thus a
     /// witness to the write behind it.
     pub fn tell_mark(&mut self, to: NodeId, mark: Mark) {
+        let mark = mark.max(self.synced_mark);
         let link = self.links.entry(to).or_insert_with(|| {
             self.events.push(NodeEvent::PeerAddressed(to));
             Link::default()
@@ -98,6 +114,11 @@ impl Outbox {
         if std::mem::replace(&mut link.told, mark) != mark {
             self.push(to, Kind::Mark(mark));
         }
+    }
+
+    /// Call before a shard acts on a sync that the node has not heard of.
+    pub fn synced(&mut self, mark: Mark) {
+        self.synced_mark = mark.max(self.synced_mark);
     }
 
     fn push(&mut self, to: NodeId, kind: Kind) {

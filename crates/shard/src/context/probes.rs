@@ -32,12 +32,15 @@ pub struct Probe {
 impl Context<'_> {
     /// Probes a connection, unless a probe is under way or the other end has shown life since that time.
     pub fn probe_client(&mut self, id: ConnectionId, since: Instant) {
-        let Some(client) = self.local.clients.all.get_mut(&id) else { return };
-        if client.heard_at.max(client.acknowledged_at) >= since || self.local.clients.probes.contains_key(&id)
+        let Some(client) = self.local.clients.all.get(&id) else { return };
+        let mut probes = self.local.clients.probes.lock();
+        if client.shared.heard_at.get().max(client.shared.acknowledged_at.get()) >= since
+            || probes.contains_key(&id)
         {
             return;
         }
-        self.local.clients.probes.insert(id, Probe { sent_at: self.now, checked_at: self.now });
+        probes.insert(id, Probe { sent_at: self.now, checked_at: self.now });
+        drop(probes);
         for &relay in client.relays.iter().filter(|&&relay| self.view.cluster.member(relay).is_some()) {
             self.out.emit(NodeEvent::RelayProbed(relay));
         }
@@ -47,8 +50,9 @@ impl Context<'_> {
     /// See [`Node::check_probes`](runnel_engine::Node::check_probes).
     pub fn check_probes(&mut self, mut is_acknowledged: impl FnMut(ConnectionId, Duration) -> bool) {
         let (now, peers) = (self.now, &self.view.peers.all);
-        self.local.clients.probes.retain(|id, probe| {
-            let client = self.local.clients.all.get_mut(id).filter(|client| client.heard_at <= probe.sent_at);
+        self.local.clients.probes.lock().retain(|id, probe| {
+            let client =
+                self.local.clients.all.get(id).filter(|client| client.shared.heard_at.get() <= probe.sent_at);
             let Some(client) = client else { return false };
             if now < probe.checked_at + TICK / 2 {
                 return true;
@@ -61,9 +65,9 @@ impl Context<'_> {
             };
             if is_answered {
                 if now >= probe.sent_at + PROBE_MISSED {
-                    client.reachable_since = now;
+                    client.shared.reachable_since.advance_to(now);
                 }
-                client.acknowledged_at = probe.sent_at;
+                client.shared.acknowledged_at.advance_to(probe.sent_at);
             }
             !is_answered && (!client.is_relayed || now < probe.sent_at + RELAY_TIMEOUT)
         });
@@ -76,12 +80,13 @@ impl ReadContext<'_> {
         let Some(client) = self.local.clients.all.get(&id) else { return false };
         if client.is_relayed {
             // A report that has waited during this node's pause may be of any age.
-            return client.unreachable_at > client.heard_at.max(self.view.pause_grace_until)
-                && self.now <= client.unreachable_at + REPORT_LIFETIME;
+            return client.shared.unreachable_at.get()
+                > client.shared.heard_at.get().max(self.view.pause_grace_until)
+                && self.now <= client.shared.unreachable_at.get() + REPORT_LIFETIME;
         }
-        let Some(probe) = self.local.clients.probes.get(&id) else { return false };
+        let Some(probe) = self.local.clients.probes.lock().get(&id).copied() else { return false };
         let is_heard = |peer: &super::Peer| peer.sent_arrived_at > probe.sent_at + PROBE_TIMEOUT / 2;
-        client.heard_at <= probe.sent_at
+        client.shared.heard_at.get() <= probe.sent_at
             && probe.sent_at.max(self.view.pause_grace_until) + PROBE_TIMEOUT <= probe.checked_at
             && (self.view.cluster.members.len() == 1 || self.view.peers.all.values().any(is_heard))
     }

@@ -1,7 +1,7 @@
 //! The things that are limited for a whole node, and that shards use up between two of the node's reviews.
 //!
-//! A shard never changes the node's state. It spends what its worker has been granted, and the node corrects each
-//! grant at its next tick, from what the disk and the shards then report. A node's only worker is granted everything.
+//! Disk room and subjects' shares are spent by every call, so each worker counts those by itself, and the node adds
+//! them up in each control step. The rest is spent so seldom that all workers keep it behind one lock.
 
 use std::time::Duration;
 
@@ -9,79 +9,85 @@ use runnel_model::config::TICK;
 use runnel_model::ids::SpaceId;
 use runnel_model::time::Instant;
 
-use super::{DiskRoom, Writers};
+use super::{DiskRoom, Shared, WriterQuota};
 
 /// What a worker's shards may spend of the node's limits.
+#[derive(Default)]
 pub struct Quotas {
     pub room: DiskRoom,
-    pub writers: Writers,
-    /// No space with this id or a higher one has ever been on the disk.
-    next_space: SpaceId,
+    pub writers: WriterQuota,
+    common: Shared<Common>,
+}
+
+#[derive(Default)]
+struct Common {
+    /// No space with a higher id has ever been on the disk.
+    last_space: SpaceId,
     /// When a shard may next hand over its leadership, unless it must go.
     next_handover_at: Instant,
     /// How many shards are pulling a copy from another node.
     pulls: usize,
+    /// What those pulls have yet to receive.
+    expected_bytes: u64,
     /// When the chunks of planned moves that have come so far would have come at the permitted rate.
     moves_paid_at: Instant,
 }
 
-impl Default for Quotas {
-    fn default() -> Quotas {
-        Quotas {
-            room: DiskRoom::default(),
-            writers: Writers::default(),
-            next_space: SpaceId(1),
-            next_handover_at: Instant::ZERO,
-            pulls: 0,
-            moves_paid_at: Instant::ZERO,
-        }
-    }
-}
-
 impl Quotas {
+    /// For a new worker. The room must then be divided again.
+    pub fn for_worker(&self) -> Quotas {
+        Quotas { room: DiskRoom::default(), writers: self.writers.for_worker(), common: self.common.clone() }
+    }
+
     pub fn new_space(&mut self) -> SpaceId {
-        self.next_space.0 += 1;
-        SpaceId(self.next_space.0 - 1)
+        let mut common = self.common.lock();
+        common.last_space.0 += 1;
+        common.last_space
     }
 
     /// The lowest id that no space has had. Every note records it.
     pub fn next_space(&self) -> SpaceId {
-        self.next_space
+        SpaceId(self.common.lock().last_space.0 + 1)
     }
 
     /// Takes the [`Quotas::next_space`] that a note in the log has recorded.
     pub fn recover_next_space(&mut self, noted: SpaceId) {
-        self.next_space = self.next_space.max(noted);
+        let mut common = self.common.lock();
+        common.last_space = common.last_space.max(SpaceId(noted.0.saturating_sub(1)));
     }
 
     pub fn next_handover_at(&self) -> Instant {
-        self.next_handover_at
+        self.common.lock().next_handover_at
     }
 
     pub fn delay_handovers(&mut self, until: Instant) {
-        self.next_handover_at = until;
+        self.common.lock().next_handover_at = until;
     }
 
-    pub fn pulls(&self) -> usize {
-        self.pulls
+    /// Counts a pull of about so many `bytes`, if fewer than `most` are under way and all fit in `room`. Says whether it has.
+    pub fn try_begin_pull(&mut self, bytes: u64, room: u64, most: usize) -> bool {
+        let mut common = self.common.lock();
+        let may_begin = common.pulls < most && bytes.saturating_add(common.expected_bytes) < room;
+        if may_begin {
+            common.pulls += 1;
+            common.expected_bytes += bytes;
+        }
+        may_begin
     }
 
-    /// Counts a pull that begins, and the room that it is expected to take.
-    pub fn begin_pull(&mut self, bytes: u64) {
-        self.pulls += 1;
-        self.room.expected_bytes += bytes;
-    }
-
-    /// Takes the node's count of the pulls that are still under way.
-    pub fn recount_pulls(&mut self, pulls: usize) {
-        self.pulls = pulls;
+    /// Takes the node's count of the pulls that are still under way, and of what they have yet to receive.
+    pub fn recount_pulls(&mut self, pulls: usize, expected_bytes: u64) {
+        let mut common = self.common.lock();
+        common.pulls = pulls;
+        common.expected_bytes = expected_bytes;
     }
 
     /// Counts a chunk of a planned move, and says when the one after it may be asked for.
     pub fn pace_move(&mut self, bytes: usize, bytes_per_second: u64, now: Instant) -> Instant {
         let cost = Duration::from_micros(bytes as u64 * 1_000_000 / bytes_per_second.max(1));
+        let mut common = self.common.lock();
         // A pull that is due waits for the next tick, which must not count against it.
-        self.moves_paid_at = self.moves_paid_at.max(now.saturating_sub(2 * TICK)) + cost;
-        self.moves_paid_at
+        common.moves_paid_at = common.moves_paid_at.max(now.saturating_sub(2 * TICK)) + cost;
+        common.moves_paid_at
     }
 }

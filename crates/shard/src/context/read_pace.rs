@@ -39,7 +39,7 @@ impl Deadline {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ReadPace {
     /// The store's totals at the start of the present sample: messages, and the time that they took.
     sampled: (u64, Duration),

@@ -12,6 +12,9 @@
 //! the log at once, and perhaps far more of the index at the next checkpoint. That part is the node's *debt*, and no
 //! floor counts it as free. So each checkpoint fits, and so does the merge after it, and nothing but deletes can reach
 //! the last floor. A node can therefore always start, apply a delete, and reclaim what was deleted.
+//!
+//! Between two control steps each worker has a copy of these figures. It assumes that every other worker spends as much
+//! as it does, so together they stay above each floor.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +24,8 @@ use runnel_model::ids::SpaceId;
 use runnel_model::storage::Room;
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
+
+use super::Shared;
 
 /// Every checkpoint lists all of a shard's sessions, at up to three bytes each, and a merge comes after two dozen.
 const LISTED_SESSION_BYTES: u64 = 3 * 24;
@@ -37,6 +42,7 @@ const TOPICS_MARGIN: u64 = 24;
 const TOPICS_PLACE_LIFETIME: Duration = HEARTBEAT.saturating_mul(3);
 
 /// The store's last report of its room, less what has been written since.
+#[derive(Clone)]
 pub struct DiskRoom {
     room: Room,
     /// The broker's total of work that `room` accounts for.
@@ -51,14 +57,35 @@ pub struct DiskRoom {
     pub stuck_bytes: u64,
     /// How many sessions the node's replicas have.
     pub sessions: u64,
-    /// What the transfers under way have yet to receive.
-    pub expected_bytes: u64,
     /// Some shard would stop accepting sends if this disk became nearly full, so no transfer may make it so.
     pub is_relied_on: bool,
+    topics: Shared<TopicsPace>,
+    other_workers: u64,
+    spent: Spent,
+}
+
+/// What one worker has counted since the room was last divided.
+#[derive(Clone, Copy, Default)]
+struct Spent {
+    written: u64,
+    promised: u64,
+    /// What it has handed to the checkpoint with the number `checkpoint`.
+    saved: u64,
+    checkpoint: u64,
+}
+
+#[derive(Default)]
+struct TopicsPace {
     /// When the topics that the node's leaders have logged would all have been written at [`TOPICS_PACE`].
-    topics_paced_until: Instant,
-    /// The leaders that wait to log topics, each with the version in its log and the time at which it last asked.
-    waiting_for_topics: BTreeMap<ShardId, (u64, Instant)>,
+    until: Instant,
+    /// The leaders that wait to log topics.
+    waiting: BTreeMap<ShardId, TopicsRequest>,
+}
+
+struct TopicsRequest {
+    /// Of the topics in the shard's log.
+    version: u64,
+    asked_at: Instant,
 }
 
 impl Default for DiskRoom {
@@ -72,15 +99,38 @@ impl Default for DiskRoom {
             most_free_bytes: 0,
             stuck_bytes: 0,
             sessions: 0,
-            expected_bytes: 0,
+
             is_relied_on: false,
-            topics_paced_until: Instant::ZERO,
-            waiting_for_topics: BTreeMap::new(),
+            topics: Shared::default(),
+            other_workers: 0,
+            spent: Spent::default(),
         }
     }
 }
 
 impl DiskRoom {
+    /// Counts what another worker has spent of its copy.
+    pub fn take_spent(&mut self, copy: &mut DiskRoom) {
+        let Spent { written, promised, saved, checkpoint } = std::mem::take(&mut copy.spent);
+        self.count_bytes(written);
+        self.promise(promised);
+        if saved > 0 {
+            self.saving(checkpoint, saved);
+        }
+    }
+
+    /// Makes this the room of one of so many workers. Each of the others must get a clone.
+    pub fn divide_among(&mut self, workers: usize) {
+        self.other_workers = workers as u64 - 1;
+        self.spent = Spent::default();
+    }
+
+    /// What is free if every other worker has written as much as this one.
+    #[inline]
+    fn free(&self) -> u64 {
+        self.room.free_bytes.saturating_sub(self.other_workers * self.spent.written)
+    }
+
     /// Takes a report that accounts for the broker's `work` so far.
     pub fn reported(&mut self, room: Room, work: u64) {
         self.checkpoints.retain(|&(number, _)| number > room.checkpoints);
@@ -97,11 +147,14 @@ impl DiskRoom {
     #[inline]
     pub fn promise(&mut self, bytes: u64) {
         self.unsaved_bytes += bytes;
+        self.spent.promised += bytes;
     }
 
     /// Keeps counting unsaved changes that the checkpoint `number` has taken, until a report accounts for them.
     pub fn saving(&mut self, number: u64, bytes: u64) {
         self.unsaved_bytes = self.unsaved_bytes.saturating_sub(bytes);
+        self.spent.saved += bytes;
+        self.spent.checkpoint = number;
         match self.checkpoints.last_mut() {
             Some((last, total)) if *last == number => *total += bytes,
             _ => self.checkpoints.push((number, bytes)),
@@ -111,7 +164,8 @@ impl DiskRoom {
     /// What checkpoints are bound to add to the index.
     #[inline]
     fn debt(&self) -> u64 {
-        self.unsaved_bytes + self.checkpoints.iter().map(|(_, bytes)| bytes).sum::<u64>()
+        let promised_elsewhere = self.other_workers * self.spent.promised;
+        promised_elsewhere + self.unsaved_bytes + self.checkpoints.iter().map(|(_, bytes)| bytes).sum::<u64>()
     }
 
     /// What the index will need for a merge once the debt is paid.
@@ -152,6 +206,7 @@ impl DiskRoom {
     pub fn count_bytes(&mut self, bytes: u64) {
         self.room.free_bytes = self.room.free_bytes.saturating_sub(bytes);
         self.room.segment_bytes += bytes;
+        self.spent.written += bytes;
     }
 
     /// Whether the leader of a shard whose log has the topics of `version` may log all topics now. Measuring their
@@ -166,24 +221,25 @@ impl DiskRoom {
         bytes: impl FnOnce() -> u64,
         now: Instant,
     ) -> bool {
-        self.waiting_for_topics.insert(shard, (version, now));
+        let mut pace = self.topics.lock();
+        pace.waiting.insert(shard, TopicsRequest { version, asked_at: now });
         let goes_first =
-            |&(other, asked_at): &(u64, Instant)| other < version && now <= asked_at + TOPICS_PLACE_LIFETIME;
-        let is_due = self.topics_paced_until <= now + TOPICS_BURST
-            && !self.waiting_for_topics.values().any(goes_first);
-        let fits = is_due && bytes() * TOPICS_MARGIN <= self.room.free_bytes.saturating_sub(self.debt());
+            |other: &TopicsRequest| other.version < version && now <= other.asked_at + TOPICS_PLACE_LIFETIME;
+        let is_due = pace.until <= now + TOPICS_BURST && !pace.waiting.values().any(goes_first);
+        let fits = is_due && bytes() * TOPICS_MARGIN <= self.free().saturating_sub(self.debt());
         if is_due && !fits {
-            self.topics_paced_until = now + TOPICS_BURST + HEARTBEAT;
+            pace.until = now + TOPICS_BURST + HEARTBEAT;
         }
         fits
     }
 
     /// Counts the topics that a leader logs. However many do, the next waits for at most [`TOPICS_PACE`].
     pub fn count_topics(&mut self, shard: ShardId, bytes: u64, now: Instant) {
-        self.waiting_for_topics.remove(&shard);
-        let free = self.room.free_bytes.saturating_sub(self.debt()).max(bytes).max(1);
-        let until = self.topics_paced_until.max(now) + TOPICS_PACE.mul_f64(bytes as f64 / free as f64);
-        self.topics_paced_until = until.min(now + TOPICS_PACE);
+        let mut pace = self.topics.lock();
+        pace.waiting.remove(&shard);
+        let free = self.free().saturating_sub(self.debt()).max(bytes).max(1);
+        let until = pace.until.max(now) + TOPICS_PACE.mul_f64(bytes as f64 / free as f64);
+        pace.until = until.min(now + TOPICS_PACE);
     }
 
     /// About how much room a space takes.
@@ -194,7 +250,7 @@ impl DiskRoom {
 
     #[inline]
     fn above(&self, floor: u64) -> u64 {
-        self.room.free_bytes.saturating_sub(floor.saturating_add(self.debt() + self.stuck_bytes))
+        self.free().saturating_sub(floor.saturating_add(self.debt() + self.stuck_bytes))
     }
 
     /// What is free once the debt is paid, or `None` before the store's first report.
@@ -251,7 +307,7 @@ impl DiskRoom {
 
     /// The room for writing stuck replicas' entries again. It comes back as soon as their old places are reclaimed.
     pub fn for_carrying(&self) -> u64 {
-        let free = self.room.free_bytes.saturating_sub(self.debt());
+        let free = self.free().saturating_sub(self.debt());
         free.saturating_sub(self.room.reserve_bytes / 8).max(free / 16)
     }
 
@@ -263,7 +319,7 @@ impl DiskRoom {
     /// The room for entries without which their shard cannot commit or delete. There is some while any is free.
     pub fn for_needed_entries(&self) -> u64 {
         // A stuck replica's entries do not count here, because it may take one more entry to have them applied.
-        let least = self.room.free_bytes.saturating_sub(self.debt()) / 16;
+        let least = self.free().saturating_sub(self.debt()) / 16;
         self.above(self.room.reserve_bytes / 2).max(least)
     }
 

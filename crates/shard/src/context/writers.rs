@@ -15,6 +15,8 @@ use runnel_model::ids::Map;
 use runnel_model::time::Instant;
 use runnel_proto::{Code, Error};
 
+use super::Shared;
+
 /// The counts lose a 64th in this time.
 const FORGETTING_STEP: Duration = Duration::from_secs(60);
 const FORGETTING_DIVISOR: u64 = 64;
@@ -50,6 +52,76 @@ pub struct Bulk {
     pub uploaded_bytes: u64,
     /// About what they take in the log and the index.
     pub stored_bytes: u64,
+}
+
+impl Bulk {
+    /// How long its excess would take at the permitted pace.
+    #[inline]
+    fn excess_cost(&self) -> Duration {
+        let bytes = self.stored_bytes.saturating_sub(FREE_GROWTH * self.uploaded_bytes);
+        let messages = self.messages.saturating_sub(FREE_MESSAGES);
+        (Duration::from_secs(bytes) / EXCESS_BYTES_PER_SECOND)
+            .max(Duration::from_secs(messages) / EXCESS_MESSAGES_PER_SECOND)
+    }
+}
+
+/// One worker's access to the node's [`Writers`]. While the disks are not short nobody is refused, so the worker counts
+/// by itself and takes no lock.
+#[derive(Default)]
+pub struct WriterQuota {
+    all: Shared<Writers>,
+    /// What each subject has stored of each [`Stock`] that `all` does not have yet.
+    unreported: Map<String, [u64; 2]>,
+}
+
+impl WriterQuota {
+    pub fn for_worker(&self) -> WriterQuota {
+        WriterQuota { all: self.all.clone(), unreported: Map::default() }
+    }
+
+    /// See [`Writers::admit`].
+    #[inline]
+    pub fn admit(
+        &mut self,
+        subject: &str,
+        (stock, bytes): (Stock, u64),
+        share: u64,
+        now: Instant,
+    ) -> Result<(), Error> {
+        if share == u64::MAX {
+            self.unreported.entry_ref(subject).or_default()[stock as usize] += bytes;
+            return Ok(());
+        }
+        self.report(now);
+        self.all.lock().admit(subject, (stock, bytes), share, now)
+    }
+
+    /// See [`Writers::pace`].
+    pub fn pace(&mut self, subject: &str, bulk: Bulk, now: Instant) -> Result<(), Error> {
+        if bulk.excess_cost().is_zero() { Ok(()) } else { self.all.lock().pace(subject, bulk, now) }
+    }
+
+    pub fn is_refusing(&self, now: Instant) -> bool {
+        self.all.lock().is_refusing(now)
+    }
+
+    /// See [`Writers::forget`].
+    pub fn forget(&mut self, free_bytes: u64, has_room: bool, now: Instant) {
+        self.report(now);
+        self.all.lock().forget(free_bytes, has_room, now);
+    }
+
+    /// Adds this worker's counts to the node's.
+    pub fn report(&mut self, now: Instant) {
+        for (subject, stored) in self.unreported.drain() {
+            for stock in
+                [Stock::Messages, Stock::Records].into_iter().filter(|&stock| stored[stock as usize] > 0)
+            {
+                let counted = self.all.lock().admit(&subject, (stock, stored[stock as usize]), u64::MAX, now);
+                counted.expect("nothing is refused without a share");
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -135,13 +207,10 @@ impl Writers {
 
     /// Paces appends of so many tiny messages that they take far more room or work than they took to upload.
     pub fn pace(&mut self, subject: &str, bulk: Bulk, now: Instant) -> Result<(), Error> {
-        let bytes = bulk.stored_bytes.saturating_sub(FREE_GROWTH * bulk.uploaded_bytes);
-        let messages = bulk.messages.saturating_sub(FREE_MESSAGES);
-        if bytes == 0 && messages == 0 {
+        let cost = bulk.excess_cost();
+        if cost.is_zero() {
             return Ok(());
         }
-        let cost = (Duration::from_secs(bytes) / EXCESS_BYTES_PER_SECOND)
-            .max(Duration::from_secs(messages) / EXCESS_MESSAGES_PER_SECOND);
         let account = self.account(subject);
         let paid_at = account.excess_paid_at.max(now) + cost;
         if paid_at <= now + EXCESS_BURST {

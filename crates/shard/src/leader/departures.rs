@@ -196,12 +196,14 @@ impl Leading<'_> {
             return self.cx.read().has_vanished(hold.connection).then_some(Evidence::Doubtful);
         }
         // Silence during this node's own pause proves nothing.
-        let is_silent = client.heard_at.max(self.cx.view.pause_grace_until) + length / 2 <= now;
-        let has_answered =
-            client.acknowledged_at > client.heard_at && now <= client.acknowledged_at + length * 3 / 4;
+        let is_silent = client.shared.heard_at.get().max(self.cx.view.pause_grace_until) + length / 2 <= now;
+        let has_answered = client.shared.acknowledged_at.get() > client.shared.heard_at.get()
+            && now <= client.shared.acknowledged_at.get() + length * 3 / 4;
         let may_have_lost_relay = client.is_relayed && !has_answered;
         // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
-        let has_had_time = client.reachable_since + client.reachable_since.since(client.heard_at) <= now;
+        let has_had_time = client.shared.reachable_since.get()
+            + client.shared.reachable_since.get().since(client.shared.heard_at.get())
+            <= now;
         let is_certain = has_answered && has_had_time && !client.is_relayed;
         (is_silent && !may_have_lost_relay).then_some(if is_certain {
             Evidence::Certain
@@ -227,8 +229,9 @@ impl Leading<'_> {
 
     pub(super) fn acquit_those_heard_again(&mut self) {
         let clients = &self.cx.local.clients.all;
-        let has_news =
-            |id: &_, (since, _): &mut (Instant, _)| clients.get(id).is_none_or(|it| it.heard_at > *since);
+        let has_news = |id: &_, (since, _): &mut (Instant, _)| {
+            clients.get(id).is_none_or(|it| it.shared.heard_at.get() > *since)
+        };
         for (connection, (_, tokens)) in
             Vec::from_iter(self.leader.departures.vanished.extract_if(.., has_news))
         {

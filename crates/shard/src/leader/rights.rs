@@ -103,13 +103,15 @@ impl Leading<'_> {
         else {
             return Ok(());
         };
-        if matches!(kind, call::Kind::Attach(_)) && connection.holds + connection.attaching >= limits.holds {
+        if matches!(kind, call::Kind::Attach(_))
+            && connection.shared.holds.get() + connection.shared.attaching.get() >= limits.holds
+        {
             return Err(too_many_holds(limits.holds));
         }
-        if matches!(kind, call::Kind::Follow(_)) && connection.follows >= limits.waiting {
+        if matches!(kind, call::Kind::Follow(_)) && connection.shared.follows.get() >= limits.waiting {
             return Err(too_many_calls(limits.waiting));
         }
-        if connection.waiting >= limits.waiting {
+        if connection.shared.waiting.get() >= limits.waiting {
             return Err(too_many_calls(limits.waiting));
         }
         let (clients, subject) = (&self.cx.local.clients, connection.subject);
@@ -130,7 +132,7 @@ impl Leading<'_> {
     pub(super) fn check_room_to_wait(&self, from: ConnectionId) -> Result<(), Error> {
         let most = self.cx.view.config.per_connection.waiting;
         match self.cx.local.clients.all.get(&from) {
-            Some(connection) if connection.waiting >= most => Err(too_many_calls(most)),
+            Some(connection) if connection.shared.waiting.get() >= most => Err(too_many_calls(most)),
             _ => Ok(()),
         }
     }
@@ -139,7 +141,7 @@ impl Leading<'_> {
     pub(super) fn check_room_to_return(&self, to: ConnectionId) -> Result<(), Error> {
         let most = self.cx.view.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
         match self.cx.local.clients.all.get(&to) {
-            Some(connection) if connection.holds >= most => Err(too_many_holds(most)),
+            Some(connection) if connection.shared.holds.get() >= most => Err(too_many_holds(most)),
             Some(connection) if !self.cx.local.clients.has_room_to_hold(connection.subject, most) => {
                 Err(node_has_all_holds())
             }
@@ -150,11 +152,11 @@ impl Leading<'_> {
     /// Has a query run once everything before it has been applied. It counts until [`Self::waited`].
     pub(super) fn wait(&mut self, query: Query) {
         let (id, most) = (query.connection(), self.cx.view.config.per_connection.waiting);
-        if let Some(connection) = self.cx.local.clients.all.get_mut(&id) {
-            connection.waiting += 1;
-            connection.attaching += usize::from(query.is_attach());
+        if let Some(connection) = self.cx.local.clients.all.get(&id) {
+            connection.shared.waiting.add(1);
+            connection.shared.attaching.add(query.is_attach().into());
             // Only retries and `Open`s get this far, which can't be refused.
-            if connection.waiting > most.saturating_mul(2) {
+            if connection.shared.waiting.get() > most.saturating_mul(2) {
                 self.cx.local.clients.dismiss(id, too_many_calls(most));
             }
         }
@@ -165,9 +167,9 @@ impl Leading<'_> {
     }
 
     pub(super) fn waited(&mut self, id: ConnectionId, is_attach: bool) {
-        if let Some(connection) = self.cx.local.clients.all.get_mut(&id) {
-            connection.waiting -= 1;
-            connection.attaching -= usize::from(is_attach);
+        if let Some(connection) = self.cx.local.clients.all.get(&id) {
+            connection.shared.waiting.add(-1);
+            connection.shared.attaching.add(-isize::from(is_attach));
         }
     }
 }

@@ -259,7 +259,8 @@ impl Leading<'_> {
     }
 
     fn tell_placement(&mut self, to: ConnectionId) {
-        let known = self.cx.local.clients.all.get(&to).map_or(0, |connection| connection.cluster_version);
+        let known =
+            self.cx.local.clients.all.get(&to).map_or(0, |connection| connection.shared.cluster_version());
         if let Some(shard) =
             self.newest_cluster().shard(self.leader.shard).filter(|shard| shard.moved_version > known)
         {

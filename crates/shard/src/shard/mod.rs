@@ -1,7 +1,7 @@
 //! One replica of one shard: its Raft member, its state and, while it leads, its leader.
 //!
 //! [`Shard::advance`] is a replica's turn, in the order that safety needs: propose,
-//! write, apply, send. What nobody waits for is left to a [`Chore`].
+//! write, apply, send. What nobody waits for is left to [`Shard::finish`].
 
 mod election;
 mod exchange;
@@ -31,7 +31,6 @@ pub use recovery::{Replay, StartError};
 
 use runnel_cluster::peer::{Kind, RaftMessage};
 use runnel_model::config::TICK;
-use runnel_model::counters::Counters;
 use runnel_model::ids::{ReplicaId, SpaceId};
 use runnel_model::message::Address;
 use runnel_model::notes::{Identity, Note};
@@ -104,36 +103,12 @@ pub struct Shard {
     was_rebuilt: bool,
     /// The last entry that was applied when a checkpoint last found the replica stuck.
     stuck_at: Option<u64>,
-    /// When the replica last had a [`Chore`].
-    chore_at: Instant,
+    /// When [`Shard::finish`] was last called.
+    finished_at: Instant,
     progress: Progress,
 }
 
 const _: () = runnel_model::assert_send::<Shard>();
-
-/// Work on one shard's state that touches nothing else, so that any thread may do it: looking up the
-/// records of new entries and, on a follower, applying the committed ones.
-pub struct Chore<'a> {
-    state: &'a mut State,
-    /// `None` for a replica that is being repaired, whose records must not be looked up either.
-    apply_to: Option<u64>,
-    pub counters: Counters,
-}
-
-impl Chore<'_> {
-    /// About how much there is to do, in bytes of entries.
-    pub fn bytes(&self) -> u64 {
-        self.state.pending_bytes()
-    }
-
-    /// Does the work.
-    pub fn run(&mut self) {
-        if let Some(apply_to) = self.apply_to {
-            self.state.prepare();
-            self.state.apply_unwatched(apply_to, &mut self.counters);
-        }
-    }
-}
 
 impl Shard {
     fn new(shard: ShardId, consensus: Consensus, state: State, cx: &mut Context) -> Shard {
@@ -162,7 +137,7 @@ impl Shard {
             is_rebuilt: false,
             was_rebuilt: false,
             stuck_at: None,
-            chore_at: Instant::ZERO,
+            finished_at: Instant::ZERO,
             progress: Progress::default(),
         };
         replica.is_rebuilt = replica.is_voter();
@@ -381,33 +356,30 @@ impl Shard {
         self.consensus.log_mut().archive_through(excess, block_entries, log);
     }
 
-    /// Whether the replica should have a [`Chore`] in this turn. No client waits for a follower to apply entries, so
+    /// Whether the replica should be [finished](Shard::finish) in this turn. No client waits for a follower to apply entries, so
     /// on a busy node it lets a few gather: their records can then be fetched from memory side by side.
-    pub fn begin_chore(&mut self, cx: ReadContext) -> bool {
+    pub fn is_finish_due(&self, cx: ReadContext) -> bool {
         let may_wait = cx.view.is_busy
             && self.election_timer.has_leader()
             && !self.consensus.leads()
             && self.shard != ShardId::CONTROL
-            && cx.now < self.chore_at + TICK
+            && cx.now < self.finished_at + TICK
             && self.state.pending_entries() < APPLY_BATCH_ENTRIES
             && self.state.pending_bytes() < APPLY_BATCH_BYTES;
-        if !may_wait {
-            self.chore_at = cx.now;
-        }
         !may_wait
     }
 
-    /// The part of its turn that no message waits for.
-    pub fn chore(&mut self) -> Chore<'_> {
-        let apply_to = if self.consensus.leads() { 0 } else { self.consensus.committed() };
-        let apply_to = (!self.is_repairing()).then_some(apply_to);
-        Chore { state: &mut self.state, apply_to, counters: Counters::default() }
-    }
-
-    /// Ends its turn, after its chore.
+    /// The part of its turn that no message waits for: looking up the records of new entries and, on a follower,
+    /// applying the committed ones.
     pub fn finish(&mut self, cx: &mut Context) {
-        if !self.consensus.leads() {
-            self.apply(cx);
+        self.finished_at = cx.now;
+        // The records of a replica that is being repaired must not be looked up.
+        if !self.is_repairing() {
+            self.state.prepare();
+            if !self.consensus.leads() {
+                self.state.apply_unwatched(self.consensus.committed(), &mut cx.local.counters);
+                self.apply(cx);
+            }
         }
         if let Some(wanted) = self.state.table.take_wanted() {
             cx.local.counters.loads += wanted.len() as u64;
@@ -415,8 +387,15 @@ impl Shard {
         }
     }
 
-    fn write(&mut self, cx: &mut Context, log: &mut impl Log) {
-        // A note that names a new space and the entries that move there are in one batch, so no crash parts them.
+    /// Appends the entries and the identity that the log does not have yet.
+    pub fn write(&mut self, cx: &mut Context, log: &mut impl Log) {
+        if self.noted != self.identity() || self.consensus.has_unwritten() {
+            // A note that names a new space and the entries that move there are in one batch, so no crash parts them.
+            log.together(|mut log| self.write_together(cx, &mut log));
+        }
+    }
+
+    fn write_together(&mut self, cx: &mut Context, log: &mut impl Log) {
         let identity = self.identity();
         let before = std::mem::replace(&mut self.noted, identity);
         let noted = (before != identity).then(|| {

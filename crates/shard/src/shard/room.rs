@@ -481,7 +481,7 @@ mod tests {
         receive(&mut replica, &mut fixture, 1, from_leader(MessageType::MsgRequestVoteResponse, TERM + 1, 0));
         receive(&mut replica, &mut fixture, 1, from_leader(MessageType::MsgAppendResponse, TERM + 1, 6));
         receive(&mut replica, &mut fixture, 2, from_leader(MessageType::MsgAppendResponse, TERM + 1, 3));
-        replica.chore().run();
+        replica.finish(&mut fixture.context());
         replica.advance(&mut fixture.context(), &mut NoLog);
         replica.state.take_changes();
         replica.state.saved();
@@ -528,7 +528,7 @@ mod tests {
         receive(&mut replica, &mut fixture, 1, message(MessageType::MsgTimeoutNow, TERM, 0));
         receive(&mut replica, &mut fixture, 1, message(MessageType::MsgRequestVoteResponse, TERM + 1, 0));
         receive(&mut replica, &mut fixture, 1, message(MessageType::MsgAppendResponse, TERM + 1, 6));
-        replica.chore().run();
+        replica.finish(&mut fixture.context());
         replica.advance(&mut fixture.context(), &mut NoLog);
 
         let learner = ReplicaId::fresh(NodeId(4), 9);

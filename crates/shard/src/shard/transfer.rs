@@ -178,13 +178,8 @@ impl Shard {
         if transfer.awaits_room && !cx.view.health.nearly_full {
             (transfer.awaits_room, transfer.retry_at) = (false, now);
         }
-        let may_begin = !must_save
-            && transfer.pull.is_none()
-            && cx.quotas.pulls() < MAX_PULLS
-            && now >= transfer.retry_at;
-        let fits = size.saturating_add(cx.quotas.room.expected_bytes) < room;
-        if let Some(from) = source.filter(|_| may_begin && fits) {
-            cx.quotas.begin_pull(size);
+        let may_begin = !must_save && transfer.pull.is_none() && now >= transfer.retry_at;
+        if let Some(from) = source.filter(|_| may_begin && cx.quotas.try_begin_pull(size, room, MAX_PULLS)) {
             let (id, space) = (cx.local.random(), cx.quotas.new_space());
             transfer.pull = Some(Pull {
                 from,

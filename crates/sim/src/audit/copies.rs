@@ -17,22 +17,25 @@ use crate::record;
 pub type CallKey = (ShardId, SessionId, u64);
 
 /// A log that keeps a copy of what passes through it.
-pub struct Tap<'a, L>(pub &'a mut L, pub &'a mut Vec<Logged>);
+pub struct Tap<L> {
+    pub log: L,
+    pub appended: Vec<Logged>,
+}
 
-impl<L: Log> Log for Tap<'_, L> {
+impl<L: Log> Log for Tap<L> {
     fn end_segment(&mut self) {
-        self.0.end_segment();
+        self.log.end_segment();
     }
 
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
-        let address = self.0.append_entry(header, data);
-        self.1.push(Logged::Entry(header, address, Bytes::copy_from_slice(data)));
+        let address = self.log.append_entry(header, data);
+        self.appended.push(Logged::Entry(header, address, Bytes::copy_from_slice(data)));
         address
     }
 
     fn append_note(&mut self, note: &[u8]) -> Address {
-        self.1.push(Logged::Note(Bytes::copy_from_slice(note)));
-        self.0.append_note(note)
+        self.appended.push(Logged::Note(Bytes::copy_from_slice(note)));
+        self.log.append_note(note)
     }
 }
 

@@ -75,12 +75,9 @@ impl World {
     /// Hands to the disk what a turn has left for it.
     pub(super) fn start_disk_work(&mut self, id: NodeId, jobs: Vec<(Job, Option<Ticket>)>) {
         let process = self.process_mut(id).expect("it is running");
-        let (broker, storage, mut events) = (&mut process.broker, &mut process.storage, Vec::new());
-        if !storage.is_syncing
-            && let Some(batch) = storage.buffer.seal(broker.mark())
-        {
-            (storage.is_syncing, storage.sealed) =
-                (true, Some((batch, std::mem::take(&mut storage.unsealed))));
+        let (storage, mut events) = (&mut process.storage, Vec::new());
+        storage.seal();
+        if std::mem::take(&mut storage.must_start_sync) {
             events.push(DiskEvent::Sync);
         }
         for (job, ticket) in jobs {
@@ -144,6 +141,9 @@ impl World {
 
     fn report(&mut self, id: NodeId, done: Done) {
         match &done {
+            &Done::Synced(end, mark) if self.process(id).is_some_and(|it| !it.threads.is_empty()) => {
+                return self.publish_sync(id, end, mark);
+            }
             Done::NearlyFull(true) => self.coverage.reach("disks_nearly_full"),
             Done::Damaged(_, why) => self.assert_bad(id, why),
             Done::DamagedMessages(_) => self.assert_bad(id, "a message is damaged"),

@@ -1,6 +1,6 @@
 //! A node's machine and its process, which is driven in turns exactly as the real engine drives it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -20,15 +20,15 @@ use runnel_store::memory::Drive;
 use super::output::{Gatherer, Output};
 use super::past::Past;
 use super::storage::{Storage, Trap, Work};
+use super::threads::{Synced, Thread};
 use super::{Event, News, World};
 use crate::agenda::{Moment, micros, millis};
-use crate::audit::Tap;
 use crate::chance::Chance;
 use crate::record::EPOCH;
 use crate::setup::Setup;
 
 /// A turn takes at least this long, and what arrives may wait up to ten times that for the next.
-const TURN: Duration = micros(20);
+pub const TURN: Duration = micros(20);
 const MILLION: u64 = 1_000_000;
 /// How long a healed cluster may take to rebuild a node.
 pub const REBUILD: Duration = Duration::from_secs(40);
@@ -116,7 +116,13 @@ pub struct Process {
     pub zone_told_at: Moment,
     /// The machine's uptime when the process's monotonic clock read zero.
     started: Duration,
-    inbox: Vec<Input>,
+    pub inbox: Vec<Input>,
+    /// One for each worker, unless there is only one.
+    pub threads: Vec<Thread>,
+    /// Those that have ended since the last control step.
+    pub syncs: Vec<Synced>,
+    /// The connections that a worker has closed, and that the node does not know to be closed.
+    pub dismissed: BTreeSet<ConnectionId>,
     turn_at: Option<Moment>,
 }
 
@@ -130,6 +136,8 @@ pub enum Input {
     Requests(ConnectionId, Vec<Request>),
     Drained(ConnectionId),
     Disconnected(ConnectionId),
+    /// A worker has closed it.
+    Dismissed(ConnectionId),
     Disk(Box<Done>),
 }
 
@@ -280,7 +288,7 @@ impl World {
             }
         };
         let process = ProcessId(self.chance.number());
-        let (heard, inbox, turn_at) = Default::default();
+        let (heard, inbox, threads, syncs, dismissed, turn_at) = Default::default();
         self.node(id).process = Some(Box::new(Process {
             id: process,
             broker,
@@ -290,6 +298,9 @@ impl World {
             zone_told_at: now,
             started,
             inbox,
+            threads,
+            syncs,
+            dismissed,
             turn_at,
         }));
         self.begin_chores(id);
@@ -339,7 +350,9 @@ impl World {
     }
 
     pub(super) fn post(&mut self, id: NodeId, input: Input) {
-        if let Some(process) = self.process_mut(id) {
+        if self.process(id).is_some_and(|process| !process.threads.is_empty()) {
+            self.post_to_threads(id, input);
+        } else if let Some(process) = self.process_mut(id) {
             process.inbox.push(input);
             let at = self.now + self.chance.span(TURN..10 * TURN);
             self.wake(id, at);
@@ -355,20 +368,46 @@ impl World {
         }
     }
 
+    /// What a running node's monotonic clock and its wall clock show.
+    pub(super) fn read_clocks(&self, id: NodeId) -> (Instant, u64) {
+        let node = &self.nodes[id.0 as usize - 1];
+        let wall = ((EPOCH + self.now).as_millis() as u64)
+            .saturating_add_signed(node.skew + node.clock_error(self.now));
+        (Instant::ZERO + (node.uptime(self.now) - self.process(id).expect("it is running").started), wall)
+    }
+
+    /// When a running node's monotonic clock will show `reading`.
+    pub(super) fn moment_when(&self, id: NodeId, reading: Instant) -> Moment {
+        self.nodes[id.0 as usize - 1]
+            .moment_of(self.process(id).expect("it is running").started + reading.since(Instant::ZERO))
+    }
+
+    /// Call just before a node reads some input.
+    pub(super) fn audit_input(&mut self, id: NodeId, input: &Input) {
+        let Input::Requests(connection, requests) = input else { return };
+        let broker = &self.nodes[id.0 as usize - 1].process.as_ref().expect("it is running").broker;
+        let term =
+            |shard| broker.status().replicas.iter().find(|it| it.shard == shard).map_or(0, |it| it.term);
+        for request in requests {
+            tracing::debug!(%connection, "gets {request:?}");
+            self.audit.asked(*connection, request, term, self.now);
+        }
+    }
+
     pub(super) fn turn(&mut self, id: NodeId) {
-        let (now, node) = (self.now, &mut self.nodes[id.0 as usize - 1]);
-        let (uptime, error) = (node.uptime(now), node.skew + node.clock_error(now));
-        let Some(process) = node.process.as_deref_mut() else { return };
+        let now = self.now;
+        let Some(process) = self.process_mut(id) else { return };
         if process.turn_at.take_if(|at| *at <= now).is_none() || process.is_paused {
             return;
         }
         let _span = tracing::info_span!("node", id = id.0, at = ?now).entered();
-        let (broker, started) = (&mut process.broker, process.started);
-        let wall = ((EPOCH + now).as_millis() as u64).saturating_add_signed(error);
-        broker.set_time(Instant::ZERO + (uptime - started), wall);
-        let before = milestones(broker);
+        let before = milestones(&process.broker);
+        let (time, wall) = self.read_clocks(id);
         let mut callers = Vec::new();
-        for input in process.inbox.drain(..) {
+        for input in self.process_mut(id).expect("it is running").begin_turn(time, wall) {
+            self.audit_input(id, &input);
+            let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
+            let broker = &mut process.broker;
             match input {
                 Input::Peer(from, items) => items.into_iter().for_each(|item| broker.handle_peer(from, item)),
                 Input::PeerConnected(peer) => broker.handle_peer_connected(peer),
@@ -381,15 +420,11 @@ impl World {
                 Input::Disconnected(connection) => broker.handle_hung_up(connection),
                 Input::Requests(connection, requests) => {
                     callers.push(connection);
-                    for request in requests {
-                        tracing::debug!(%connection, "gets {request:?}");
-                        let term = |shard| {
-                            let replicas = broker.status().replicas;
-                            replicas.iter().find(|it| it.shard == shard).map_or(0, |it| it.term)
-                        };
-                        self.audit.asked(connection, &request, term, now);
-                        broker.handle_request(connection, request);
-                    }
+                    requests.into_iter().for_each(|request| broker.handle_request(connection, request));
+                }
+                Input::Dismissed(connection) => {
+                    process.dismissed.remove(&connection);
+                    broker.handle_disconnected(connection);
                 }
                 Input::Disk(done) => {
                     process.storage.is_syncing &= !matches!(*done, Done::Synced(..));
@@ -397,16 +432,24 @@ impl World {
                 }
             }
         }
+        let broker = &mut self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running").broker;
         broker.check_probes(|connection, _| self.connections.is_acknowledged(connection));
         let relays: Vec<_> =
             callers.into_iter().filter_map(|caller| Some((caller, broker.take_relay(caller)?))).collect();
         self.tell_zone(id);
+        self.reorganise_workers(id);
         let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
-        let (broker, mut output) = (&mut process.broker, Output::default());
-        let log = Tap(&mut process.storage.buffer, &mut process.storage.unsealed);
-        let mut driver =
-            Gatherer { log, connections: &self.connections, setup: &self.setup, output: &mut output };
-        if broker.step(&mut driver).is_err() {
+        let broker = &mut process.broker;
+        let mut driver = Gatherer {
+            storage: &mut process.storage,
+            dismissed: &mut process.dismissed,
+            connections: &self.connections,
+            setup: &self.setup,
+            scheduling: &mut self.scheduling,
+            output: Output::default(),
+        };
+        let (stepped, output) = (broker.step(&mut driver), driver.output);
+        if stepped.is_err() {
             let why = broker.distrust().expect("a step fails for no other reason").to_owned();
             self.coverage.reach("distrusted_by_witness");
             return self.set_aside(id, &why);
@@ -428,8 +471,9 @@ impl World {
         }
 
         let due = self.process(id).expect("it is running").broker.next_turn_at();
-        let due = self.node(id).moment_of(started + due.since(Instant::ZERO));
+        let due = self.moment_when(id, due);
         self.wake(id, due.max(now + TURN));
+        self.release_workers(id);
     }
 
     /// What a node says of itself, if it is running.

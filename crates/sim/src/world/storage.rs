@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use runnel_model::read_queue::{FairQueue, Ticket};
-use runnel_model::storage::{Done, Job, Logged};
+use runnel_model::storage::{Done, Job, Logged, Mark};
 use runnel_store::{Batch, LogBuffer, LogWriter, Store};
 
-use crate::audit::Spaces;
+use crate::audit::{Spaces, Tap};
 
 /// The kinds of work that a disk does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,11 +46,13 @@ pub enum DiskEvent {
 
 pub struct Storage {
     pub store: Arc<Store>,
-    pub buffer: LogBuffer,
+    pub buffer: Tap<LogBuffer>,
     pub spaces: Spaces,
-    /// A copy of what the buffer holds.
-    pub unsealed: Vec<Logged>,
+    /// The watermark that the last append has asked for.
+    pub mark: Mark,
     pub is_syncing: bool,
+    /// A batch has been sealed, and its write has not been put on the agenda.
+    pub must_start_sync: bool,
     /// What would have happened but for a pause, or a disk that hangs.
     pub put_off: Vec<DiskEvent>,
     pub writer: LogWriter,
@@ -63,20 +65,32 @@ pub struct Storage {
 
 impl Storage {
     pub fn new(store: Arc<Store>, buffer: LogBuffer, writer: LogWriter) -> Storage {
-        let (spaces, unsealed, put_off, sealed, reads, writes) = Default::default();
+        let (spaces, put_off, sealed, reads, writes) = Default::default();
         let (is_syncing, is_writing) = (false, false);
         Storage {
             store,
-            buffer,
+            buffer: Tap { log: buffer, appended: Vec::new() },
             spaces,
-            unsealed,
+            mark: Mark::default(),
             is_syncing,
+            must_start_sync: false,
             put_off,
             writer,
             sealed,
             reads,
             writes,
             is_writing,
+        }
+    }
+
+    /// Seals the open batch, unless it is empty or another is being synced.
+    pub fn seal(&mut self) {
+        if !self.is_syncing
+            && let Some(batch) = self.buffer.log.seal(self.mark)
+        {
+            self.sealed = Some((batch, std::mem::take(&mut self.buffer.appended)));
+            self.is_syncing = true;
+            self.must_start_sync = true;
         }
     }
 }

@@ -46,6 +46,7 @@ pub struct Node {
 /// What a step has given.
 struct Output<'a> {
     log: &'a mut LogBuffer,
+    mark: Mark,
     written: Vec<u8>,
     jobs: Vec<(Job, Option<Ticket>)>,
 }
@@ -57,7 +58,7 @@ impl Driver for Output<'_> {
         &mut self,
         append: impl FnOnce(&mut LogBuffer) -> Result<Mark, Distrusted>,
     ) -> Result<(), Distrusted> {
-        append(self.log).map(drop)
+        append(self.log).map(|mark| self.mark = mark)
     }
 
     fn write_to_nodes(&mut self, broker: &mut runnel_engine::Node) {
@@ -171,10 +172,10 @@ impl Node {
         let (broker, Opened { store, buffer, writer, .. }) = (&mut self.broker, &mut self.disk);
         self.now += TURN;
         broker.set_time(Instant::ZERO + self.now, EPOCH + self.now.as_millis() as u64);
-        let mut output = Output { log: buffer, written: Vec::new(), jobs: Vec::new() };
+        let mut output = Output { log: buffer, mark: Mark::default(), written: Vec::new(), jobs: Vec::new() };
         broker.step(&mut output).expect("its disk is trusted");
-        let Output { written, jobs, .. } = output;
-        let mut done = Vec::from_iter(buffer.seal(broker.mark()).map(|batch| writer.write(batch).unwrap()));
+        let Output { mark, written, jobs, .. } = output;
+        let mut done = Vec::from_iter(buffer.seal(mark).map(|batch| writer.write(batch).unwrap()));
         for (job, ticket) in jobs {
             if let Job::Checkpoint(checkpoint) = &job {
                 self.room_wanted = checkpoint.room_wanted;

@@ -6,11 +6,13 @@ use runnel_cluster::peer::{Item, Kind};
 use runnel_model::config::{Config, HEARTBEAT};
 use runnel_model::message::Address;
 use runnel_model::notes::Note;
-use runnel_model::storage::{Done, EntryHeader, Log, Logged, Mark, Recovered};
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, EntryHeader, Job, Log, Logged, Mark, Recovered};
 use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
+use crate::driver::{Distrusted, Driver};
 use crate::node::{Node, Start};
 
 /// Any time of day.
@@ -60,6 +62,23 @@ impl Log for Notes {
     }
 }
 
+impl Driver for Notes {
+    type Log = Notes;
+
+    fn append(
+        &mut self,
+        append: impl FnOnce(&mut Notes) -> Result<Mark, Distrusted>,
+    ) -> Result<(), Distrusted> {
+        append(self).map(drop)
+    }
+
+    fn write_to_nodes(&mut self, _: &mut Node) {}
+
+    fn write_to_clients(&mut self, _: &mut Node) {}
+
+    fn start_job(&mut self, _: Job, _: Option<Ticket>) {}
+}
+
 pub struct Machine {
     pub disk: Disk,
     pub broker: Node,
@@ -95,7 +114,8 @@ impl Machine {
     }
 
     fn flush(&mut self) {
-        self.broker.flush(&mut self.notes);
+        // The model asks for the reason of a failure when it needs it.
+        _ = self.broker.flush(&mut self.notes);
         while self.broker.poll_peer().is_some() {}
     }
 
@@ -115,10 +135,10 @@ impl Machine {
 
     /// Stands for an entry. Gives the mark that it will be synced with.
     pub fn write(&mut self, number: usize) -> Mark {
-        Note::default().append(self.broker.worker.quotas.next_space(), &mut self.notes);
+        Note::default().append(self.broker.workers.quotas().next_space(), &mut self.notes);
         self.broker.witnessing.mark.writes += 1;
         self.unsynced.push(number);
-        self.broker.mark()
+        self.broker.witnessing.mark
     }
 
     /// Lets so much time pass that all record is noted, and makes everything durable.
@@ -129,7 +149,7 @@ impl Machine {
         self.flush();
         if self.notes.0.len() > self.disk.notes.len() && self.broker.distrust().is_none() {
             self.disk.notes.extend_from_slice(&self.notes.0[self.disk.notes.len()..]);
-            (self.disk.mark, self.disk.replicas) = (self.broker.mark(), self.replicas());
+            (self.disk.mark, self.disk.replicas) = (self.broker.witnessing.mark, self.replicas());
             let excuse = self.broker.witnessing.excuse();
             self.disk.may_skip =
                 if excuse.stage == Stage::Granted { excuse.witnesses.clone() } else { Vec::new() };
@@ -154,7 +174,7 @@ impl Machine {
 
     /// The ids of its replicas.
     pub fn replicas(&self) -> Vec<u64> {
-        self.broker.worker.shards.iter().map(|replica| replica.id().0).collect()
+        self.broker.workers.shards().map(|replica| replica.id().0).collect()
     }
 
     pub fn has_written(&self, number: usize) -> bool {

@@ -105,7 +105,7 @@ impl World {
                 let is_harmless = |&at: &usize| {
                     let other = &self.machines[at].broker;
                     let heard = other.witnessing.others.get(&NODE).map(|it| it.heard).unwrap_or_default();
-                    (heard <= node.mark() || self.machines[0].replicas().is_empty())
+                    (heard <= node.witnessing.mark || self.machines[0].replicas().is_empty())
                         && other.cluster().version <= node.cluster().version
                 };
                 self.reachable = self.witnesses().into_iter().filter(is_harmless).collect();
@@ -225,7 +225,7 @@ impl World {
     /// The marks of the node's disk and of the one that was put by, if the node was given up and has begun a run.
     pub fn marks_after_being_given_up(&self) -> Option<(Mark, Mark)> {
         let (broker, put_by) = (&self.machines[0].broker, self.put_by.as_ref()?);
-        (self.given_up > 0 && broker.witnessing.has_begun()).then(|| (broker.mark(), put_by.mark))
+        (self.given_up > 0 && broker.witnessing.has_begun()).then_some((broker.witnessing.mark, put_by.mark))
     }
 
     fn cluster(&self) -> &Cluster {
@@ -279,7 +279,7 @@ impl World {
         let is_held = |(number, write): (usize, &Write)| {
             machine.has_written(number) && write.replicas.iter().any(|id| machine.replicas().contains(id))
         };
-        let is_outdone = matches!(&kind, Kind::Heartbeat(heartbeat) if to == 0 && heartbeat.heard > machine.broker.mark())
+        let is_outdone = matches!(&kind, Kind::Heartbeat(heartbeat) if to == 0 && heartbeat.heard > machine.broker.witnessing.mark)
             && self.writes.iter().enumerate().any(is_held);
         self.machines[to].receive(node_at(from), kind);
         if is_outdone || self.machines[0].broker.distrust().is_some() {

@@ -1,0 +1,97 @@
+//! A worker's part of a checkpoint. It collects one shard's changes in each step, so that no step is long.
+
+use std::collections::BTreeSet;
+
+use runnel_model::message::Address;
+use runnel_model::notes::CheckpointNote;
+use runnel_model::storage::{Changes, Log};
+use runnel_model::time::Instant;
+use runnel_proto::ShardId;
+use runnel_shard::context::{Context, NodeEvent, NodeView};
+
+use super::Worker;
+
+/// What the node has decided for one checkpoint.
+#[derive(Clone, Copy, Default)]
+pub struct CheckpointPlan {
+    /// It counts from 1 in each run.
+    pub number: u64,
+    /// Where the checkpoint before this one began.
+    pub stale: Address,
+    /// Whether all stuck replicas' entries fit into the log a second time.
+    pub may_carry: bool,
+}
+
+/// What has been collected from one shard.
+pub struct Collected {
+    /// Where the replica stood.
+    pub note: CheckpointNote,
+    pub changes: Option<Changes>,
+    /// Where the first entry lies that recovery must still find in the log.
+    pub needs_log_from: Option<Address>,
+}
+
+#[derive(Default)]
+pub(super) struct Collection {
+    plan: CheckpointPlan,
+    remaining: BTreeSet<ShardId>,
+    collected: Vec<Collected>,
+}
+
+impl Collection {
+    pub fn move_shard(&mut self, shard: ShardId, to: &mut Collection) {
+        if self.remaining.remove(&shard) {
+            to.plan = self.plan;
+            to.remaining.insert(shard);
+        }
+    }
+}
+
+impl Worker {
+    pub(crate) fn begin_collecting(&mut self, plan: CheckpointPlan) {
+        assert!(
+            !self.is_collecting() && self.collection.collected.is_empty(),
+            "one checkpoint runs at a time"
+        );
+        self.collection.plan = plan;
+        self.collection.remaining = self.shards.iter().map(|replica| replica.shard).collect();
+    }
+
+    pub(crate) fn is_collecting(&self) -> bool {
+        !self.collection.remaining.is_empty()
+    }
+
+    pub(crate) fn take_collected(&mut self) -> Vec<Collected> {
+        std::mem::take(&mut self.collection.collected)
+    }
+
+    /// Collects up to the first shard that has changes. Every shard must have written all that it has.
+    pub(super) fn collect(&mut self, view: &NodeView, now: Instant, log: &mut impl Log) {
+        let Worker { shards, local, quotas, out, collection, .. } = self;
+        let mut cx = Context { now, view, local, quotas, out };
+        let CheckpointPlan { number, stale, may_carry } = collection.plan;
+        while let Some(shard) = collection.remaining.pop_first() {
+            let Some(replica) = shards.get_mut(shard) else { continue };
+            let unapplied = replica.unapplied_from(stale, may_carry, &mut cx, log);
+            let mut note = replica.checkpoint_note();
+            // Entries are kept through one checkpoint only, so a member that stays behind holds up no reclaiming.
+            let kept = replica.entries_to_keep(cx.read()).filter(|&(_, it)| it >= stale);
+            if let Some((before, _)) = kept {
+                note.kept_after = Some(before);
+            }
+            let needs_log_from = unapplied.into_iter().chain(kept.map(|(_, address)| address)).min();
+            let has_changes = replica.state.has_changes();
+            let changes = has_changes.then(|| {
+                cx.quotas.room.saving(number, replica.state.unsaved_bytes());
+                replica.state.take_changes()
+            });
+            collection.collected.push(Collected { note, changes, needs_log_from });
+            if has_changes {
+                break;
+            }
+        }
+        if collection.remaining.is_empty() {
+            cx.out.emit(NodeEvent::CheckpointCollected);
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! A worker that runs beside others, between two of its node's control steps.
+//!
+//! The driver gives any input to any worker, but all of one socket's to the same one. That worker only sorts it:
+//!
+//! | Input | Goes to |
+//! |---|---|
+//! | For a shard | The [`Mail`] for that shard's worker, which may be this one |
+//! | A ping, or a request for the description | Nobody: it is answered here |
+//! | A peer's disk watermark | The next control step, whenever that comes. Only heartbeats repeat watermarks. |
+//! | Anything else | A control step, which the worker then [wants](Worker::wants_control) |
+//!
+//! Requests keep their order for each connection and shard. A peer's messages also keep their order with its
+//! heartbeats: those that follow one wait with it, and a control step begins with those that came before it.
+//!
+//! The node leaves a [`Briefing`] with the decisions that it would otherwise make for each input. A worker **halts**
+//! when those no longer hold. It then only sorts its input, until there has been a control step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use runnel_cluster::peer::{Item, Kind, Lane};
+use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId};
+use runnel_model::message::Address;
+use runnel_model::storage::{Done, Mark};
+use runnel_model::time::Instant;
+use runnel_proto::wire::Request;
+use runnel_proto::{Code, Error, NodeId};
+use runnel_shard::context::NodeView;
+
+use super::disk::Addressee;
+use super::mail::{Mail, peek_shard};
+use super::{Assignment, Stepped, Worker, shard_of_message, shard_of_request};
+use crate::driver::Driver;
+
+/// What the node has decided in its last control step, for its workers to go by until the next.
+#[derive(Default)]
+pub struct Briefing {
+    pub assignment: Assignment,
+    /// The worker of each replica's space.
+    pub spaces: Map<SpaceId, usize>,
+    /// The peers whose messages may go to shards without the node's seeing them.
+    pub heeded_peers: BTreeSet<NodeId>,
+    /// The disk's witnesses allow a sync that ends before this to be confirmed.
+    pub confirm_until: Instant,
+    /// From then on the process counts as having been paused.
+    pub valid_until: Instant,
+    /// No connection's access token expires before this time of day.
+    pub next_expiry: LogTime,
+}
+
+/// Input that waits for a control step.
+#[allow(clippy::large_enum_variant, reason = "there are few")]
+pub enum NodeInput {
+    Request(ConnectionId, Request),
+    Peer(NodeId, Item),
+    Disk(Done),
+}
+
+/// What a worker needs only while it is one of several.
+#[derive(Default)]
+pub(super) struct Parallel {
+    briefing: Arc<Briefing>,
+    now: Instant,
+    is_briefing_void: bool,
+    /// When the driver last said that this worker is late in reading its clients, unless it has taken that back.
+    behind_at: Option<Instant>,
+    inbox: Vec<Mail>,
+    /// By the worker that it is for.
+    outgoing: Vec<Option<Mail>>,
+    for_node: Vec<NodeInput>,
+    /// The peers that have an item in `for_node`.
+    waiting_peers: BTreeSet<NodeId>,
+    heard_marks: BTreeMap<NodeId, Mark>,
+}
+
+impl Parallel {
+    #[inline]
+    fn mail_for(&mut self, worker: usize) -> &mut Mail {
+        self.outgoing[worker].get_or_insert_default()
+    }
+}
+
+impl Worker {
+    /// Takes both clocks, as [`Node::set_time`](crate::Node::set_time) does. Call it before giving the worker input, and
+    /// again between the last input and [`Worker::step`].
+    pub fn set_time(&mut self, now: Instant, wall: u64, view: &NodeView) {
+        let Briefing { valid_until, next_expiry, .. } = *self.parallel.briefing;
+        self.parallel.now = now.max(self.parallel.now);
+        self.parallel.is_briefing_void |= now > valid_until
+            || view.clock.has_jumped(wall, now)
+            || view.clock.time_for_tokens_at(wall, now) >= next_expiry;
+    }
+
+    /// Takes one encoded request from a client.
+    #[inline]
+    pub fn route_request(&mut self, id: ConnectionId, item: &[u8], view: &NodeView) {
+        match peek_shard(item) {
+            Some(shard) if self.hear_from(id, self.parallel.now) => {
+                let worker = self.parallel.briefing.assignment.worker_of(shard);
+                self.parallel.mail_for(worker).requests.push(id, item);
+            }
+            _ => self.route_rare_request(id, item, view),
+        }
+    }
+
+    fn route_rare_request(&mut self, id: ConnectionId, item: &[u8], view: &NodeView) {
+        let now = self.parallel.now;
+        let Some(request) = self.parse_request(id, Bytes::copy_from_slice(item), view, now) else { return };
+        if let Some(shard) = shard_of_request(&request).filter(|_| self.hear_from(id, now)) {
+            let worker = self.parallel.briefing.assignment.worker_of(shard);
+            self.parallel.mail_for(worker).requests.push(id, item);
+        } else if let Some(request) = self.handle_request(id, request, view, now) {
+            self.parallel.for_node.push(NodeInput::Request(id, request));
+        }
+    }
+
+    #[inline]
+    fn parse_request(&mut self, id: ConnectionId, item: Bytes, view: &NodeView, now: Instant) -> Option<Request> {
+        let decoded = Request::decode(item).inspect_err(|cause| {
+            self.unbind(id, view, now);
+            let why = Error::new(Code::BadFrame, format!("the frame is malformed: {cause}"));
+            self.local.clients.dismiss(id, why);
+        });
+        decoded.ok()
+    }
+
+    /// Takes one thing that another node has said.
+    pub fn route_peer(&mut self, from: NodeId, item: Item) {
+        let state = &mut self.parallel;
+        let Some(kind) = item.kind else { return };
+        if let Kind::Mark(mark) = kind {
+            let heard = state.heard_marks.entry(from).or_default();
+            *heard = mark.max(*heard);
+            return;
+        }
+        let needs_node = !state.briefing.heeded_peers.contains(&from)
+            || state.waiting_peers.contains(&from)
+            // The node checks that these are from after their shard's last salvage.
+            || matches!(kind, Kind::Wanted(_) | Kind::Found(_));
+        match shard_of_message(&kind).filter(|_| !needs_node) {
+            Some(shard) => {
+                state.mail_for(state.briefing.assignment.worker_of(shard)).from_peers.push((from, kind))
+            }
+            None => {
+                state.waiting_peers.insert(from);
+                state.for_node.push(NodeInput::Peer(from, Item { kind: Some(kind) }));
+            }
+        }
+    }
+
+    /// Takes a job's result, or any other news from the disk but a sync.
+    pub fn route_done(&mut self, done: Done) {
+        let briefing = &self.parallel.briefing;
+        let worker = match Addressee::of(&done) {
+            Addressee::Shard(shard) => Some(briefing.assignment.worker_of(shard)),
+            Addressee::Space(space) => briefing.spaces.get(&space).copied(),
+            Addressee::Node => None,
+        };
+        match worker {
+            Some(worker) => self.parallel.mail_for(worker).results.push(done),
+            None => self.parallel.for_node.push(NodeInput::Disk(done)),
+        }
+    }
+
+    /// Every append below `end` has been durable since `at`, with this watermark. The node must be told too.
+    pub fn handle_synced(&mut self, end: Address, mark: Mark, at: Instant) {
+        self.local.jobs.synced(end);
+        // Otherwise the node releases it, once the witnesses have caught up.
+        if at < self.parallel.briefing.confirm_until {
+            self.out.synced(mark);
+            self.release_synced(end);
+        }
+    }
+
+    /// Says how much of all workers' output for a client its socket has yet to take.
+    pub fn handle_backlog(&mut self, id: ConnectionId, bytes: usize) {
+        for worker in self.local.clients.set_backlog(id, bytes) {
+            self.parallel.mail_for(worker).drained.push(id);
+        }
+    }
+
+    /// Says whether clients' calls are waiting so long for this worker to read them that sends had better be refused.
+    pub fn handle_behind(&mut self, is_behind: bool) {
+        self.parallel.behind_at = is_behind.then_some(self.parallel.now);
+    }
+
+    /// Mail for another worker, with that worker's index.
+    pub fn poll_mail(&mut self) -> Option<(usize, Mail)> {
+        let mut others = self.parallel.outgoing.iter_mut().enumerate().filter(|(to, _)| *to != self.index);
+        others.find_map(|(to, mail)| Some((to, mail.take()?)))
+    }
+
+    /// Queues mail for the next step.
+    pub fn handle_mail(&mut self, mail: Mail) {
+        self.parallel.inbox.push(mail);
+    }
+
+    /// Does all that has become possible in its shards, in the order of [`Node::step`](crate::Node::step).
+    pub fn step(&mut self, view: &NodeView, driver: &mut impl Driver<Worker>) {
+        let now = self.parallel.now;
+        if self.is_halted() {
+            return;
+        }
+        // Timers come after the input, or they would judge a silence that has ended.
+        self.open_mail(view, now);
+        self.open_requests(view, now);
+        self.catch_up_with_node(view, now);
+        if self.is_halted() {
+            return;
+        }
+        let stepped = self.advance_shards(view, now, driver);
+        driver.start_sync();
+        // Otherwise the output waits, so that no client hears of a description before the node has taken it.
+        if stepped == Stepped::Done {
+            driver.write_to_nodes(self);
+            driver.write_to_clients(self);
+            self.finish_shards(view, now);
+            self.start_jobs(driver);
+        }
+    }
+
+    /// Frames for a client, and whether its connection is to be closed after them.
+    pub fn poll_client(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {
+        self.local.clients.poll()
+    }
+
+    /// Frames for another node. They may be dropped if it can't be reached.
+    pub fn poll_peer(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
+        self.out.poll()
+    }
+
+    /// When its next step must begin, if it gets no input before.
+    pub fn next_step_at(&self) -> Option<Instant> {
+        let Parallel { now, inbox, outgoing, .. } = &self.parallel;
+        if self.is_halted() {
+            None
+        } else if !inbox.is_empty() || outgoing.iter().any(Option::is_some) {
+            Some(*now)
+        } else {
+            self.next_deadline(*now).into_iter().chain(self.election_timeout_at.filter(|at| at > now)).min()
+        }
+    }
+
+    /// Whether it has something to do when the next sync ends.
+    pub fn awaits_sync(&self) -> bool {
+        self.is_syncing() || self.local.jobs.awaits_sync()
+    }
+
+    /// Whether it has something for the node that should not wait for a tick.
+    pub fn wants_control(&self) -> bool {
+        self.parallel.is_briefing_void
+            || self.out.has_events()
+            || !self.parallel.for_node.is_empty()
+            || self.election_timeout_at.is_some_and(|at| at <= self.parallel.now)
+    }
+
+    /// Whether its shards stand still until the next control step.
+    pub fn is_halted(&self) -> bool {
+        self.parallel.is_briefing_void || self.out.has_newer_cluster() || self.out.has_distrust()
+    }
+
+    /// Ends a control step.
+    pub(crate) fn brief(&mut self, briefing: Arc<Briefing>, workers: usize, now: Instant) {
+        let state = &mut self.parallel;
+        assert!(state.outgoing.iter().all(Option::is_none), "a control step begins with no mail in flight");
+        state.outgoing.resize_with(workers, || None);
+        state.briefing = briefing;
+        state.now = now;
+        state.is_briefing_void = false;
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.parallel.now
+    }
+
+    pub(crate) fn behind_at(&self) -> Option<Instant> {
+        self.parallel.behind_at
+    }
+
+    /// The watermarks come first, because they go ahead of whatever depends on them.
+    pub(crate) fn take_node_input(&mut self) -> impl Iterator<Item = NodeInput> + use<> {
+        self.parallel.waiting_peers.clear();
+        let marks = take(&mut self.parallel.heard_marks).into_iter();
+        let marks = marks.map(|(from, mark)| NodeInput::Peer(from, Item { kind: Some(Kind::Mark(mark)) }));
+        marks.chain(take(&mut self.parallel.for_node))
+    }
+
+    /// Passes to the shards all mail but the requests.
+    pub(crate) fn open_mail(&mut self, view: &NodeView, now: Instant) {
+        let mut inbox = take(&mut self.parallel.inbox);
+        inbox.extend(self.parallel.outgoing.get_mut(self.index).and_then(Option::take));
+        for mail in &mut inbox {
+            mail.from_peers.drain(..).for_each(|(from, kind)| self.handle_peer(from, kind, view, now));
+            mail.results.drain(..).for_each(|done| self.handle_done(done, view, now));
+            mail.drained.drain(..).for_each(|id| self.local.clients.serve_again(id));
+        }
+        self.parallel.inbox = inbox;
+    }
+
+    /// Passes the requests to the shards. They are most of the work, so a control step usually leaves them.
+    pub(crate) fn open_requests(&mut self, view: &NodeView, now: Instant) {
+        for mail in take(&mut self.parallel.inbox) {
+            assert!(mail.from_peers.is_empty() && mail.results.is_empty(), "the mail has been opened");
+            mail.requests.into_items().for_each(|(id, item)| self.open_request(id, item, view, now));
+        }
+    }
+
+    /// The same for one connection, before the node acts on something that came after those.
+    pub(crate) fn open_requests_of(&mut self, id: ConnectionId, view: &NodeView, now: Instant) {
+        let items = self.parallel.inbox.iter_mut().flat_map(|mail| mail.requests.take_from(id));
+        Vec::from_iter(items).into_iter().for_each(|item| self.open_request(id, item, view, now));
+    }
+
+    #[inline]
+    fn open_request(&mut self, id: ConnectionId, item: Bytes, view: &NodeView, now: Instant) {
+        if self.local.clients.all.get(&id).is_some_and(|connection| !connection.closing)
+            && let Some(request) = self.parse_request(id, item, view, now)
+        {
+            self.pass_to_shard(id, request, view, now);
+        }
+    }
+}
