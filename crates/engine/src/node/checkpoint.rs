@@ -160,6 +160,10 @@ impl Node {
             }
         }
         self.checkpoints.has_garbage = notes.iter().any(|note| note.kept_after.is_some());
+        if self.checkpoints.has_garbage {
+            // The next one drops the kept entries, which must not happen before the other members have saved theirs.
+            self.checkpoints.early = 0;
+        }
         checkpoint.spaces = self.workers.shards().flat_map(Shard::spaces).collect();
         checkpoint.changes.retain(|changes| checkpoint.spaces.contains(&changes.space));
         let unfollowed = self.workers.shards().filter(|replica| !replica.is_feeding(self.now));
