@@ -118,7 +118,13 @@ impl Worker {
     }
 
     #[inline]
-    fn parse_request(&mut self, id: ConnectionId, item: Bytes, view: &NodeView, now: Instant) -> Option<Request> {
+    fn parse_request(
+        &mut self,
+        id: ConnectionId,
+        item: Bytes,
+        view: &NodeView,
+        now: Instant,
+    ) -> Option<Request> {
         let decoded = Request::decode(item).inspect_err(|cause| {
             self.unbind(id, view, now);
             let why = Error::new(Code::BadFrame, format!("the frame is malformed: {cause}"));
@@ -177,7 +183,9 @@ impl Worker {
 
     /// Says how much of all workers' output for a client its socket has yet to take.
     pub fn handle_backlog(&mut self, id: ConnectionId, bytes: usize) {
-        for worker in self.local.clients.set_backlog(id, bytes) {
+        // A worker may have been removed since it was blocked.
+        let count = self.parallel.outgoing.len();
+        for worker in self.local.clients.set_backlog(id, bytes).filter(|&worker| worker < count) {
             self.parallel.mail_for(worker).drained.push(id);
         }
     }

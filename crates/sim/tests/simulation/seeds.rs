@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING,
-    LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, OVERLAPPING, POOLED, RESTORING,
+    LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING,
     SECOND_FAULTS, SLOW_LINKS, STREAMING, UNREACHABLE, simulate, simulate_all, simulate_lasting,
 };
 
@@ -26,8 +26,8 @@ fn a_seed_with_very_slow_links_keeps_every_promise_with_times_that_are_right_to_
 /// Journal 1201 has the stories of these seeds.
 #[test]
 fn nodes_lose_nothing_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {
-    simulate(22_362_110);
-    simulate_lasting(22_365_037, Some(Allowance::UnansweredExcuses));
+    simulate(ONE_WORKER + 22_362_110);
+    simulate_lasting(ONE_WORKER + 22_365_037, Some(Allowance::UnansweredExcuses));
 }
 
 #[test]
