@@ -230,6 +230,17 @@ impl Clock {
         }
     }
 
+    /// Like [`Clock::confirmed`], with a reading of the wall clock that is newer than the last vote. If that vote followed
+    /// this node's wall clock, so would the next, as far as the bounds reach. A message is then not dated before its send.
+    #[inline]
+    pub fn confirmed_by(&self, wall: LogTime, now: Instant) -> LogTime {
+        let follows_wall = self.is_confirmed(now)
+            && self.trust() == Trust::Right
+            && self.bounds.is_some_and(|bounds| bounds.interval.least >= bounds.wall_offset);
+        // The bounds come from a reading that was rounded down to a millisecond.
+        self.confirmed(now).max(if follows_wall { wall.min(self.latest(now) + 1) } else { 0 })
+    }
+
     /// By how many milliseconds the true time may be after a [confirmed](Clock::confirmed) `time`. It is 0 if that is
     /// no more than right clocks may differ by.
     #[inline]

@@ -82,6 +82,8 @@ impl Node {
         self.count_workers_appends();
         self.take_events();
         for worker in self.workers.iter_mut() {
+            // The node has just read the wall clock, which may have jumped since the worker did.
+            worker.local.wall = 0;
             // This step may stop heeding a peer, so nothing that was let through may outlast it.
             worker.open_mail(&self.view, now);
             if let Some(at) = worker.take_election_timeout() {

@@ -89,6 +89,7 @@ impl Worker {
     pub fn set_time(&mut self, now: Instant, wall: u64, view: &NodeView) {
         let Briefing { valid_until, next_expiry, .. } = *self.parallel.briefing;
         self.parallel.now = now.max(self.parallel.now);
+        self.local.wall = wall;
         self.parallel.is_briefing_void |= now > valid_until
             || view.clock.has_jumped(wall, now)
             || view.clock.time_for_tokens_at(wall, now) >= next_expiry;

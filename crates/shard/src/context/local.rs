@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use runnel_model::config::Config;
 use runnel_model::counters::Counters;
-use runnel_model::ids::{Map, SessionId};
+use runnel_model::ids::{LogTime, Map, SessionId};
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Timing, Timings};
 use runnel_proto::{NodeId, ShardId};
@@ -26,6 +26,8 @@ pub struct Local {
     pub background_lane: Lane<(ShardId, SessionId)>,
     /// When each node's last Raft message arrived, for any of the worker's shards.
     pub replicated_at: Map<NodeId, Instant>,
+    /// What the wall clock has shown this worker since the node last read it, or 0.
+    pub wall: LogTime,
     pub jobs: Jobs,
     pub read_pace: ReadPace,
     pub counters: Counters,
@@ -42,6 +44,7 @@ impl Local {
             replicated_at: Map::default(),
             jobs: Jobs::default(),
             read_pace: ReadPace::default(),
+            wall: 0,
             counters: Counters::default(),
             timings: Timings::default(),
             seed,
@@ -57,6 +60,7 @@ impl Local {
             replicated_at: self.replicated_at.clone(),
             jobs: self.jobs.for_worker(),
             read_pace: self.read_pace.clone(),
+            wall: 0,
             counters: Counters::default(),
             timings: Timings::default(),
             seed: self.random(),

@@ -282,7 +282,8 @@ impl Leading<'_> {
         let ((reached, at), now) = (self.leader.reached, self.cx.now);
         // Otherwise the monotonic clock has no say, since it may be the one clock that is wrong.
         let passed = if self.leader.is_log_ahead { now - at - drift(now - at) } else { Duration::ZERO };
-        let (carried, confirmed) = (reached + passed.as_millis() as u64, self.cx.view.clock.confirmed(now));
+        let (carried, confirmed) =
+            (reached + passed.as_millis() as u64, self.cx.view.clock.confirmed_by(self.cx.local.wall, now));
         let known = confirmed.max(self.state.summary.time);
         if known > carried {
             self.leader.reached = (known, now);
