@@ -21,6 +21,12 @@ pub trait Driver<Source = Node> {
     /// The step has made all its appends, so an idle disk should begin to write them.
     fn start_sync(&mut self) {}
 
+    /// Whether a control step is waiting for this worker. The worker then leaves the rest of its step for the next one, and
+    /// its output for the node to poll. It asks often, so this must be as cheap as a load.
+    fn is_pause_wanted(&mut self) -> bool {
+        false
+    }
+
     /// Sends all that `poll_peer` gives.
     fn write_to_nodes(&mut self, source: &mut Source);
 

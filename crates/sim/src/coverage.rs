@@ -12,6 +12,7 @@ const OWN: &[&str] = &[
     "workers_added",
     "workers_removed",
     "workers_halted",
+    "worker_steps_cut_short",
     "shards_moved_between_workers",
     "mail_between_workers",
     "syncs_cut",

@@ -189,7 +189,7 @@ impl Node {
         driver.write_to_clients(self);
         match self.workers.only() {
             Some(worker) => {
-                worker.finish_shards(&self.view, self.now);
+                worker.finish_shards(&self.view, self.now, driver);
                 self.take_events();
             }
             None => self.brief_workers(),

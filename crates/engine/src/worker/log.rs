@@ -70,9 +70,13 @@ pub(super) struct LockingLog<'a, D, Source> {
     source: PhantomData<Source>,
 }
 
-impl<'a, D, Source> LockingLog<'a, D, Source> {
+impl<'a, D: Driver<Source>, Source> LockingLog<'a, D, Source> {
     pub fn new(driver: &'a mut D, mark: &'a Shared<Mark>, appends: &'a mut Appends) -> Self {
         LockingLog { driver, mark, appends, source: PhantomData }
+    }
+
+    pub fn is_pause_wanted(&mut self) -> bool {
+        self.driver.is_pause_wanted()
     }
 }
 

@@ -1,8 +1,8 @@
 //! The batches in which input crosses from the worker that has read it to the worker that has its shard.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use runnel_cluster::peer::Kind;
 use runnel_model::ids::ConnectionId;
@@ -28,7 +28,7 @@ pub struct Mail {
 impl Mail {
     /// The memory of its requests. Raft and the disk limit the rest themselves.
     pub fn bytes(&self) -> usize {
-        self.requests.encoded.len() + size_of_val(&self.requests.senders[..])
+        self.requests.encoded.len() + self.requests.items.len() * size_of::<Item>()
     }
 }
 
@@ -36,27 +36,46 @@ impl Mail {
 /// would make two threads count references to one frame for each message.
 #[derive(Default)]
 pub(super) struct Requests {
-    encoded: Vec<u8>,
-    senders: Vec<(ConnectionId, Range<usize>)>,
+    encoded: BytesMut,
+    items: VecDeque<Item>,
+}
+
+struct Item {
+    /// `None` once the request has been taken out of its turn.
+    from: Option<ConnectionId>,
+    length: usize,
 }
 
 impl Requests {
     #[inline]
     pub fn push(&mut self, from: ConnectionId, request: &[u8]) {
-        let start = self.encoded.len();
         self.encoded.extend_from_slice(request);
-        self.senders.push((from, start..self.encoded.len()));
+        self.items.push_back(Item { from: Some(from), length: request.len() });
     }
 
-    pub fn into_items(self) -> impl Iterator<Item = (ConnectionId, Bytes)> {
-        let encoded = Bytes::from(self.encoded);
-        self.senders.into_iter().map(move |(from, range)| (from, encoded.slice(range)))
+    /// Takes out the oldest.
+    #[inline]
+    pub fn pop(&mut self) -> Option<(ConnectionId, Bytes)> {
+        loop {
+            match self.items.pop_front()? {
+                Item { from: Some(from), length } => {
+                    return Some((from, self.encoded.split_to(length).freeze()));
+                }
+                Item { from: None, length } => self.encoded.advance(length),
+            }
+        }
     }
 
     /// Takes out those of one connection.
-    pub fn take_from(&mut self, id: ConnectionId) -> impl Iterator<Item = Bytes> {
-        let taken = self.senders.extract_if(.., move |(from, _)| *from == id);
-        taken.map(|(_, range)| Bytes::copy_from_slice(&self.encoded[range]))
+    pub fn take_from(&mut self, id: ConnectionId) -> Vec<Bytes> {
+        let (mut taken, mut rest) = (Vec::new(), &self.encoded[..]);
+        for Item { from, length } in &mut self.items {
+            if from.take_if(|from| *from == id).is_some() {
+                taken.push(Bytes::copy_from_slice(&rest[..*length]));
+            }
+            rest.advance(*length);
+        }
+        taken
     }
 }
 

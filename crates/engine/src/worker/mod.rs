@@ -90,6 +90,8 @@ pub enum Stepped {
     Done,
     /// A shard has committed a newer description. The node must take the events, and then step the worker again.
     ViewIsOutdated,
+    /// The driver wants a pause, and some shards have yet to be advanced.
+    Interrupted,
 }
 
 /// What the node has decided for all shards at one tick.
@@ -210,7 +212,7 @@ impl Worker {
         })
     }
 
-    fn with_log<D, Source, T>(
+    fn with_log<D: Driver<Source>, Source, T>(
         &mut self,
         now: Instant,
         driver: &mut D,
@@ -223,7 +225,12 @@ impl Worker {
     }
 
     /// Advances the shards that have work, serves the clients whose turn has come, and goes on with a checkpoint.
-    fn advance_all(&mut self, view: &NodeView, now: Instant, log: &mut impl Log) -> Stepped {
+    fn advance_all<Source>(
+        &mut self,
+        view: &NodeView,
+        now: Instant,
+        log: &mut LockingLog<impl Driver<Source>, Source>,
+    ) -> Stepped {
         for (shard, _) in self.deadlines.extract_if(.., |_, due| *due <= now) {
             self.shards.touch(shard);
         }
@@ -231,6 +238,9 @@ impl Worker {
             self.advance(shard, view, now, log);
             if self.out.has_newer_cluster() {
                 return Stepped::ViewIsOutdated;
+            }
+            if !self.parallel.must_complete_step && log.is_pause_wanted() {
+                return Stepped::Interrupted;
             }
         }
         self.serve_ready_sets(view, now);
@@ -295,13 +305,21 @@ impl Worker {
     }
 
     /// Ends the turns of the shards that have been advanced, once their messages are on their way.
-    pub(crate) fn finish_shards(&mut self, view: &NodeView, now: Instant) {
+    pub(crate) fn finish_shards<Source>(
+        &mut self,
+        view: &NodeView,
+        now: Instant,
+        driver: &mut impl Driver<Source>,
+    ) {
         while let Some(shard) = self.unfinished.pop_first() {
             let (shards, mut cx) = self.split(view, now);
             let Some(replica) = shards.get_mut(shard) else { continue };
             let applied_before = cx.local.counters.calls_applied;
             replica.finish(&mut cx);
             shards.count_work(shard, cx.local.counters.calls_applied - applied_before);
+            if !self.parallel.must_complete_step && driver.is_pause_wanted() {
+                return;
+            }
         }
     }
 

@@ -15,7 +15,7 @@
 //! The node leaves a [`Briefing`] with the decisions that it would otherwise make for each input. A worker **halts**
 //! when those no longer hold. It then only sorts its input, until there has been a control step.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -65,9 +65,11 @@ pub(super) struct Parallel {
     briefing: Arc<Briefing>,
     now: Instant,
     is_briefing_void: bool,
+    /// The last step was cut short, so the next must not be. Frequent pauses could otherwise keep input piling up.
+    pub(super) must_complete_step: bool,
     /// When the driver last said that this worker is late in reading its clients, unless it has taken that back.
     behind_at: Option<Instant>,
-    inbox: Vec<Mail>,
+    inbox: VecDeque<Mail>,
     /// By the worker that it is for.
     outgoing: Vec<Option<Mail>>,
     for_node: Vec<NodeInput>,
@@ -204,7 +206,7 @@ impl Worker {
 
     /// Queues mail for the next step.
     pub fn handle_mail(&mut self, mail: Mail) {
-        self.parallel.inbox.push(mail);
+        self.parallel.inbox.push_back(mail);
     }
 
     /// Does all that has become possible in its shards, in the order of [`Node::step`](crate::Node::step).
@@ -215,20 +217,26 @@ impl Worker {
         }
         // Timers come after the input, or they would judge a silence that has ended.
         self.open_mail(view, now);
-        self.open_requests(view, now);
+        let may_pause = !self.parallel.must_complete_step;
+        self.open_requests(view, now, || may_pause && driver.is_pause_wanted());
+        if !self.parallel.inbox.is_empty() {
+            self.parallel.must_complete_step = true;
+            return;
+        }
         self.catch_up_with_node(view, now);
         if self.is_halted() {
             return;
         }
         let stepped = self.advance_shards(view, now, driver);
         driver.start_sync();
-        // Otherwise the output waits, so that no client hears of a description before the node has taken it.
+        // Otherwise the output waits for the control step. So no client hears of a description before the node has taken it.
         if stepped == Stepped::Done {
             driver.write_to_nodes(self);
             driver.write_to_clients(self);
-            self.finish_shards(view, now);
+            self.finish_shards(view, now, driver);
             self.start_jobs(driver);
         }
+        self.parallel.must_complete_step = stepped == Stepped::Interrupted || !self.unfinished.is_empty();
     }
 
     /// Frames for a client, and whether its connection is to be closed after them.
@@ -310,10 +318,22 @@ impl Worker {
     }
 
     /// Passes the requests to the shards. They are most of the work, so a control step usually leaves them.
-    pub(crate) fn open_requests(&mut self, view: &NodeView, now: Instant) {
-        for mail in take(&mut self.parallel.inbox) {
-            assert!(mail.from_peers.is_empty() && mail.results.is_empty(), "the mail has been opened");
-            mail.requests.into_items().for_each(|(id, item)| self.open_request(id, item, view, now));
+    pub(crate) fn open_requests(
+        &mut self,
+        view: &NodeView,
+        now: Instant,
+        mut must_stop: impl FnMut() -> bool,
+    ) {
+        while let Some(mail) = self.parallel.inbox.front_mut() {
+            let Some((id, item)) = mail.requests.pop() else {
+                assert!(mail.from_peers.is_empty() && mail.results.is_empty(), "the mail has been opened");
+                self.parallel.inbox.pop_front();
+                continue;
+            };
+            self.open_request(id, item, view, now);
+            if must_stop() {
+                return;
+            }
         }
     }
 

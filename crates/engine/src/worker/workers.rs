@@ -262,7 +262,7 @@ impl Workers {
     /// Leaves nothing in any worker's queues that a move could reorder. The node must then take the events.
     pub fn prepare_moves(&mut self, view: &NodeView, now: Instant) {
         for worker in &mut self.all {
-            worker.open_requests(view, now);
+            worker.open_requests(view, now, || false);
             worker.catch_up_with_node(view, now);
             self.earlier_for_clients.extend(from_fn(|| worker.poll_client()));
             self.earlier_for_peers.extend(from_fn(|| worker.poll_peer()));

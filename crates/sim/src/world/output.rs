@@ -33,6 +33,8 @@ pub struct Output {
     pub to_nodes: Vec<(NodeId, Lane, Vec<u8>)>,
     pub to_clients: Vec<ClientFrames>,
     pub jobs: Vec<(Job, Option<Ticket>)>,
+    /// The worker has been told that a control step is waiting, so one must follow.
+    pub is_pause_wanted: bool,
 }
 
 pub struct Gatherer<'a> {
@@ -68,6 +70,11 @@ impl Driver<Worker> for Gatherer<'_> {
         append: impl FnOnce(&mut Self::Log) -> Result<Mark, Distrusted>,
     ) -> Result<(), Distrusted> {
         self.append_to_log(append)
+    }
+
+    fn is_pause_wanted(&mut self) -> bool {
+        self.output.is_pause_wanted |= self.scheduling.one_in(32);
+        self.output.is_pause_wanted
     }
 
     fn write_to_nodes(&mut self, worker: &mut Worker) {

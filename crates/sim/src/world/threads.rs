@@ -231,6 +231,10 @@ impl World {
         for frames in &output.to_clients {
             self.post(id, if frames.is_last { Input::Dismissed } else { Input::Drained }(frames.connection));
         }
+        if output.is_pause_wanted {
+            self.coverage.reach("worker_steps_cut_short");
+            self.wake(id, now);
+        }
         self.review_leases(id);
         self.start_disk_work(id, output.jobs);
         self.write_to_nodes(id, output.to_nodes);

@@ -40,6 +40,7 @@ mod topics;
 mod unread;
 mod witnesses;
 mod worker_deaths;
+mod workers;
 mod zones;
 
 #[global_allocator]

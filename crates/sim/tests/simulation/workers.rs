@@ -1,0 +1,104 @@
+//! Nodes with several workers, whose number keeps changing. There are six shards, so a client's calls cross between them.
+
+use std::time::Duration;
+
+use runnel_client::NodeId;
+use runnel_model::config::UNWITNESSED;
+use runnel_sim::{ClientId, HoldId, Setup, Subject, World};
+
+use crate::cast::*;
+
+fn play_with_workers(adjust: fn(&mut Setup), script: impl Fn(&mut World, ClientId, &[Subject])) {
+    for seed in 0..PLAYS {
+        println!("seed {seed}");
+        let mut setup = Setup { shards: 6, max_workers: 4, ..Setup::plain(3, seed) };
+        adjust(&mut setup);
+        let mut world = World::ready(setup);
+        world.run_for(seconds(5));
+        let client = world.add_client();
+        let channels =
+            Vec::from_iter((0..12).map(|number| Subject::new("default", &format!("chat-{number}"))));
+        send_to_each(&mut world, client, &channels);
+        script(&mut world, client, &channels);
+        world.finish(&channels);
+    }
+}
+
+/// The client would repeat a lost call in the end, so each must be answered long before that.
+#[track_caller]
+fn send_to_each(world: &mut World, client: ClientId, channels: &[Subject]) {
+    let began = world.now();
+    for send in Vec::from_iter(channels.iter().map(|channel| world.send(client, channel, 200))) {
+        world.outcome(send).unwrap();
+    }
+    assert!(world.now() < began + Duration::from_millis(250), "sends took {:?}", world.now() - began);
+}
+
+fn attached(world: &mut World, client: ClientId, channel: &Subject) -> HoldId {
+    let (attach, hold) = world.attach(client, channel, GROUP);
+    world.outcome(attach).unwrap();
+    hold
+}
+
+#[test]
+fn no_call_or_delivery_is_held_up_while_workers_come_and_go() {
+    play_with_workers(
+        |_| {},
+        |world, client, channels| {
+            let holds = Vec::from_iter(channels.iter().map(|channel| attached(world, client, channel)));
+            (0..200).for_each(|_| send_to_each(world, client, channels));
+            world.run_until("all has been delivered", Duration::from_millis(250), |world| {
+                holds.iter().all(|&hold| world.hold(hold).taken.len() == 201)
+            });
+        },
+    );
+}
+
+#[test]
+fn a_backlog_drains_through_a_small_socket_from_all_workers_while_its_shards_move() {
+    play_with_workers(
+        |setup| (setup.socket_bytes, setup.config.connection_bytes) = (256, 512),
+        |world, client, channels| {
+            let reader = world.add_client();
+            let holds = Vec::from_iter(channels.iter().map(|channel| attached(world, reader, channel)));
+            world.freeze(reader);
+            (0..40).for_each(|_| send_to_each(world, client, channels));
+            world.thaw(reader);
+            world.run_until("all has been delivered", seconds(3), |world| {
+                holds.iter().all(|&hold| world.hold(hold).taken.last().is_some_and(|it| it.seq == 41))
+            });
+        },
+    );
+}
+
+#[test]
+fn checkpoints_that_several_workers_collect_lose_nothing_in_a_loss_of_power() {
+    play_with_workers(
+        |setup| setup.config.checkpoint_bytes = 8 << 10,
+        |world, client, channels| {
+            (0..100).for_each(|_| send_to_each(world, client, channels));
+            [A, B, C].into_iter().for_each(|node| world.cut_power(node));
+            [A, B, C].into_iter().for_each(|node| world.start(node));
+        },
+    );
+}
+
+#[test]
+fn no_worker_confirms_a_sync_once_the_witnesses_have_stopped_recording() {
+    play_on(
+        |seed| Setup { max_workers: 4, ..Setup::plain(5, seed) },
+        |world, client| {
+            world.run_for(seconds(10));
+            // Of B's four witnesses only A still hears it, and A needs B for every commit.
+            [(B, C), (B, D), (B, NodeId(5)), (A, C)].into_iter().for_each(|(from, to)| world.cut(from, to));
+            world.sent(client);
+            world.run_for(2 * UNWITNESSED);
+
+            let send = world.send(client, &chat(), 100);
+            world.run_for(Duration::from_millis(100));
+            assert!(!world.has_ended(send));
+            world.heal();
+            world.outcome(send).unwrap();
+        },
+    );
+}
