@@ -83,6 +83,10 @@ pub enum Operation {
     RemoveNode(NodeId),
     /// Sets how long a node may be away before its replicas are rebuilt elsewhere.
     SetHealAfter(Duration),
+    /// Sets how long deleted and expired data may stay in the nodes' files.
+    SetEraseWithin(Duration),
+    /// Has every node begin to erase what has been deleted or has expired.
+    Erase,
     /// Asks the control group for the cluster's description.
     Describe,
     /// Ends with the client's own copy of the description, as soon as it has one.
@@ -219,6 +223,8 @@ impl Operation {
             Operation::UndrainNode(node) => return administer(admin::Kind::UndrainNode(node.0)),
             Operation::RemoveNode(node) => return administer(admin::Kind::RemoveNode(node.0)),
             Operation::SetHealAfter(span) => return administer(admin::Kind::HealAfter(millis(span))),
+            Operation::SetEraseWithin(span) => return administer(admin::Kind::EraseWithin(millis(span))),
+            Operation::Erase => return administer(admin::Kind::Erase(true)),
             Operation::Describe => return Ok(in_shard(ShardId::CONTROL, Kind::Describe(Empty {}))),
             Operation::Ready => return Ok(wire::Call::default()),
         };

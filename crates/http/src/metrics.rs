@@ -75,6 +75,8 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("waiting_reads", "waiting_reads", "Clients' reads that are queued for the disk, or running."),
     ("recent_bytes", "recent_bytes", "Memory taken by the messages of the last seconds."),
+    ("erasure_overdue", "erasure_overdue", "1 while its files may hold what died over `erase_within` ago."),
+    ("has_set_aside", "has_set_aside", "1 while its data folder has data that was set aside."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
     (
         "refuses_subjects",

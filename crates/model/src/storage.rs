@@ -5,6 +5,7 @@
 //! another thread. The broker hands out a job only when all that it refers to in the log is durable.
 
 use bytes::Bytes;
+use runnel_proto::wire::erasure_status::{Obstacle, Stage};
 use runnel_proto::{Position, id, wire};
 
 use crate::channel::{Extent, Key, Run};
@@ -24,6 +25,8 @@ pub trait Log {
     fn append_note(&mut self, note: &[u8]) -> Address;
     /// Asks for the log's present segment to end soon, because only a finished segment can be reclaimed.
     fn end_segment(&mut self) {}
+    /// Ends the segment that has this address with the present batch, however small it is, unless it has ended already.
+    fn leave_segment(&mut self, _: Address) {}
     /// Puts all that `append` adds into one batch, so that no crash parts it. Otherwise a batch may end after any append.
     /// Other workers wait meanwhile.
     fn together(&mut self, append: impl FnOnce(&mut dyn Log))
@@ -45,6 +48,10 @@ impl Log for &mut dyn Log {
 
     fn end_segment(&mut self) {
         (**self).end_segment();
+    }
+
+    fn leave_segment(&mut self, address: Address) {
+        (**self).leave_segment(address);
     }
 }
 
@@ -215,6 +222,50 @@ pub enum Done {
     NearlyFull(bool),
     /// Unasked: the room has changed. It is repeated while the disk is nearly full.
     Room(Room),
+    /// Unasked: at the start, and whenever erasure has moved on.
+    Erasure(ErasureReport),
+}
+
+/// What a checkpoint tells the store about erasure.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ErasureOrder {
+    /// Whatever died before this time is to be erased.
+    pub cutoff: LogTime,
+    /// Whether the checkpoint reflects all of those deaths, in every space.
+    pub is_reached: bool,
+    /// Holds until the next checkpoint.
+    pub pace: ErasurePace,
+}
+
+/// How fast to erase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ErasurePace {
+    /// No pass is to begin.
+    #[default]
+    NotYet,
+    /// With rests between the steps.
+    Gentle,
+    /// Without rests.
+    Full,
+}
+
+/// How far the store has got with erasure. See [`wire::ErasureStatus`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ErasureReport {
+    /// Whatever died before this time is in none of the store's files.
+    pub erased_before: LogTime,
+    /// The latest [`ErasureOrder::cutoff`] that it has taken on. It takes none on while it is importing an older checkpoint.
+    pub accepted_cutoff: LogTime,
+    /// Of the pass that is under way.
+    pub stage: Stage,
+    /// How much of that stage is done.
+    pub done: u64,
+    /// How much the stage has in all.
+    pub total: u64,
+    /// What the pass waits for. It looks again after each checkpoint.
+    pub obstacle: Obstacle,
+    /// With [`Obstacle::Log`], the log must leave the segment of this address.
+    pub log_end: Address,
 }
 
 /// How much room a disk has, and what takes it.
@@ -429,6 +480,8 @@ pub struct Checkpoint {
     pub unfollowed: Vec<SpaceId>,
     /// Holds until the next checkpoint.
     pub room_wanted: RoomWanted,
+    /// What to erase, and how fast.
+    pub erasure: ErasureOrder,
 }
 
 /// What has changed in one space.

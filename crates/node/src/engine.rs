@@ -71,6 +71,7 @@ struct Engine<'a> {
     mailbox: Mailbox,
     news: Receiver<News>,
     may_have_set_aside: bool,
+    has_set_aside: bool,
 }
 
 /// What the broker may use during one step.
@@ -192,6 +193,7 @@ pub fn run(
             mailbox,
             news,
             may_have_set_aside,
+            has_set_aside: true,
         };
         let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
         membership.broker_ended(&engine.broker);
@@ -321,6 +323,9 @@ impl Engine<'_> {
                 );
             }
         }
+        // Only a start sets data aside, so the engine stops asking the disk once there is none.
+        self.has_set_aside = self.has_set_aside && self.folder.has_set_aside();
+        self.broker.set_has_set_aside(self.has_set_aside);
         Ok(())
     }
 }

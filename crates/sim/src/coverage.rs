@@ -27,6 +27,7 @@ const OWN: &[&str] = &[
     "idle_outages_named",
     "outages_explained_on_small_disks",
     "repairs_checked",
+    "erasures_checked",
     "recoveries_by_deleting",
     "recoveries_by_growing",
     "disks_wiped",

@@ -17,6 +17,7 @@ use runnel_model::summary::{Fate, Summary};
 use runnel_proto::Position;
 
 use crate::contents::Label;
+use crate::erasure::ErasureState;
 use crate::error::Error;
 use crate::index::{Snapshot, Verdict};
 use crate::keys::{self, IndexKey, Writes};
@@ -38,6 +39,8 @@ pub struct Standing {
     /// How many kept segments there have ever been.
     #[prost(uint32, tag = "4")]
     pub kept_segments: u32,
+    #[prost(message, required, tag = "20")]
+    pub erasure: ErasureState,
 }
 
 /// See the module.

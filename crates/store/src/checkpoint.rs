@@ -11,6 +11,7 @@ use runnel_model::summary::Summary;
 
 use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};
+use crate::erasure::CheckpointEffects;
 use crate::error::Error;
 use crate::keys::{IndexKey, LISTED, Writes};
 use crate::parts::Parts;
@@ -18,9 +19,10 @@ use crate::segments::SegmentId;
 
 /// Also records how far the log is durable, so that recovery knows what cannot be a torn tail.
 pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
-    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes, .. } = checkpoint;
+    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes, erasure, .. } = checkpoint;
     let mut writes = room_for(&changes);
     let earlier = parts.ledger.view().catalog;
+    let effects = CheckpointEffects::of(&changes, &spaces, &earlier);
     let summaries: Vec<_> = changes.into_iter().map(|changes| add(changes, &earlier, &mut writes)).collect();
     spaces.sort_unstable();
 
@@ -46,6 +48,7 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
         all.extend(summaries.iter().cloned());
         all.retain(|&space, _| !catalog.is_retired(space));
         catalog.summaries = all;
+        effects.apply(catalog, erasure, log_reaches);
     })?;
     parts.counters.checkpoints.add(1);
     Ok(())

@@ -347,6 +347,11 @@ impl Folder {
         let _ = self.reserve.retry(|| fs::write(place.join(SET_ASIDE_AT), &note));
     }
 
+    /// Whether anything has been set aside, and not deleted. A folder that can't be read is taken to have something.
+    pub fn has_set_aside(&self) -> bool {
+        self.holds_files(SET_ASIDE).unwrap_or(true)
+    }
+
     /// Deletes what has been set aside, once other replicas are known to have all that their shards have committed.
     /// That says nothing of another cluster's data, or of what a shard had before a salvage. Those stay, and are returned.
     /// So does whatever can't be proved to be this cluster's, or has been [marked](Folder::mark_irreplaceable).

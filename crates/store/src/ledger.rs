@@ -115,6 +115,11 @@ impl Ledger {
         self.index.lacks_room()
     }
 
+    /// See [`Index::has_swept_files`].
+    pub fn has_swept_files(&self) -> Result<bool, Error> {
+        self.index.has_swept_files()
+    }
+
     /// See [`Index::scrub`].
     pub fn scrub(&self, bytes: usize) -> Result<(), Error> {
         self.index.scrub(bytes)

@@ -21,7 +21,8 @@ use crate::keys::{self, IndexKey};
 use crate::ledger::View;
 use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
-use crate::repair;
+use crate::segments::SegmentId;
+use crate::{erasure, repair};
 
 /// A read or a listing pauses after this long. See [`runnel_model::storage::Done::Unfinished`].
 const SLICE: Duration = Duration::from_millis(20);
@@ -105,7 +106,10 @@ pub fn entries(
     let (mut entries, mut slice) = (Vec::with_capacity(wanted.len()), Slice::begin(parts));
     for (header, location) in wanted {
         let with_trailer = Location { length: location.length + ENTRY_TRAILER_BYTES, ..*location };
-        let Some(bytes) = parts.segments.read(with_trailer)? else {
+        // This is asked after the read, since erasure may begin during it.
+        let is_stripped =
+            || parts.ledger.view().catalog.standing.erasure.is_stripped(SegmentId::of(location.address));
+        let Some(bytes) = parts.segments.read(with_trailer)?.filter(|_| !is_stripped()) else {
             return Ok(Err(Missing::Gone));
         };
         let damaged = |_| damage(parts, "an entry", *location);
@@ -214,8 +218,11 @@ impl Verified {
     pub fn read(parts: &Parts, location: Location) -> Result<Option<Verified>, Fault> {
         parts.counters.segment_reads.add(1);
         let Some(bytes) = parts.segments.read(location)? else { return Ok(None) };
-        Stored::verify(&bytes).map_err(|_| damage(parts, "a message", location))?;
-        Ok(Some(Verified(bytes.into())))
+        match Stored::verify(&bytes) {
+            Ok(_) => Ok(Some(Verified(bytes.into()))),
+            Err(_) if erasure::has_erased(parts, location)? => Ok(None),
+            Err(_) => Err(damage(parts, "a message", location)),
+        }
     }
 
     pub fn stored(&self) -> Stored<'_> {

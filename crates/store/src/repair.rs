@@ -103,7 +103,7 @@ pub fn tombstone(index: &dyn Snapshot, space: SpaceId, at: Position) -> Result<O
     index.get(&IndexKey::Tombstone(space, at).to_vec())?.map(|bytes| decode_tombstone(&bytes)).transpose()
 }
 
-fn decode_tombstone(bytes: &[u8]) -> Result<Verified, Error> {
+pub fn decode_tombstone(bytes: &[u8]) -> Result<Verified, Error> {
     Verified::check(Bytes::copy_from_slice(bytes)).ok_or_else(|| Error::malformed("tombstone"))
 }
 

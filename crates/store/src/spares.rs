@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -29,16 +29,25 @@ pub struct Spares {
     segment_bytes: u32,
     ready: Mutex<Vec<String>>,
     paused: AtomicBool,
+    /// The newest segment that has been given a recycled file. It changes only while `ready` is locked.
+    newest_recycled: AtomicU32,
 }
 
 impl Spares {
     pub fn new(disk: Arc<dyn Disk>, counters: Arc<Counters>, segment_bytes: u32) -> Spares {
-        Spares { disk, counters, segment_bytes, ready: Mutex::default(), paused: AtomicBool::new(false) }
+        Spares {
+            disk,
+            counters,
+            segment_bytes,
+            ready: Mutex::default(),
+            paused: AtomicBool::new(false),
+            newest_recycled: AtomicU32::new(0),
+        }
     }
 
     /// Gives the log a file for a new segment, with the name that it has until the log renames it.
     pub fn take(&self, segment: SegmentId) -> io::Result<(String, Arc<dyn File>)> {
-        let spare = self.ready.lock().pop();
+        let spare = self.ready.lock().pop().inspect(|_| self.newest_recycled.store(segment.0, Relaxed));
         match spare {
             Some(name) => {
                 self.counters.segments_from_spares.add(1);
@@ -66,6 +75,13 @@ impl Spares {
         self.disk.disregard(&name);
         self.ready.lock().push(name);
         Ok(())
+    }
+
+    /// Removes the spares, which have old messages in them. Gives the newest segment that has had one since the start.
+    pub fn discard(&self) -> io::Result<SegmentId> {
+        let names = std::mem::take(&mut *self.ready.lock());
+        names.iter().try_for_each(|name| self.disk.remove(name))?;
+        Ok(SegmentId(self.newest_recycled.load(Relaxed)))
     }
 
     /// Whether no room may be spent on making syncs cheaper. See [`Spares::pause`].

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use runnel_model::ids::SpaceId;
-use runnel_model::storage::{Copies, Done, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted};
+use runnel_model::storage::{
+    Copies, Done, ErasurePace, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted,
+};
 
 use crate::catalog::{self, Catalog};
 use crate::counters::Counters;
 use crate::disk::Disk;
+use crate::erasure::{self, Eraser};
 use crate::error::{Error, Fault};
 use crate::index::{Index, Reach};
 use crate::kept::Kept;
@@ -45,6 +48,8 @@ pub struct Store {
     exports: Exports,
     imports: Imports,
     reclaimer: Mutex<Reclaimer>,
+    /// Taken before `reclaimer`.
+    eraser: Mutex<Eraser>,
     gauge: Gauge,
     scrubber: Mutex<Scrubber>,
     survey: Mutex<Survey>,
@@ -52,6 +57,7 @@ pub struct Store {
     sweep_wanted: Mutex<Option<u64>>,
     /// What the last checkpoint said.
     room_wanted: Mutex<RoomWanted>,
+    erasure_pace: Mutex<ErasurePace>,
 }
 
 impl Store {
@@ -108,6 +114,8 @@ impl Store {
                 exports: Exports::default(),
                 imports: Imports::default(),
                 reclaimer: Mutex::default(),
+                eraser: Mutex::default(),
+                erasure_pace: Mutex::default(),
                 gauge: Gauge::default(),
                 scrubber: Mutex::default(),
                 survey: Mutex::default(),
@@ -158,7 +166,9 @@ impl Store {
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
+                let pace = checkpoint.erasure.pace;
                 checkpoint::store(parts, checkpoint)?;
+                *self.erasure_pace.lock() = pace;
                 let catalog = parts.ledger.view().catalog;
                 self.imports.expire(&catalog);
                 parts.suspects.expire(&catalog);
@@ -228,6 +238,21 @@ impl Store {
         )?;
         self.parts.suspects.announce(done);
         Ok(has_work)
+    }
+
+    /// Takes one step of erasing what has died, and reports its progress. Says whether more work is waiting. If none is,
+    /// only a checkpoint brings more. A step takes milliseconds, except that one rewrites the whole index.
+    pub fn erase(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
+        let Store { parts, kept, exports, reclaimer, .. } = self;
+        let cx = erasure::Context { parts, kept, exports, reclaimer };
+        let has_work = self.eraser.lock().step(cx, self.erasure_pace(), done)?;
+        parts.suspects.announce(done);
+        Ok(has_work)
+    }
+
+    /// How fast the last checkpoint wants [`Store::erase`] to be called.
+    pub fn erasure_pace(&self) -> ErasurePace {
+        *self.erasure_pace.lock()
     }
 
     /// Reports when the disk becomes nearly full or stops being so. Also reports the free room and the sizes of the

@@ -18,6 +18,8 @@ export interface Cluster {
   replacedIds: bigint[];
   replacedEpochs: bigint[];
   survivingDisks: bigint[];
+  eraseWithin: bigint;
+  eraseBefore: bigint;
 }
 
 export interface Member {
@@ -77,6 +79,8 @@ export interface Admin {
     | { $case: "undrainNode"; value: number }
     | { $case: "removeNode"; value: number }
     | { $case: "healAfter"; value: bigint }
+    | { $case: "eraseWithin"; value: bigint }
+    | { $case: "erase"; value: boolean }
     | undefined;
 }
 
@@ -128,6 +132,8 @@ function createBaseCluster(): Cluster {
     replacedIds: [],
     replacedEpochs: [],
     survivingDisks: [],
+    eraseWithin: 0n,
+    eraseBefore: 0n,
   };
 }
 
@@ -207,6 +213,18 @@ export const Cluster: MessageFns<Cluster> = {
         writer.fixed64(v);
       }
       writer.join();
+    }
+    if (message.eraseWithin !== 0n) {
+      if (BigInt.asUintN(64, message.eraseWithin) !== message.eraseWithin) {
+        throw new globalThis.Error("value provided for field message.eraseWithin of type uint64 too large");
+      }
+      writer.uint32(112).uint64(message.eraseWithin);
+    }
+    if (message.eraseBefore !== 0n) {
+      if (BigInt.asUintN(64, message.eraseBefore) !== message.eraseBefore) {
+        throw new globalThis.Error("value provided for field message.eraseBefore of type uint64 too large");
+      }
+      writer.uint32(120).uint64(message.eraseBefore);
     }
     return writer;
   },
@@ -357,6 +375,22 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             break;
+          }
+          case 14: {
+            if (tag !== 112) {
+              break;
+            }
+
+            message.eraseWithin = reader.uint64() as bigint;
+            continue;
+          }
+          case 15: {
+            if (tag !== 120) {
+              break;
+            }
+
+            message.eraseBefore = reader.uint64() as bigint;
+            continue;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -1104,6 +1138,15 @@ export const Admin: MessageFns<Admin> = {
         }
         writer.uint32(56).uint64(message.kind.value);
         break;
+      case "eraseWithin":
+        if (BigInt.asUintN(64, message.kind.value) !== message.kind.value) {
+          throw new globalThis.Error("value provided for field message.kind.value of type uint64 too large");
+        }
+        writer.uint32(64).uint64(message.kind.value);
+        break;
+      case "erase":
+        writer.uint32(72).bool(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -1175,6 +1218,22 @@ export const Admin: MessageFns<Admin> = {
             }
 
             message.kind = { $case: "healAfter", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.kind = { $case: "eraseWithin", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 9: {
+            if (tag !== 72) {
+              break;
+            }
+
+            message.kind = { $case: "erase", value: reader.bool() };
             continue;
           }
         }

@@ -934,6 +934,7 @@ export interface NodeStatus {
   joiners: Joiner[];
   isReady: boolean;
   httpAddress: string;
+  erasure: ErasureStatus | undefined;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -978,6 +979,152 @@ export function nodeStatus_StateToNumber(object: NodeStatus_State): number {
 export interface NodeStatus_CountersEntry {
   key: string;
   value: bigint;
+}
+
+export interface ErasureStatus {
+  erasedBefore: bigint;
+  isOverdue: boolean;
+  hasSetAside: boolean;
+  stage: ErasureStatus_Stage;
+  done: bigint;
+  total: bigint;
+  obstacle: ErasureStatus_Obstacle;
+  shard: number;
+}
+
+export const ErasureStatus_Stage = {
+  IDLE: "IDLE",
+  ENDING_LOG: "ENDING_LOG",
+  RECORDS: "RECORDS",
+  SEGMENTS: "SEGMENTS",
+  INDEX: "INDEX",
+  SPARES: "SPARES",
+} as const;
+
+export type ErasureStatus_Stage = typeof ErasureStatus_Stage[keyof typeof ErasureStatus_Stage];
+
+export namespace ErasureStatus_Stage {
+  export type IDLE = typeof ErasureStatus_Stage.IDLE;
+  export type ENDING_LOG = typeof ErasureStatus_Stage.ENDING_LOG;
+  export type RECORDS = typeof ErasureStatus_Stage.RECORDS;
+  export type SEGMENTS = typeof ErasureStatus_Stage.SEGMENTS;
+  export type INDEX = typeof ErasureStatus_Stage.INDEX;
+  export type SPARES = typeof ErasureStatus_Stage.SPARES;
+}
+
+export function erasureStatus_StageFromJSON(object: any): ErasureStatus_Stage {
+  switch (object) {
+    case 0:
+    case "IDLE":
+      return ErasureStatus_Stage.IDLE;
+    case 1:
+    case "ENDING_LOG":
+      return ErasureStatus_Stage.ENDING_LOG;
+    case 2:
+    case "RECORDS":
+      return ErasureStatus_Stage.RECORDS;
+    case 3:
+    case "SEGMENTS":
+      return ErasureStatus_Stage.SEGMENTS;
+    case 4:
+    case "INDEX":
+      return ErasureStatus_Stage.INDEX;
+    case 5:
+    case "SPARES":
+      return ErasureStatus_Stage.SPARES;
+    default:
+      return ErasureStatus_Stage.IDLE;
+  }
+}
+
+export function erasureStatus_StageToNumber(object: ErasureStatus_Stage): number {
+  switch (object) {
+    case ErasureStatus_Stage.IDLE:
+      return 0;
+    case ErasureStatus_Stage.ENDING_LOG:
+      return 1;
+    case ErasureStatus_Stage.RECORDS:
+      return 2;
+    case ErasureStatus_Stage.SEGMENTS:
+      return 3;
+    case ErasureStatus_Stage.INDEX:
+      return 4;
+    case ErasureStatus_Stage.SPARES:
+      return 5;
+    default:
+      return 0;
+  }
+}
+
+export const ErasureStatus_Obstacle = {
+  NONE: "NONE",
+  REPLICA_BEHIND: "REPLICA_BEHIND",
+  LOG: "LOG",
+  TRANSFER: "TRANSFER",
+  ROOM: "ROOM",
+  DAMAGE: "DAMAGE",
+  DEAD_WORKER: "DEAD_WORKER",
+} as const;
+
+export type ErasureStatus_Obstacle = typeof ErasureStatus_Obstacle[keyof typeof ErasureStatus_Obstacle];
+
+export namespace ErasureStatus_Obstacle {
+  export type NONE = typeof ErasureStatus_Obstacle.NONE;
+  export type REPLICA_BEHIND = typeof ErasureStatus_Obstacle.REPLICA_BEHIND;
+  export type LOG = typeof ErasureStatus_Obstacle.LOG;
+  export type TRANSFER = typeof ErasureStatus_Obstacle.TRANSFER;
+  export type ROOM = typeof ErasureStatus_Obstacle.ROOM;
+  export type DAMAGE = typeof ErasureStatus_Obstacle.DAMAGE;
+  export type DEAD_WORKER = typeof ErasureStatus_Obstacle.DEAD_WORKER;
+}
+
+export function erasureStatus_ObstacleFromJSON(object: any): ErasureStatus_Obstacle {
+  switch (object) {
+    case 0:
+    case "NONE":
+      return ErasureStatus_Obstacle.NONE;
+    case 1:
+    case "REPLICA_BEHIND":
+      return ErasureStatus_Obstacle.REPLICA_BEHIND;
+    case 2:
+    case "LOG":
+      return ErasureStatus_Obstacle.LOG;
+    case 3:
+    case "TRANSFER":
+      return ErasureStatus_Obstacle.TRANSFER;
+    case 4:
+    case "ROOM":
+      return ErasureStatus_Obstacle.ROOM;
+    case 5:
+    case "DAMAGE":
+      return ErasureStatus_Obstacle.DAMAGE;
+    case 6:
+    case "DEAD_WORKER":
+      return ErasureStatus_Obstacle.DEAD_WORKER;
+    default:
+      return ErasureStatus_Obstacle.NONE;
+  }
+}
+
+export function erasureStatus_ObstacleToNumber(object: ErasureStatus_Obstacle): number {
+  switch (object) {
+    case ErasureStatus_Obstacle.NONE:
+      return 0;
+    case ErasureStatus_Obstacle.REPLICA_BEHIND:
+      return 1;
+    case ErasureStatus_Obstacle.LOG:
+      return 2;
+    case ErasureStatus_Obstacle.TRANSFER:
+      return 3;
+    case ErasureStatus_Obstacle.ROOM:
+      return 4;
+    case ErasureStatus_Obstacle.DAMAGE:
+      return 5;
+    case ErasureStatus_Obstacle.DEAD_WORKER:
+      return 6;
+    default:
+      return 0;
+  }
 }
 
 export interface PeerStatus {
@@ -6269,6 +6416,7 @@ function createBaseNodeStatus(): NodeStatus {
     joiners: [],
     isReady: false,
     httpAddress: "",
+    erasure: undefined,
   };
 }
 
@@ -6321,6 +6469,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.httpAddress !== "") {
       writer.uint32(1066).string(message.httpAddress);
+    }
+    if (message.erasure !== undefined) {
+      ErasureStatus.encode(message.erasure, writer.uint32(1122).fork()).join();
     }
     return writer;
   },
@@ -6453,6 +6604,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             message.httpAddress = reader.string();
             continue;
           }
+          case 140: {
+            if (tag !== 1122) {
+              break;
+            }
+
+            message.erasure = ErasureStatus.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -6511,6 +6670,147 @@ export const NodeStatus_CountersEntry: MessageFns<NodeStatus_CountersEntry> = {
             }
 
             message.value = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseErasureStatus(): ErasureStatus {
+  return {
+    erasedBefore: 0n,
+    isOverdue: false,
+    hasSetAside: false,
+    stage: ErasureStatus_Stage.IDLE,
+    done: 0n,
+    total: 0n,
+    obstacle: ErasureStatus_Obstacle.NONE,
+    shard: 0,
+  };
+}
+
+export const ErasureStatus: MessageFns<ErasureStatus> = {
+  encode(message: ErasureStatus, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.erasedBefore !== 0n) {
+      if (BigInt.asUintN(64, message.erasedBefore) !== message.erasedBefore) {
+        throw new globalThis.Error("value provided for field message.erasedBefore of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.erasedBefore);
+    }
+    if (message.isOverdue !== false) {
+      writer.uint32(16).bool(message.isOverdue);
+    }
+    if (message.hasSetAside !== false) {
+      writer.uint32(24).bool(message.hasSetAside);
+    }
+    if (message.stage !== ErasureStatus_Stage.IDLE) {
+      writer.uint32(32).int32(erasureStatus_StageToNumber(message.stage));
+    }
+    if (message.done !== 0n) {
+      if (BigInt.asUintN(64, message.done) !== message.done) {
+        throw new globalThis.Error("value provided for field message.done of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.done);
+    }
+    if (message.total !== 0n) {
+      if (BigInt.asUintN(64, message.total) !== message.total) {
+        throw new globalThis.Error("value provided for field message.total of type uint64 too large");
+      }
+      writer.uint32(48).uint64(message.total);
+    }
+    if (message.obstacle !== ErasureStatus_Obstacle.NONE) {
+      writer.uint32(56).int32(erasureStatus_ObstacleToNumber(message.obstacle));
+    }
+    if (message.shard !== 0) {
+      writer.uint32(64).uint32(message.shard);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ErasureStatus {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseErasureStatus();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.erasedBefore = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.isOverdue = reader.bool();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.hasSetAside = reader.bool();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.stage = erasureStatus_StageFromJSON(reader.int32());
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.done = reader.uint64() as bigint;
+            continue;
+          }
+          case 6: {
+            if (tag !== 48) {
+              break;
+            }
+
+            message.total = reader.uint64() as bigint;
+            continue;
+          }
+          case 7: {
+            if (tag !== 56) {
+              break;
+            }
+
+            message.obstacle = erasureStatus_ObstacleFromJSON(reader.int32());
+            continue;
+          }
+          case 8: {
+            if (tag !== 64) {
+              break;
+            }
+
+            message.shard = reader.uint32();
             continue;
           }
         }

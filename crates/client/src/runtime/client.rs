@@ -416,6 +416,18 @@ impl Client {
         self.call(Operation::SetHealAfter(duration), DONE)
     }
 
+    /// Sets how long deleted and expired data may stay in the nodes' files. It must be at least 10 s, and
+    /// `Duration::MAX` means until [`Client::erase`] is called.
+    pub fn set_erase_within(&self, duration: Duration) -> Pending<()> {
+        self.call(Operation::SetEraseWithin(duration), DONE)
+    }
+
+    /// Has every node begin to erase what has been deleted or has expired. A node has finished when the `erased_before`
+    /// in its [status](crate::NodeStatus::erasure) has reached the cluster's `erase_before`.
+    pub fn erase(&self) -> Pending<()> {
+        self.call(Operation::Erase, DONE)
+    }
+
     /// The client's own copy of the description, as soon as any node has welcomed it. It needs no leader.
     pub fn ready(&self) -> Pending<Arc<Cluster>> {
         self.call(Operation::Ready, CLUSTER)

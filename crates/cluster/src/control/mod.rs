@@ -13,6 +13,7 @@ mod tests;
 mod topics;
 mod witnesses;
 
+use runnel_proto::erasure::MIN_ERASE_WITHIN;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId};
 
@@ -103,6 +104,14 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
         admin::Kind::UndrainNode(node) => members::find(&mut cluster, NodeId(*node))?.draining = false,
         admin::Kind::RemoveNode(node) => members::remove(&mut cluster, NodeId(*node))?,
         admin::Kind::HealAfter(millis) => members::set_heal_after(&mut cluster, *millis)?,
+        admin::Kind::EraseWithin(millis @ MIN_ERASE_WITHIN..) => cluster.erase_within = *millis,
+        admin::Kind::EraseWithin(_) => {
+            let message = format!("erase_within must be {} seconds or more", MIN_ERASE_WITHIN / 1_000);
+            return Err(Error::new(Code::BadRequest, message));
+        }
+        // `erase_before` is set where the entry's time is known.
+        admin::Kind::Erase(true) => {}
+        admin::Kind::Erase(false) => return Err(Error::new(Code::BadRequest, "`erase` must be true")),
     }
     if cluster.topics != before.topics {
         cluster.topics_version = cluster.version;

@@ -129,6 +129,7 @@ impl Node {
         if self.view.health.nearly_full || self.workers.quotas().room.is_headroom_small() {
             log.end_segment();
         }
+        self.order_erasure(log);
         everything.append(self.workers.quotas().next_space(), log)
     }
 
@@ -169,6 +170,7 @@ impl Node {
         let unfollowed = self.workers.shards().filter(|replica| !replica.is_feeding(self.now));
         checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
         checkpoint.room_wanted = self.room_keeper.wanted;
+        checkpoint.erasure = self.erasure.order;
         checkpoint.next_space = self.workers.quotas().next_space();
         // Once this is durable, so is every entry that the changes reflect and every note on a space.
         let last_note =

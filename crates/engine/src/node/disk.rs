@@ -44,6 +44,7 @@ impl Node {
             Done::Checkpointed => self.checkpointed(),
             Done::NearlyFull(is_full) => self.fullness_reported(is_full),
             Done::Room(room) => self.room_reported(room),
+            Done::Erasure(report) => self.erasure_reported(report),
             _ => unreachable!("every other result is a shard's"),
         }
     }

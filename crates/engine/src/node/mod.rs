@@ -10,6 +10,7 @@ mod control_step;
 mod controller;
 mod description;
 mod disk;
+mod erasure;
 mod first_run;
 mod guard;
 mod health;
@@ -56,6 +57,7 @@ use crate::driver::{Distrusted, Driver};
 use crate::worker::{Appends, CountedLog, Stepped, Tick, Worker, Workers};
 use checkpoint::Checkpoints;
 use controller::Controller;
+use erasure::Erasure;
 use first_run::FirstRun;
 use health::Joiners;
 use relayed_marks::RelayedMarks;
@@ -123,6 +125,7 @@ pub struct Node {
     usages: Usages,
     tally: Tally,
     checkpoints: Checkpoints,
+    erasure: Erasure,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
     process: u64,
     ticks: Ticks,
@@ -380,6 +383,7 @@ impl Node {
         self.tick_controller();
         if is_heartbeat {
             self.tick_usage();
+            self.is_checkpoint_wanted |= self.erasure_needs_checkpoint();
         }
     }
 

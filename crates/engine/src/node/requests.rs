@@ -378,6 +378,7 @@ impl Node {
             Some(replica.leader()?.reads().longest_wait(&self.workers.of(replica.shard).local.jobs, now))
         });
         let read_wait = waits.max().unwrap_or_default();
+        let erasure = self.erasure_status();
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.channels())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
@@ -385,6 +386,8 @@ impl Node {
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.view.health.nearly_full.into()),
+            ("erasure_overdue", erasure.is_some_and(|it| it.is_overdue).into()),
+            ("has_set_aside", erasure.is_some_and(|it| it.has_set_aside).into()),
             ("disk_short", self.view.health.subject_share.is_some().into()),
             ("refuses_subjects", refuses_subjects.into()),
             ("recent_bytes", sum(|replica| replica.state.recent.bytes())),
@@ -423,6 +426,7 @@ impl Node {
             has_nothing_planned: self.has_nothing_planned(),
             peers: self.peer_statuses(),
             joiners: self.joiners.recent(self.now),
+            erasure,
             is_ready: self.is_ready(),
             http_address: self.view.config.http_address.clone(),
             topics: self.view.cluster.topics.iter().map(|topic| self.stats(topic, self.led())).collect(),

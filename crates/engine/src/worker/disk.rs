@@ -19,7 +19,11 @@ pub(super) enum Addressee {
 impl Addressee {
     pub fn of(done: &Done) -> Addressee {
         match *done {
-            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => Addressee::Node,
+            Done::Synced(..)
+            | Done::Checkpointed
+            | Done::NearlyFull(_)
+            | Done::Room(_)
+            | Done::Erasure(_) => Addressee::Node,
             Done::Loaded(space, _) | Done::Damaged(space, _) | Done::DamagedMessages(space) => {
                 Addressee::Space(space)
             }
@@ -46,7 +50,11 @@ impl Worker {
         }
         let (shards, mut cx) = self.split(view, now);
         match done {
-            Done::Synced(..) | Done::Checkpointed | Done::NearlyFull(_) | Done::Room(_) => {
+            Done::Synced(..)
+            | Done::Checkpointed
+            | Done::NearlyFull(_)
+            | Done::Room(_)
+            | Done::Erasure(_) => {
                 unreachable!("the node takes these")
             }
             Done::Loaded(space, records) => {

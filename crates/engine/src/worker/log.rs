@@ -60,6 +60,10 @@ impl<L: Log> Log for CountedLog<'_, L> {
     fn end_segment(&mut self) {
         self.log.end_segment();
     }
+
+    fn leave_segment(&mut self, address: Address) {
+        self.log.leave_segment(address);
+    }
 }
 
 /// The log as shards have it: each call takes the lock, and raises the disk watermark.
@@ -93,6 +97,10 @@ impl<D: Driver<Source>, Source> Log for LockingLog<'_, D, Source> {
 
     fn end_segment(&mut self) {
         self.together(|log| log.end_segment());
+    }
+
+    fn leave_segment(&mut self, address: Address) {
+        self.together(|log| log.leave_segment(address));
     }
 
     fn together(&mut self, append: impl FnOnce(&mut dyn Log)) {

@@ -220,6 +220,19 @@ impl Record {
         position.life == self.life && (self.first()..=self.last).contains(&position.seq)
     }
 
+    /// A time before which a settled record loses no message, life or name, unless a command changes it or its topic.
+    pub fn next_loss(&self, topic: &Topic) -> LogTime {
+        if !self.exists() {
+            let end = self.suspended_until().max(self.leased_until());
+            return if end == 0 { runnel_proto::NEVER } else { end };
+        }
+        let read = self.read_by_all();
+        let oldest_read = self.stamps.first().filter(|_| read > self.aged.seq);
+        let ages_at = oldest_read.map(|stamp| stamp.time.saturating_add(topic.history));
+        let expires_at = (read == self.last).then(|| self.lives_until(topic).max(self.suspended_until()));
+        ages_at.into_iter().chain(expires_at).min().unwrap_or(runnel_proto::NEVER)
+    }
+
     /// Whether a message that was sent at or after `time` may be among those that have gone.
     pub fn may_have_lost_since(&self, time: LogTime) -> bool {
         self.first() > 1 && time <= self.aged.time

@@ -1,11 +1,11 @@
-//! The threads that write checkpoints, compact the index, measure the disk's room, scrub and reclaim.
+//! The threads that write checkpoints, compact the index, measure the disk's room, scrub, reclaim and erase.
 
 use std::io;
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use runnel_model::storage::{Done, Job};
+use runnel_model::storage::{Done, ErasurePace, Job};
 use runnel_store::{Error, Store};
 
 use super::{Worker, spawn};
@@ -19,6 +19,9 @@ const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration
 /// The scrub takes its shorter pause only once the log has grown by this much. A step looks at over 4,000 entries of
 /// the index, which is about as many as this much log can have changed.
 const SCRUB_AFTER_BYTES: u64 = 512 << 10;
+/// A scheduled erasure rests so many times as long as each step took, but for no longer than the limit.
+const ERASURE_REST_FACTOR: u32 = 3;
+const LONGEST_ERASURE_REST: Duration = Duration::from_secs(1);
 
 /// End the long rests of the background threads.
 #[derive(Clone)]
@@ -50,8 +53,12 @@ impl Maintenance {
         let bells = Bells([for_compact, for_tidy, for_room]);
 
         let (saver, has_saved) = (worker.clone(), bells.clone());
+        let (for_erase, erase_bell) = bounded(1);
+        let (eraser, stop) = (worker.clone(), stopped.clone());
+        spawn(scope, "erase", move || erase(&eraser, &stop, &erase_bell))?;
         let save = move |job| {
             saver.run(job);
+            _ = for_erase.try_send(());
             has_saved.ring();
         };
         spawn(scope, "checkpoint", move || to_write.into_iter().for_each(save))?;
@@ -86,6 +93,21 @@ impl Maintenance {
 
     pub fn run(&self, job: Job) {
         self.writes.send(job).expect("the disk's threads outlive this");
+    }
+}
+
+/// `bell` rings after every checkpoint. The thread sleeps until then whenever it has no work.
+fn erase(worker: &Worker<impl Fn(Result<Done, Error>)>, stopped: &Receiver<()>, bell: &Receiver<()>) {
+    loop {
+        let began = Instant::now();
+        let rest = match (worker.step(Store::erase), worker.store.erasure_pace()) {
+            (false, _) if bell.recv().is_err() => return,
+            (false, _) | (true, ErasurePace::Full) => Duration::ZERO,
+            (true, _) => (began.elapsed() * ERASURE_REST_FACTOR).min(LONGEST_ERASURE_REST),
+        };
+        if stopped.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
     }
 }
 

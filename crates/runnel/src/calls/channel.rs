@@ -12,7 +12,7 @@ use runnel_proto::wire::LeaseCondition;
 use serde_json::json;
 
 use super::connection::{Connection, Named};
-use super::{json, turns};
+use super::{json, purge, turns};
 use crate::output::{self, note, printable, say};
 use crate::units;
 
@@ -61,6 +61,8 @@ pub enum Command {
         #[arg(long)]
         end_leases: bool,
     },
+    /// Delete every channel whose name has a prefix, in all topics
+    Purge(purge::Args),
 }
 
 #[derive(Debug, clap::Args)]
@@ -109,6 +111,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             let text = format!("Message {} of {} is skipped.", units::position(position), named.channel);
             connection.answer(text, json::done())
         }
+        Command::Purge(args) => purge::purge(client, args, connection).await,
         Command::Close(named) => close(client, named, connection).await,
         Command::Delete { named, force, end_leases } => {
             let deletion = delete(client, &named, force, end_leases, connection);

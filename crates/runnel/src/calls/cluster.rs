@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::connection::Connection;
-use super::{init, json, salvage, status, wait};
+use super::{erase, init, json, salvage, status, wait};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
@@ -32,12 +32,22 @@ pub enum ClusterCommand {
     /// Each shard that has no majority goes on from the one copy that is left, and the lost nodes are removed.
     /// Without --accept-data-loss it only says what it would do. Read docs/disasters.md first.
     Salvage(salvage::Args),
-    /// Change the cluster's settings
+    /// Erase from every node's files, now, whatever has been deleted or has expired
+    ///
+    /// Nodes do that by themselves within --erase-within. This shows their progress, and ends with status 0 once
+    /// all of them have finished. Read docs/erasure.md for what it covers.
+    Erase(erase::Args),
+    /// Change one of the cluster's settings
+    #[command(group = clap::ArgGroup::new("setting").required(true))]
     Set {
         /// How long a node may be away before its replicas are rebuilt on others: 5s or more, or `never`.
         /// A new cluster has 10min
-        #[arg(long, value_name = "DURATION", value_parser = units::parse_duration)]
-        heal_after: u64,
+        #[arg(long, group = "setting", value_name = "DURATION", value_parser = units::parse_duration)]
+        heal_after: Option<u64>,
+        /// How long deleted and expired data may stay in the nodes' files: 10s or more, or `never`.
+        /// A new cluster has 24h
+        #[arg(long, group = "setting", value_name = "DURATION", value_parser = units::parse_duration)]
+        erase_within: Option<u64>,
     },
 }
 
@@ -47,10 +57,16 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
         ClusterCommand::Status { shards } => status::status(shards, connection).await,
         ClusterCommand::Wait(args) => wait::wait(args, connection).await,
         ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,
-        ClusterCommand::Set { heal_after } => {
+        ClusterCommand::Erase(args) => erase::erase(args, connection).await,
+        ClusterCommand::Set { heal_after, erase_within } => {
             let set = async |client: &runnel_client::Client| {
-                client.set_heal_after(Duration::from_millis(heal_after)).await?;
-                connection.answer(format!("Set heal-after to {}.", units::duration(heal_after)), json::done())
+                let (name, millis, call) = match (heal_after, erase_within) {
+                    (Some(it), _) => ("heal-after", it, client.set_heal_after(Duration::from_millis(it))),
+                    (_, Some(it)) => ("erase-within", it, client.set_erase_within(Duration::from_millis(it))),
+                    (None, None) => unreachable!("one setting is required"),
+                };
+                call.await?;
+                connection.answer(format!("Set {name} to {}.", units::duration(millis)), json::done())
             };
             connection.with_client(set).await
         }

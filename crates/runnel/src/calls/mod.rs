@@ -3,10 +3,12 @@
 mod channel;
 mod cluster;
 mod connection;
+mod erase;
 mod init;
 mod json;
 mod messages;
 mod node;
+mod purge;
 mod salvage;
 mod status;
 mod tail;

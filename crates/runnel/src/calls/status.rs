@@ -13,7 +13,7 @@ use runnel_client::{
 use serde_json::{Value, json};
 
 use super::connection::{Connection, is_denial};
-use super::json;
+use super::{erase, json};
 use crate::output::{self, printable, say};
 use crate::units;
 
@@ -67,6 +67,7 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
             "cluster": cluster.as_ref().map(|cluster| format!("{:016x}", cluster.id)),
             "version": cluster.as_ref().map(|cluster| cluster.version),
             "heal_after": cluster.as_ref().map(|cluster| json::millis(cluster.heal_after)),
+            "erase_within": cluster.as_ref().map(|cluster| json::millis(cluster.erasure_limit())),
             "healthy": diagnosis.is_some_and(Diagnosis::is_healthy),
             "problems": problems().map(problem_json).collect::<Value>(),
             "at_rest": cluster.as_ref().is_some_and(|cluster| cluster.is_at_rest()),
@@ -80,6 +81,9 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
     match &survey {
         Some(survey) => say!("{}\n", summary(&survey.cluster, &survey.diagnosis))?,
         None => say!("None of these nodes serves a cluster yet.\n")?,
+    }
+    if let Some(laggards) = survey.as_ref().and_then(erase::laggards) {
+        say!("{laggards}\n")?;
     }
     let heads = ["NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "DETAIL"];
     output::table(heads, nodes.iter().map(Node::row))?;
@@ -257,6 +261,8 @@ impl Node {
         object["dead"] = member.dead.into();
         object["placed"] = self.placed.into();
         object["leads"] = self.leads().into();
+        let erasure = self.status.as_ref().ok().and_then(|status| status.erasure.as_ref());
+        object["erasure"] = erasure.map(erase::to_json).into();
         object
     }
 }

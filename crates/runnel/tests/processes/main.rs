@@ -27,6 +27,7 @@ mod disks;
 #[cfg(target_os = "linux")]
 mod documents;
 mod draining;
+mod erasure;
 mod expiry;
 mod failover;
 mod floods;

@@ -91,7 +91,9 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
                 *name = TOPIC.into();
                 (Action::Admin, Reach::Topic)
             }
-            DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_) => (Action::Admin, Reach::Cluster),
+            DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_) | EraseWithin(_) | Erase(_) => {
+                (Action::Admin, Reach::Cluster)
+            }
         },
     })
 }

@@ -55,7 +55,8 @@ fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
     match change {
         Some(CreateTopic(topic) | SetTopic(topic)) => Scope::Prefix(topic.name.as_bytes(), b""),
         Some(DeleteTopic(name)) => Scope::Prefix(name.as_bytes(), b""),
-        Some(DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_)) | None => Scope::Cluster,
+        Some(DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_) | EraseWithin(_) | Erase(_))
+        | None => Scope::Cluster,
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use runnel_model::config::{SLOW_HEARTBEAT, TICK};
 use runnel_model::time::Instant;
+use runnel_proto::ShardId;
 
 use super::{Leader, Leading};
 use crate::context::ReadContext;
@@ -60,6 +61,7 @@ const TIMERS: &[Timer] = &[
         due: |leader, state, _| leader.time_entry_due(state),
         fire: |it| it.leader.batches.hurry(it.cx.now),
     },
+    Timer { due: Leader::erasure_entry_due, fire: |it| it.leader.batches.hurry(it.cx.now) },
 ];
 
 impl Leading<'_> {
@@ -113,6 +115,14 @@ impl Leader {
 
     fn death_count_due(&self) -> Due {
         self.deaths.map_or(Due::AnyTick, |(_, at)| Due::AnyTickFrom(at + SLOW_HEARTBEAT))
+    }
+
+    /// A node erases what died before a cutoff only once each of its shards has logged a later time.
+    fn erasure_entry_due(&self, state: &State, cx: ReadContext) -> Due {
+        let cutoff = cx.view.cluster.erasure_cutoff(cx.view.clock.confirmed(cx.now));
+        Due::lazy_if(
+            self.shard != ShardId::CONTROL && state.summary.time < cutoff && state.pending_entries() == 0,
+        )
     }
 
     /// When to log an entry that holds only the time.

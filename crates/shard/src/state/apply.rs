@@ -11,7 +11,7 @@ use runnel_model::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
 use runnel_model::stats::Entry;
 use runnel_model::storage::EntryHeader;
 use runnel_model::summary::{Doubt, Verdict};
-use runnel_proto::wire::{Admin, Cluster, Group, Paused};
+use runnel_proto::wire::{Admin, Cluster, Group, Paused, admin};
 use runnel_proto::{Code, Token};
 
 use super::table::WARM_AT_ONCE;
@@ -64,6 +64,10 @@ impl Observer for Counters {
 
     fn groups_removed(&mut self, _: &mut State, _: &[GroupId]) {}
 }
+
+/// A request to erase covers so many milliseconds after its own time. That is more than two shards' logs may differ
+/// by, so it covers every deletion that was answered before the request.
+const ERASURE_MARGIN: LogTime = 1_000;
 
 const CHECKED: &str = "an entry is checked when it is prepared";
 
@@ -370,6 +374,9 @@ impl State {
                 if may_clear_deaths && result.is_ok() {
                     self.summary.remove_cleared_verdicts(key, record);
                 }
+                if matches!(change, Change::Delete { .. }) && result.is_ok() {
+                    self.summary.verdicts.retain(|it| it.topic != key.topic.0 || it.channel != key.name);
+                }
                 if result.is_ok() {
                     self.count_holds(topic, change, attached, session);
                 }
@@ -556,6 +563,8 @@ impl State {
             None => Eras::new(topic, now),
         });
         self.summary.topics = topics.collect();
+        // Only the deleted topics are left in `known`. A verdict would keep one of their channels' names on the disks.
+        self.summary.verdicts.retain(|verdict| !known.contains_key(&verdict.topic));
         self.summary.topics_version = cluster.version;
         let groups = |slot| self.summary.group_count(self.table.get(slot).0.topic);
         self.dirty_bytes =
@@ -567,6 +576,9 @@ impl State {
         let cluster = self.summary.cluster.as_mut().ok_or(Code::WrongShard)?;
         let admin = Admin::decode(admin).map_err(|_| Code::BadRequest)?;
         *cluster = control::change(cluster, &admin).map_err(|error| error.code())?;
+        if matches!(admin.kind, Some(admin::Kind::Erase(_))) {
+            cluster.erase_before = self.latest.saturating_add(ERASURE_MARGIN);
+        }
         Ok(())
     }
 }

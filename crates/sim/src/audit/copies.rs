@@ -27,6 +27,10 @@ impl<L: Log> Log for Tap<L> {
         self.log.end_segment();
     }
 
+    fn leave_segment(&mut self, address: Address) {
+        self.log.leave_segment(address);
+    }
+
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
         let address = self.log.append_entry(header, data);
         self.appended.push(Logged::Entry(header, address, Bytes::copy_from_slice(data)));

@@ -32,6 +32,18 @@ impl World {
         names.filter(|name| !name.ends_with(".spare")).collect()
     }
 
+    /// The name and the bytes of each file on a node's disk that can be read. The index is not among them.
+    pub fn file_contents(&self, id: NodeId) -> Vec<(String, Vec<u8>)> {
+        let drive = &self.nodes[id.0 as usize - 1].drive;
+        let read = |(name, _): (String, u64)| drive.contents(&name).ok().map(|bytes| (name, bytes));
+        drive.files().into_iter().filter_map(read).collect()
+    }
+
+    /// Whether some bytes are anywhere on a node's disk, be it in a spare or in an outdated entry of the index.
+    pub fn disk_has(&self, id: NodeId, bytes: &[u8]) -> bool {
+        self.nodes[id.0 as usize - 1].drive.has(bytes)
+    }
+
     /// What the files on a node's disk take.
     pub fn used_bytes(&self, id: NodeId) -> u64 {
         self.nodes[id.0 as usize - 1].drive.files().iter().map(|(_, length)| length).sum()
@@ -218,7 +230,8 @@ impl World {
         let mut done = Vec::new();
         let result = self.with_trap(id, work, |_| match work {
             Work::Reclaim => {
-                store.reclaim(&mut done).and_then(|has_work| store.room(&mut done).map(|()| has_work))
+                let has_work = store.reclaim(&mut done)? | store.erase(&mut done)?;
+                store.room(&mut done).map(|()| has_work)
             }
             Work::Compact => store.compact(),
             _ => store.scrub(&mut done),

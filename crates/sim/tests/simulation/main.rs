@@ -5,6 +5,7 @@ mod cast;
 mod damage;
 mod disk_space;
 mod drift;
+mod erasure;
 mod excuses;
 mod failure_timers;
 mod found_here;

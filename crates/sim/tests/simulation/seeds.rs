@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use runnel_sim::{
-    AIMED_DAMAGE, Allowance, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, LASTING,
+    AIMED_DAMAGE, Allowance, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, ERASING, LASTING,
     LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING,
     SECOND_FAULTS, SLOW_LINKS, STREAMING, UNREACHABLE, simulate, simulate_all, simulate_lasting,
 };
@@ -42,11 +42,18 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         UNREACHABLE..UNREACHABLE + 150,
         SECOND_FAULTS..SECOND_FAULTS + 80,
         DAMAGING..DAMAGING + 200,
+        ERASING..ERASING + 40,
         LASTING..VERY_SLOW_LINKS,
         VERY_SLOW_LINKS + 1..LASTING + 60,
     ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert_eq!(campaign.coverage.missed(), [""; 0], "\n{}", campaign.coverage);
+}
+
+#[test]
+fn seeds_that_erase_during_their_faults_lose_nothing_and_leave_nothing() {
+    let campaign = simulate_all(std::slice::from_ref(&(ERASING + 40..ERASING + 300)));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! syncs whenever its shape changes. So the tree need keep no old versions for anybody's sake.
 //! `lsm-tree` panics on some corrupt files; here that is damage like any other.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -15,7 +16,7 @@ use lsm_tree::compaction::{Leveled, PullDown};
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, BoxedIterator, Cache, Config, SeqNo, SequenceNumberCounter, Table};
-use lsm_tree::{DescriptorTable, merge::Merger, mvcc_stream::MvccStream};
+use lsm_tree::{DescriptorTable, TableId, merge::Merger, mvcc_stream::MvccStream};
 use parking_lot::Mutex;
 
 use super::lsm_files::{self, Scrubber};
@@ -66,6 +67,8 @@ struct Merging {
     fell_short_at: Option<u64>,
     /// The last version in which a merge was given up.
     stuck_in: Option<u64>,
+    /// The first table that the last sweep wrote.
+    swept_before: TableId,
 }
 
 /// How a merge ended.
@@ -228,6 +231,7 @@ impl Index for Lsm {
         match reach {
             Reach::Step => self.merge_if_due(merging, filter),
             Reach::Sweep => {
+                merging.swept_before = self.tree.next_table_id();
                 let swept = self.merge(filter, || self.tree.major_compact(TABLE_BYTES, SeqNo::MAX))?;
                 Ok(matches!(swept, Merge::Done))
             }
@@ -236,6 +240,12 @@ impl Index for Lsm {
 
     fn lacks_room(&self) -> bool {
         self.merging.lock().fell_short_at.is_some()
+    }
+
+    fn has_swept_files(&self) -> Result<bool, Error> {
+        let (first, listed) = (self.merging.lock().swept_before, self.tables()?.runs.concat());
+        let listed: BTreeSet<TableId> = listed.iter().map(Table::id).collect();
+        Ok(lsm_files::has_table(&self.path, |id| id < first && !listed.contains(&id))?)
     }
 
     fn scrub(&self, bytes: usize) -> Result<(), Error> {

@@ -105,6 +105,17 @@ pub fn check_readable(path: &Path, is_wanted: impl Fn(TableId) -> bool) -> Resul
     Ok(())
 }
 
+/// Whether any of some tables has a file. If none has, that is durable.
+pub fn has_table(path: &Path, is_wanted: impl Fn(TableId) -> bool) -> io::Result<bool> {
+    let folder = path.join(TABLES_FOLDER);
+    for entry in fs::read_dir(&folder)? {
+        if entry?.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(&is_wanted) {
+            return Ok(true);
+        }
+    }
+    sync_directory(&folder).map(|()| false)
+}
+
 fn read(path: &Path, name: &str) -> Result<Vec<u8>, Error> {
     fs::read(path.join(name)).map_err(|error| Error::reading(format!("index/{name}"), error))
 }

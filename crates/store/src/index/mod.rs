@@ -64,6 +64,11 @@ pub trait Index: Send + Sync {
     fn lacks_room(&self) -> bool {
         false
     }
+    /// Whether a file that the last [`Reach::Sweep`] replaced is still on the disk, because a snapshot uses it.
+    /// If none is, their removal is durable.
+    fn has_swept_files(&self) -> Result<bool, Error> {
+        Ok(false)
+    }
     /// Checks about so many more bytes against their checksums, past any cache, round and round.
     fn scrub(&self, bytes: usize) -> Result<(), Error>;
 }

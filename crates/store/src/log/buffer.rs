@@ -24,8 +24,8 @@ pub struct LogBuffer {
     bytes: Vec<u8>,
     /// The memory of a batch that has been written, which the next batch reuses.
     spare: Vec<u8>,
-    /// The segment ends with this batch, unless it is still tiny.
-    is_ending: bool,
+    /// The segment ends with this batch, if it then has so many bytes.
+    ends_at: Option<u32>,
 }
 
 /// Appends on their way to the disk. Batches must be written in the order in which they were sealed.
@@ -45,7 +45,7 @@ impl LogBuffer {
             number,
             bytes: vec![0; HEADER_BYTES],
             spare: Vec::new(),
-            is_ending: false,
+            ends_at: None,
         }
     }
 
@@ -74,7 +74,7 @@ impl LogBuffer {
 
         // The next batch's place is fixed before its size is known, so this one's stands in for it.
         let (segment, end) = (SegmentId::of(self.address), offset_of(self.address) + length as u32);
-        let is_ending = std::mem::take(&mut self.is_ending) && end >= self.segment_bytes / SHORTEST_DIVISOR;
+        let is_ending = self.ends_at.take().is_some_and(|least| end >= least);
         let fits = end as usize + length <= self.segment_bytes as usize && !is_ending;
         self.address = if fits { segment.at(end) } else { segment.next().at(0) };
         self.number += 1;
@@ -107,6 +107,12 @@ impl Log for LogBuffer {
     }
 
     fn end_segment(&mut self) {
-        self.is_ending = true;
+        self.ends_at.get_or_insert(self.segment_bytes / SHORTEST_DIVISOR);
+    }
+
+    fn leave_segment(&mut self, address: Address) {
+        if SegmentId::of(address) == SegmentId::of(self.address) {
+            self.ends_at = Some(0);
+        }
     }
 }

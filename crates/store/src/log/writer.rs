@@ -204,6 +204,8 @@ impl LogWriter {
 pub(super) fn close_segment(disk: &dyn Disk, end: Address) -> Result<(), Error> {
     let name = SegmentId::of(end).file_name();
     let file = disk.open(&name).map_err(|error| Error::reading(&name, error))?;
-    file.write_at(&[0; SECTOR_BYTES], offset_of(end).into())?;
+    // The rest of a recycled file has old messages, and erasure relies on their going now.
+    let rest = file.length()?.saturating_sub(offset_of(end).into()) as usize;
+    file.write_at(&vec![0; rest.max(SECTOR_BYTES)], offset_of(end).into())?;
     Ok(file.sync()?)
 }

@@ -103,6 +103,13 @@ impl MemoryIndex {
         copy
     }
 
+    /// Whether `test` holds for any key or value in any run.
+    pub fn any(&self, test: impl Fn(&[u8]) -> bool) -> bool {
+        let runs = self.runs.lock();
+        let mut entries = runs.all.iter().flat_map(|(run, _)| run.iter());
+        entries.any(|(key, value)| test(key) || value.as_deref().is_some_and(&test))
+    }
+
     pub fn damage(&self) {
         self.runs.lock().damaged.store(true, Relaxed);
     }

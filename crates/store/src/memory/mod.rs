@@ -142,6 +142,13 @@ impl Drive {
         self.disk.find_all(bytes)
     }
 
+    /// Whether some bytes are in any file that can be read, or in any key or value of the index, however outdated.
+    pub fn has(&self, bytes: &[u8]) -> bool {
+        let is_in = |all: &[u8]| all.windows(bytes.len()).any(|window| window == bytes);
+        self.files().iter().any(|(name, _)| self.contents(name).is_ok_and(|all| is_in(&all)))
+            || self.index.any(is_in)
+    }
+
     /// Cuts a file short.
     pub fn truncate(&self, file: &str, length: u64) {
         self.disk.alter(file, |bytes| bytes.truncate(length as usize));

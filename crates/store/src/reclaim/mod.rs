@@ -11,11 +11,12 @@ mod sizes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use runnel_model::ids::{LogTime, SpaceId};
+use runnel_model::ids::{LogTime, SpaceId, TopicId};
 use runnel_model::storage::{Done, Room, RoomWanted};
 use runnel_model::summary::Fate;
 
-use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess, is_survivor};
+use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess};
+pub use self::assess::{cost, is_survivor};
 pub use self::gauge::Gauge;
 use self::sizes::Sizes;
 use crate::catalog::Catalog;
@@ -107,7 +108,38 @@ impl Reclaimer {
         if emptied.is_empty() {
             return Ok(!self.due.is_empty() || is_measuring);
         }
+        self.remove(parts, kept, &emptied, haul).map(|()| true)
+    }
 
+    /// Empties a segment now, however much of it is held, and says whether that was possible.
+    pub fn evacuate(
+        &mut self,
+        parts: &Parts,
+        kept: &Kept,
+        segment: SegmentId,
+        done: &mut Vec<Done>,
+    ) -> Result<bool, Error> {
+        self.evacuating.insert(segment);
+        let Some(haul) = self.consider(parts, kept, segment, 0, done)? else { return Ok(false) };
+        self.due.retain(|&due| due != segment);
+        self.sizes.invalidate(segment);
+        self.remove(parts, kept, &[segment], haul).map(|()| true)
+    }
+
+    /// Has a segment measured and assessed again, because its contents have changed.
+    pub fn look_again(&mut self, segment: SegmentId) {
+        self.sizes.invalidate(segment);
+        self.reviews.remove(&segment);
+    }
+
+    /// Gives false only if a segment certainly has no message of these topics.
+    pub fn may_have_topics(&self, catalog: &Catalog, segment: SegmentId, topics: &BTreeSet<TopicId>) -> bool {
+        let own = catalog.segments.get(&segment).and_then(|&length| self.sizes.topics_in(segment, length));
+        own.is_none_or(|own| own.iter().any(|topic| topics.contains(topic)))
+    }
+
+    /// Stores the survivors of some segments, and then removes those.
+    fn remove(&mut self, parts: &Parts, kept: &Kept, emptied: &[SegmentId], haul: Haul) -> Result<(), Error> {
         let (messages, bytes) = (haul.count(), haul.bytes());
         kept.commit(parts, haul, Writes::default(), |catalog| {
             catalog.segments.retain(|segment, _| !emptied.contains(segment));
@@ -115,11 +147,11 @@ impl Reclaimer {
         parts.counters.relocated_messages.add(messages);
         parts.counters.relocated_bytes.add(bytes);
         parts.counters.segments_reclaimed.add(emptied.len());
-        for segment in emptied {
+        for &segment in emptied {
             self.reviews.remove(&segment);
             parts.spares.take_back(segment, parts.segments.forget(segment))?;
         }
-        Ok(true)
+        Ok(())
     }
 
     fn watch_room(&mut self, parts: &Parts, gauge: &Gauge, wanted: RoomWanted) -> Result<(), Error> {

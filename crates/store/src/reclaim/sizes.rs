@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use runnel_model::ids::SpaceId;
+use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::summary::Fate;
 
 use super::assess::cost;
@@ -32,6 +32,7 @@ struct Measured {
     /// The segment's length when it was measured, or `None` if a checkpoint could still add to its contents.
     length: Option<u32>,
     spaces: Box<[(SpaceId, u32)]>,
+    topics: Box<[TopicId]>,
 }
 
 impl Sizes {
@@ -71,9 +72,10 @@ impl Sizes {
         segment: SegmentId,
         length: u32,
     ) -> Result<(), Error> {
-        let mut spaces = BTreeMap::<SpaceId, u32>::new();
+        let (mut spaces, mut topics) = (BTreeMap::<SpaceId, u32>::new(), BTreeSet::new());
         for piece in contents::pieces(&**index, segment.at(0)) {
             let Piece { label, items } = piece?;
+            topics.insert(label.topic);
             if catalog.fate(&label) != Some(Fate::Gone) {
                 let bytes = spaces.entry(label.space).or_default();
                 *bytes = bytes.saturating_add(items.iter().map(cost).sum::<u64>() as u32);
@@ -83,10 +85,18 @@ impl Sizes {
             *self.totals.entry(space).or_default() += u64::from(bytes);
         }
         let is_complete = segment.is_kept() || segment < SegmentId::of(catalog.replay_from());
-        let measured =
-            Measured { length: is_complete.then_some(length), spaces: spaces.into_iter().collect() };
+        let measured = Measured {
+            length: is_complete.then_some(length),
+            spaces: spaces.into_iter().collect(),
+            topics: topics.into_iter().collect(),
+        };
         self.segments.insert(segment, measured);
         Ok(())
+    }
+
+    /// The topics that have messages in a segment, if it has been measured at this `length`.
+    pub fn topics_in(&self, segment: SegmentId, length: u32) -> Option<&[TopicId]> {
+        Some(&self.segments.get(&segment).filter(|measured| measured.length == Some(length))?.topics)
     }
 
     /// The bytes of each space's messages.

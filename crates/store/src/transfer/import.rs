@@ -105,15 +105,23 @@ impl Imports {
         }
         parts.counters.imported_bytes.add(bytes.len());
 
+        let time = import.summary.as_ref().map_or(0, |summary| summary.time);
+        let note_copy = |catalog: &mut Catalog| catalog.standing.erasure.note_copy(space, time);
         if is_last {
             let summary = Arc::new(import.summary.expect("the end comes after the summary"));
             kept.commit(parts, import.haul, import.writes, |catalog| {
                 catalog.summaries.insert(space, summary.clone());
+                note_copy(catalog);
             })?;
             return Ok(Ok(Some(catalog::saved(&*parts.ledger.view().index, space, &summary)?)));
         }
         if import.haul.bytes() + import.writes.bytes() >= CHUNKS_PER_COMMIT * parts.options.chunk_bytes {
-            kept.commit(parts, std::mem::take(&mut import.haul), std::mem::take(&mut import.writes), |_| {})?;
+            kept.commit(
+                parts,
+                std::mem::take(&mut import.haul),
+                std::mem::take(&mut import.writes),
+                note_copy,
+            )?;
         }
         imports.insert(space, import);
         Ok(Ok(None))

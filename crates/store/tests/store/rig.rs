@@ -11,7 +11,8 @@ use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use runnel_model::message::{Address, Location, Stored};
 use runnel_model::notes::Note;
 use runnel_model::storage::{
-    Changes, Checkpoint, Done, EntryHeader, Job, JobId, Log, Mark, Missing, Placed, Read, Records,
+    Changes, Checkpoint, Done, EntryHeader, ErasureOrder, Job, JobId, Log, Mark, Missing, Placed, Read,
+    Records,
 };
 use runnel_model::summary::Summary;
 use runnel_proto::{Position, wire};
@@ -148,7 +149,7 @@ pub fn read_messages(store: &Store, read: Read) -> Result<Result<Vec<wire::Messa
 /// See the module. Each message is an entry of its own.
 pub struct Rig {
     pub store: Arc<Store>,
-    buffer: LogBuffer,
+    pub buffer: LogBuffer,
     writer: LogWriter,
     pub shard: Shard,
     /// The shard at each checkpoint that was handed over, by its summary's index.
@@ -156,6 +157,8 @@ pub struct Rig {
     /// How many of them were answered.
     pub answered: usize,
     pub last_entry: (EntryHeader, Location),
+    /// Goes with every checkpoint.
+    pub erasure: ErasureOrder,
     changed: BTreeSet<String>,
     changes: Changes,
     synced: Address,
@@ -165,8 +168,20 @@ impl Rig {
     pub fn new(opened: Opened, idle: u64, history: u64) -> Rig {
         let Opened { store, buffer, writer, .. } = opened;
         let shard = Shard::new(wire::Topic { idle, history, ..wire::Topic::default() });
-        let (checkpoints, answered, last_entry, changed, changes, synced) = Default::default();
-        Rig { store, buffer, writer, shard, checkpoints, answered, last_entry, changed, changes, synced }
+        let (checkpoints, answered, last_entry, erasure, changed, changes, synced) = Default::default();
+        Rig {
+            store,
+            buffer,
+            writer,
+            shard,
+            checkpoints,
+            answered,
+            last_entry,
+            erasure,
+            changed,
+            changes,
+            synced,
+        }
     }
 
     pub fn on(drive: &Drive) -> Rig {
@@ -298,6 +313,7 @@ impl Rig {
             spaces,
             next_space: SpaceId(10),
             changes: vec![changes],
+            erasure: self.erasure,
             ..Checkpoint::default()
         };
         run(&self.store, Job::Checkpoint(checkpoint))?;

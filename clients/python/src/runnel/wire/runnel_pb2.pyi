@@ -871,7 +871,7 @@ class StatusRequest(_message.Message):
     def __init__(self, probe: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address", "erasure")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -901,6 +901,7 @@ class NodeStatus(_message.Message):
     JOINERS_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    ERASURE_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
     detail: str
@@ -915,7 +916,58 @@ class NodeStatus(_message.Message):
     joiners: _containers.RepeatedCompositeFieldContainer[Joiner]
     is_ready: bool
     http_address: str
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ...) -> None: ...
+    erasure: ErasureStatus
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ...) -> None: ...
+
+class ErasureStatus(_message.Message):
+    __slots__ = ("erased_before", "is_overdue", "has_set_aside", "stage", "done", "total", "obstacle", "shard")
+    class Stage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        IDLE: _ClassVar[ErasureStatus.Stage]
+        ENDING_LOG: _ClassVar[ErasureStatus.Stage]
+        RECORDS: _ClassVar[ErasureStatus.Stage]
+        SEGMENTS: _ClassVar[ErasureStatus.Stage]
+        INDEX: _ClassVar[ErasureStatus.Stage]
+        SPARES: _ClassVar[ErasureStatus.Stage]
+    IDLE: ErasureStatus.Stage
+    ENDING_LOG: ErasureStatus.Stage
+    RECORDS: ErasureStatus.Stage
+    SEGMENTS: ErasureStatus.Stage
+    INDEX: ErasureStatus.Stage
+    SPARES: ErasureStatus.Stage
+    class Obstacle(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        NONE: _ClassVar[ErasureStatus.Obstacle]
+        REPLICA_BEHIND: _ClassVar[ErasureStatus.Obstacle]
+        LOG: _ClassVar[ErasureStatus.Obstacle]
+        TRANSFER: _ClassVar[ErasureStatus.Obstacle]
+        ROOM: _ClassVar[ErasureStatus.Obstacle]
+        DAMAGE: _ClassVar[ErasureStatus.Obstacle]
+        DEAD_WORKER: _ClassVar[ErasureStatus.Obstacle]
+    NONE: ErasureStatus.Obstacle
+    REPLICA_BEHIND: ErasureStatus.Obstacle
+    LOG: ErasureStatus.Obstacle
+    TRANSFER: ErasureStatus.Obstacle
+    ROOM: ErasureStatus.Obstacle
+    DAMAGE: ErasureStatus.Obstacle
+    DEAD_WORKER: ErasureStatus.Obstacle
+    ERASED_BEFORE_FIELD_NUMBER: _ClassVar[int]
+    IS_OVERDUE_FIELD_NUMBER: _ClassVar[int]
+    HAS_SET_ASIDE_FIELD_NUMBER: _ClassVar[int]
+    STAGE_FIELD_NUMBER: _ClassVar[int]
+    DONE_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_FIELD_NUMBER: _ClassVar[int]
+    OBSTACLE_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    erased_before: int
+    is_overdue: bool
+    has_set_aside: bool
+    stage: ErasureStatus.Stage
+    done: int
+    total: int
+    obstacle: ErasureStatus.Obstacle
+    shard: int
+    def __init__(self, erased_before: _Optional[int] = ..., is_overdue: bool = ..., has_set_aside: bool = ..., stage: _Optional[_Union[ErasureStatus.Stage, str]] = ..., done: _Optional[int] = ..., total: _Optional[int] = ..., obstacle: _Optional[_Union[ErasureStatus.Obstacle, str]] = ..., shard: _Optional[int] = ...) -> None: ...
 
 class PeerStatus(_message.Message):
     __slots__ = ("node", "is_heard", "is_waiting", "round_trip")

@@ -1,0 +1,123 @@
+//! The node's part in erasure. The store does the work, and `docs/erasure.md` describes the whole.
+//!
+//! 1. When a [cutoff](runnel_proto::wire::Cluster::erasure_cutoff) passes, every quiet leader logs the time.
+//! 2. Once all of this node's replicas have applied that far, they know of every earlier death. From then on each
+//!    checkpoint carries the cutoff to the store, in an [`ErasureOrder`].
+//! 3. The store reports its progress. While it waits for something, the node takes further checkpoints.
+
+use std::time::Duration;
+
+use runnel_model::config::HEARTBEAT;
+use runnel_model::ids::LogTime;
+use runnel_model::storage::{ErasureOrder, ErasurePace, ErasureReport, Log};
+use runnel_model::time::Instant;
+use runnel_proto::wire::ErasureStatus;
+use runnel_proto::wire::erasure_status::Obstacle;
+use runnel_proto::{NEVER, ShardId};
+
+use super::Node;
+
+/// A scheduled pass begins `erase_within` divided by this after its cutoff. By then ordinary reclaiming has removed
+/// the segments of topics with a short history, and no follower needs the log from before the cutoff.
+const GRACE_DIVISOR: u64 = 12;
+/// A pass stops resting when no more is left than `erase_within` divided by this.
+const HURRY_DIVISOR: u64 = 6;
+
+/// What the node and its store have last told each other about erasure.
+#[derive(Default)]
+pub struct Erasure {
+    /// `None` until the store has said how far it has erased.
+    report: Option<ErasureReport>,
+    /// For the checkpoint that has begun last.
+    pub order: ErasureOrder,
+    /// When to take another checkpoint for a store that is waiting, and the pause before that one, which doubles.
+    retry_at: Instant,
+    retry_pause: Duration,
+    has_set_aside: bool,
+}
+
+impl Node {
+    /// Says whether the data folder has data that was set aside. Erasure can't look into that, so status reports it.
+    pub fn set_has_set_aside(&mut self, has_set_aside: bool) {
+        self.erasure.has_set_aside = has_set_aside;
+    }
+
+    pub(super) fn erasure_reported(&mut self, report: ErasureReport) {
+        let earlier = self.erasure.report.replace(report);
+        if earlier.is_none_or(|earlier| earlier.stage != report.stage) {
+            (self.erasure.retry_at, self.erasure.retry_pause) = (self.now, Duration::ZERO);
+        }
+    }
+
+    /// Whether the store needs a checkpoint in order to begin erasing, or to go on.
+    pub(super) fn erasure_needs_checkpoint(&self) -> bool {
+        let Some(report) = self.erasure.report.filter(|it| it.erased_before < self.erasure_cutoff()) else {
+            return false;
+        };
+        let order = self.erasure_order();
+        let is_waiting =
+            report.obstacle != Obstacle::None || order.is_reached && report.accepted_cutoff < order.cutoff;
+        order != self.erasure.order || is_waiting && self.now >= self.erasure.retry_at
+    }
+
+    /// Decides the order for a checkpoint that is beginning. Call it before any shard's changes are collected.
+    pub(super) fn order_erasure(&mut self, log: &mut impl Log) {
+        if let Some(report) = self.erasure.report.filter(|it| it.obstacle == Obstacle::Log) {
+            log.leave_segment(report.log_end);
+        }
+        let order = self.erasure_order();
+        let erasure = &mut self.erasure;
+        let is_repeated = std::mem::replace(&mut erasure.order, order) == order;
+        let pause = if is_repeated { 2 * erasure.retry_pause } else { Duration::ZERO };
+        erasure.retry_pause = pause.min(self.view.config.checkpoint_age).max(HEARTBEAT);
+        erasure.retry_at = self.now + erasure.retry_pause;
+    }
+
+    fn erasure_cutoff(&self) -> LogTime {
+        self.view.cluster.erasure_cutoff(self.view.clock.confirmed(self.now))
+    }
+
+    /// A shard whose replica here may not know of every death before `cutoff`. The control group has no channels.
+    fn shard_behind(&self, cutoff: LogTime) -> Option<ShardId> {
+        let mut replicas = self.workers.shards().filter(|it| it.shard != ShardId::CONTROL);
+        replicas.find(|it| it.state.summary.time < cutoff && !it.is_empty()).map(|it| it.shard)
+    }
+
+    fn erasure_order(&self) -> ErasureOrder {
+        let (cluster, now) = (&self.view.cluster, self.view.clock.confirmed(self.now));
+        let (cutoff, limit) = (self.erasure_cutoff(), cluster.erasure_limit());
+        let pace = match self.erasure.report.map(|it| it.erased_before) {
+            Some(erased) if erased < cluster.erase_before && cluster.erase_before <= now => ErasurePace::Full,
+            // The first pass after an upgrade goes over the whole disk, and has no deadline to catch up with.
+            Some(erased @ 1..) if now.saturating_sub(erased) >= limit - limit / HURRY_DIVISOR => {
+                ErasurePace::Full
+            }
+            Some(erased) if erased < cluster.erasure_cutoff(now.saturating_sub(limit / GRACE_DIVISOR)) => {
+                ErasurePace::Gentle
+            }
+            _ => ErasurePace::NotYet,
+        };
+        ErasureOrder { cutoff, is_reached: self.shard_behind(cutoff).is_none(), pace }
+    }
+
+    pub(super) fn erasure_status(&self) -> Option<ErasureStatus> {
+        let report = self.erasure.report?;
+        let (cutoff, limit) = (self.erasure_cutoff(), self.view.cluster.erasure_limit());
+        let behind = self.shard_behind(cutoff).filter(|_| report.accepted_cutoff < cutoff);
+        let obstacle = match report.obstacle {
+            Obstacle::None if behind.is_some() => Obstacle::ReplicaBehind,
+            obstacle => obstacle,
+        };
+        let age = self.view.clock.confirmed(self.now).saturating_sub(report.erased_before);
+        Some(ErasureStatus {
+            erased_before: report.erased_before,
+            is_overdue: limit != NEVER && age > limit,
+            has_set_aside: self.erasure.has_set_aside,
+            stage: report.stage.into(),
+            done: report.done,
+            total: report.total,
+            obstacle: obstacle.into(),
+            shard: behind.map_or(0, |shard| shard.0),
+        })
+    }
+}

@@ -1,0 +1,122 @@
+//! `runnel cluster erase`, and what `runnel cluster status` says about erasure.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use runnel_client::wire::ErasureStatus;
+use runnel_client::wire::erasure_status::{Obstacle, Stage};
+use runnel_client::{Client, Member, Report, Survey};
+use serde_json::{Value, json};
+
+use super::connection::Connection;
+use super::status;
+use crate::output::{note, printable};
+use crate::{exit, units};
+
+/// How often the nodes are asked.
+const POLL_GAP: Duration = Duration::from_millis(250);
+/// How often the progress is printed while it changes, and while it does not.
+const REMARK_GAPS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
+
+const SET_ASIDE: &str = "has data in the folder set-aside, which erasure can't look into. The node deletes that once it has \
+     been rebuilt, unless it may be the only copy of something. Then its log says so, and you must remove it";
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Stop waiting after this long, with status 1. The nodes go on erasing
+    #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = units::parse_finite_duration)]
+    timeout: Duration,
+}
+
+pub async fn erase(Args { timeout }: Args, connection: &Connection) -> Result<()> {
+    let (began, mut cutoff) = (Instant::now(), 0);
+    let request = async |client: &Client| {
+        client.erase().await?;
+        let described = client.describe().await;
+        cutoff = described.map_err(|it| exit::after_effect(it.into(), "the nodes are erasing"))?.erase_before;
+        Ok(())
+    };
+    connection.with_client(request).await?;
+
+    let (mut remarked_at, mut remark) = (began, Vec::new());
+    loop {
+        let unfinished = match status::survey(connection).await? {
+            Ok(survey) => describe_nodes(&survey, |report| progress(report, cutoff)),
+            Err(_) => vec![format!("no node serves at {}", connection.servers.join(", "))],
+        };
+        if unfinished.is_empty() {
+            let text = format!(
+                "Every node has erased what was deleted or had expired before {}.",
+                units::time(cutoff)
+            );
+            return connection.answer(text, json!({ "outcome": "ok", "erased_before": cutoff }));
+        }
+        if began.elapsed() >= timeout {
+            bail!("erasure goes on after {}: {}", humantime::format_duration(timeout), unfinished.join("; "));
+        }
+        if remarked_at.elapsed() >= if unfinished == remark { REMARK_GAPS.1 } else { REMARK_GAPS.0 } {
+            unfinished.iter().for_each(|line| note!("{line}"));
+            (remarked_at, remark) = (Instant::now(), unfinished);
+        }
+        tokio::time::sleep(POLL_GAP).await;
+    }
+}
+
+/// One line for each node of which `describe` has something to say.
+fn describe_nodes(survey: &Survey, describe: impl Fn(&Report) -> Option<String>) -> Vec<String> {
+    let line = |(member, report): (&Member, &Report)| {
+        Some(format!("node {} at {} {}", member.id, printable(member.address.as_bytes()), describe(report)?))
+    };
+    survey.cluster.members.iter().zip(&survey.reports).filter_map(line).collect()
+}
+
+/// What a node is doing, unless it has erased all that died before `cutoff`.
+fn progress(report: &Report, cutoff: u64) -> Option<String> {
+    match report.status.as_ref().map(|status| status.erasure) {
+        Err(_) => Some("does not answer, and erases nothing while it is down".into()),
+        Ok(None) => Some("is starting".into()),
+        Ok(Some(erasure)) if erasure.erased_before < cutoff => Some(activity(&erasure)),
+        Ok(Some(erasure)) => erasure.has_set_aside.then(|| SET_ASIDE.into()),
+    }
+}
+
+fn activity(erasure: &ErasureStatus) -> String {
+    let ErasureStatus { done, total, shard, .. } = erasure;
+    match (erasure.obstacle(), erasure.stage()) {
+        (Obstacle::ReplicaBehind, _) => format!("waits for its replica of shard {shard} to catch up"),
+        (Obstacle::Transfer, _) => "waits for a transfer to another node to end".into(),
+        (Obstacle::Room, _) => {
+            "has no room for a second copy of its index; grow the disk or add a node".into()
+        }
+        (Obstacle::Damage, _) => "waits for damaged messages to be repaired".into(),
+        (Obstacle::DeadWorker, _) => "waits for a dead worker's session to be forgotten".into(),
+        (Obstacle::Log, _) | (_, Stage::EndingLog | Stage::Spares) => "waits for a checkpoint".into(),
+        (_, Stage::Idle) => "has not begun".into(),
+        (_, Stage::Records) => format!("is looking for dead channels: {}%", 100 * done / total.max(&1)),
+        (_, Stage::Segments) => format!("is erasing messages: {done} of {total} segments"),
+        (_, Stage::Index) => "is rewriting its index".into(),
+    }
+}
+
+/// The paragraph of the status that names the nodes which may not erase in time.
+pub fn laggards(survey: &Survey) -> Option<String> {
+    let lines = describe_nodes(survey, |report| match &report.status {
+        Ok(status) if status.erasure?.is_overdue => {
+            Some(format!("is overdue, and {}", progress(report, u64::MAX)?))
+        }
+        _ => progress(report, 0),
+    });
+    (!lines.is_empty()).then(|| format!("Deleted data may not have been erased:\n  {}", lines.join("\n  ")))
+}
+
+pub fn to_json(erasure: &ErasureStatus) -> Value {
+    json!({
+        "erased_before": erasure.erased_before,
+        "overdue": erasure.is_overdue,
+        "has_set_aside": erasure.has_set_aside,
+        "stage": erasure.stage().as_str_name(),
+        "done": erasure.done,
+        "total": erasure.total,
+        "obstacle": erasure.obstacle().as_str_name(),
+    })
+}

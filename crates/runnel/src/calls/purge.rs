@@ -1,0 +1,99 @@
+//! `runnel channel purge`: deletes every channel whose name has a prefix, in all topics or in some.
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use runnel_client::{Channel, ChannelInfo, Client, Code, Error, Failure};
+use serde_json::json;
+
+use super::connection::Connection;
+use crate::exit;
+use crate::output::{note, printable};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How the names start. End it with your separator, since `user1` also matches `user12/chat`
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    prefix: String,
+    /// Only this topic, and not all. It may be repeated
+    #[arg(long = "topic", short, value_name = "TOPIC")]
+    topics: Vec<String>,
+    // This is off because it destroys acknowledged messages. Turn it on when they are unwanted, as when their
+    // owner has asked to be forgotten. The gain has no figure (journal 1460).
+    /// Even those that have unread messages
+    #[arg(long)]
+    force: bool,
+    /// Only print what would be deleted
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(Default)]
+struct Counts {
+    deleted: u64,
+    unread: u64,
+}
+
+pub async fn purge(client: &Client, args: Args, connection: &Connection) -> Result<()> {
+    let cluster = client.describe().await?;
+    if let Some(unknown) = args.topics.iter().find(|name| cluster.topic(name.as_bytes()).is_none()) {
+        let message = format!("there is no topic {unknown:?}; see `runnel topic list`");
+        return Err(Failure::Refused(Error::new(Code::UnknownTopic, message)).into());
+    }
+    let is_chosen = |name: &&String| args.topics.is_empty() || args.topics.contains(name);
+    let mut counts = Counts::default();
+    for topic in cluster.topics.iter().map(|topic| &topic.name).filter(is_chosen) {
+        match purge_topic(client, topic, &args, connection, &mut counts).await {
+            Err(error) if counts.deleted > 0 && !args.dry_run => {
+                let done = format!("{} channels are deleted, but not all in topic {topic}", counts.deleted);
+                return Err(exit::after_effect(error, done));
+            }
+            result => result.with_context(|| format!("in topic {topic}"))?,
+        }
+    }
+    note!("Channels {}: {}.", if args.dry_run { "that would be deleted" } else { "deleted" }, counts.deleted);
+    if counts.unread > 0 {
+        bail!("channels that have unread messages stay: {}; --force deletes them too", counts.unread);
+    }
+    Ok(())
+}
+
+async fn purge_topic(
+    client: &Client,
+    topic: &str,
+    args: &Args,
+    connection: &Connection,
+    counts: &mut Counts,
+) -> Result<()> {
+    let delete = async |info: &ChannelInfo| {
+        let channel = Channel::new(info.name.clone()).in_topic(topic.to_owned());
+        match args.dry_run {
+            true if args.force || info.groups.iter().all(|group| group.unread == 0) => Ok(()),
+            true => Err(Failure::Refused(Code::Unread.into())),
+            false => connection.patiently(async || client.delete(&channel, args.force).await).await,
+        }
+    };
+    let mut listing = client.list(topic, &args.prefix);
+    while let Some(page) = listing.next_page().await? {
+        let mut failed = None;
+        for (info, outcome) in page.iter().zip(join_all(page.iter().map(delete)).await) {
+            let (count, result) = match outcome {
+                Ok(()) => (&mut counts.deleted, if args.dry_run { "matches" } else { "deleted" }),
+                Err(failure) if failure.code() == Code::Unread => (&mut counts.unread, "unread"),
+                // It has expired since it was listed, or is only a leased name.
+                Err(failure) if failure.code() == Code::NoSuchChannel => continue,
+                Err(failure) => {
+                    failed = Some(failure);
+                    continue;
+                }
+            };
+            *count += 1;
+            let json =
+                json!({ "result": result, "topic": topic, "channel": String::from_utf8_lossy(&info.name) });
+            connection.answer(format!("{result:8} {topic}  {}", printable(&info.name)), json)?;
+        }
+        if let Some(failure) = failed {
+            return Err(failure.into());
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! Strikes dead messages from segments' contents. No reader is led to them afterwards, so they can be zeroed.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::summary::Fate;
+
+use super::zeroing::Zeroing;
+use crate::contents::{self, Item, Label, Packer, Piece};
+use crate::error::{Error, Fault};
+use crate::keys::{IndexKey, Writes};
+use crate::ledger::View;
+use crate::parts::Parts;
+use crate::read::Verified;
+use crate::reclaim::{cost, is_survivor};
+use crate::retained::{Retained, Retention};
+use crate::segments::SegmentId;
+
+/// Each commit adds a table to the index, so segments share one until there are so many of them,
+const SEGMENTS_PER_COMMIT: usize = 64;
+/// or until their new contents and their dead messages' locations take so much memory.
+const BYTES_PER_COMMIT: usize = 16 << 20;
+/// It is cheaper to copy a segment's survivors than to zero the rest, if they take no more than its size divided by this.
+const SPARSE_DIVISOR: u64 = 8;
+
+/// A segment that has been judged.
+pub struct Struck {
+    pub segment: SegmentId,
+    /// `None` stands for every byte that is not listed.
+    pub zeroing: Option<Zeroing>,
+    /// It had better be reclaimed.
+    pub is_sparse: bool,
+}
+
+impl Struck {
+    /// A segment of which it is not known what is left to zero.
+    pub fn earlier(segment: SegmentId) -> Struck {
+        Struck { segment, zeroing: None, is_sparse: false }
+    }
+}
+
+/// Judged segments whose new contents have not been committed.
+#[derive(Default)]
+pub struct Striking {
+    writes: Writes,
+    segments: Vec<Struck>,
+    location_bytes: usize,
+}
+
+impl Striking {
+    pub fn len(&self) -> usize {
+        self.segments.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.segments.len() >= SEGMENTS_PER_COMMIT
+            || self.writes.bytes() + self.location_bytes >= BYTES_PER_COMMIT
+    }
+
+    /// Judges a segment's messages, or `only` those of some topics. It adds the scans that it lacks to `scans`.
+    pub fn judge(
+        &mut self,
+        parts: &Parts,
+        view: &View,
+        segment: SegmentId,
+        only: Option<&BTreeSet<TopicId>>,
+        scans: &mut BTreeMap<(SpaceId, TopicId), Retained>,
+    ) -> Result<(), Fault> {
+        parts.counters.erasure_judged_segments.add(1);
+        let (mut dead, mut changed, mut surviving_bytes) = (Vec::new(), Vec::new(), 0);
+        for piece in contents::pieces(&*view.index, segment.at(0)) {
+            let Piece { label, mut items } = piece?;
+            let (first, count) = (items[0].location.address, items.len());
+            if only.is_none_or(|topics| topics.contains(&label.topic)) {
+                let mut verdicts = which_are_dead(parts, view, &label, &items, scans)?.into_iter();
+                dead.extend(items.extract_if(.., |_| verdicts.next() == Some(true)).map(|it| it.location));
+            }
+            surviving_bytes += items.iter().map(cost).sum::<u64>();
+            if items.len() < count {
+                changed.push((first, Piece { label, items }));
+            }
+        }
+        let is_stripped = view.catalog.standing.erasure.is_stripped(segment);
+        if is_stripped && dead.is_empty() {
+            return Ok(());
+        }
+        let is_sparse = surviving_bytes <= parts.segments.file_bytes(segment)? / SPARSE_DIVISOR;
+        for (first, Piece { label, items }) in changed {
+            // A piece's key is its first message's address. If that message survives, the later write counts.
+            self.writes.put_or_remove(IndexKey::Contents(first), &[]);
+            let mut packer = Packer::default();
+            items.into_iter().for_each(|item| packer.add(label, item, &mut self.writes));
+            packer.finish(&mut self.writes);
+        }
+        parts.counters.erased_messages.add(dead.len());
+        self.location_bytes += size_of_val(&dead[..]);
+        let zeroing = is_stripped.then(|| Zeroing::of_messages(dead));
+        self.segments.push(Struck { segment, zeroing, is_sparse });
+        Ok(())
+    }
+
+    /// Commits the new contents, and gives the segments to zero. Of earlier commits' segments, only `unzeroed` are left.
+    pub fn commit(self, parts: &Parts, unzeroed: &[SegmentId]) -> Result<Vec<Struck>, Error> {
+        parts.ledger.commit(self.writes, |catalog| {
+            let state = &mut catalog.standing.erasure;
+            state.unzeroed = unzeroed.iter().map(|segment| segment.0).collect();
+            self.segments.iter().for_each(|struck| state.note_stripped(struck.segment));
+        })?;
+        Ok(self.segments)
+    }
+}
+
+fn which_are_dead(
+    parts: &Parts,
+    view: &View,
+    label: &Label,
+    items: &[Item],
+    scans: &mut BTreeMap<(SpaceId, TopicId), Retained>,
+) -> Result<Vec<bool>, Fault> {
+    match view.catalog.fate(label) {
+        // The space is being imported, from a checkpoint after the cutoff.
+        None => return Ok(vec![false; items.len()]),
+        Some(Fate::Gone) => return Ok(vec![true; items.len()]),
+        Some(Fate::Ask | Fate::RecentUntil(_)) => {}
+    }
+    let retained = match scans.entry((label.space, label.topic)) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => {
+            let count = |_: &_| parts.counters.records_scanned.add(1);
+            entry.insert(Retained::scan(view, label.space, label.topic, count)?)
+        }
+    };
+    let judge = retained.judge(label, &view.catalog.summaries[&label.space]);
+    let is_dead = |item: &Item| match judge(item.position) {
+        Retention::Unknown => match Verified::read(parts, item.location)? {
+            Some(message) => Ok(!is_survivor(view, label, item, &message)?),
+            None => Ok(false),
+        },
+        retention => Ok(retention == Retention::Gone),
+    };
+    items.iter().map(is_dead).collect()
+}

@@ -1,0 +1,235 @@
+//! Erasure leaves no byte of what has died, takes none of what lives, and costs nothing while nothing dies.
+
+use runnel_model::ids::SpaceId;
+use runnel_model::storage::{
+    Done, ErasureOrder, ErasurePace, ErasureReport, Export, Import, Job, JobId, Log, Missing,
+};
+use runnel_proto::NEVER;
+use runnel_proto::wire::erasure_status::Obstacle;
+use runnel_store::Error;
+use runnel_store::memory::Drive;
+
+use crate::rig::{HISTORY, IDLE, Rig, SPACE, TINY, random, read_messages, run, tidy};
+
+/// A body repeats its channel's name, so one search finds both.
+const SECRET: &str = "secret-diagnosis";
+
+/// Plays the broker's part in a pass. Gives the last report, which has an obstacle if the pass has not ended.
+fn try_to_erase(rig: &mut Rig) -> Result<ErasureReport, Error> {
+    rig.wait(1);
+    let cutoff = rig.shard.summary.time;
+    rig.erasure = ErasureOrder { cutoff, is_reached: true, pace: ErasurePace::Full };
+    let mut report = ErasureReport::default();
+    for _ in 0..8 {
+        rig.buffer.leave_segment(report.log_end);
+        rig.note_replay_start();
+        rig.checkpoint()?;
+        let mut news = Vec::new();
+        while rig.store.erase(&mut news)? {}
+        for done in news {
+            if let Done::Erasure(latest) = done {
+                report = latest;
+            }
+        }
+        if report.erased_before == cutoff {
+            break;
+        }
+    }
+    Ok(report)
+}
+
+fn erase(rig: &mut Rig) {
+    let report = try_to_erase(rig).unwrap();
+    assert_eq!(report.erased_before, rig.shard.summary.time, "{report:?}");
+}
+
+/// A store that keeps everything, with a few secret messages among many others.
+fn with_a_secret(drive: &Drive, messages: usize) -> Rig {
+    let mut rig = Rig::new(drive.open(TINY).unwrap(), NEVER, NEVER);
+    for _ in 0..messages {
+        rig.send(SECRET, 100);
+        rig.commit(SECRET);
+        rig.chatter(10).unwrap();
+    }
+    assert!(drive.has(SECRET.as_bytes()));
+    rig
+}
+
+#[test]
+fn a_deleted_channel_leaves_the_segments_and_the_index_and_its_neighbours_stay_where_they_are() {
+    for is_stripped_before in [false, true] {
+        let drive = Drive::new(0);
+        let mut rig = with_a_secret(&drive, 20);
+        if is_stripped_before {
+            erase(&mut rig);
+            assert_eq!(rig.check(), 220);
+        }
+        rig.delete(SECRET);
+        erase(&mut rig);
+        assert!(!drive.has(SECRET.as_bytes()));
+        assert_eq!((rig.check(), rig.counter("erased_messages")), (200, 20));
+        assert!(rig.counter("relocated_messages") <= 2);
+        while rig.store.scrub(&mut Vec::new()).unwrap() {}
+        assert_eq!(rig.counter("damaged_segments"), 0);
+    }
+}
+
+#[test]
+fn an_earlier_life_of_a_name_that_is_in_use_again_is_erased() {
+    let drive = Drive::new(0);
+    let mut rig = with_a_secret(&drive, 3);
+    erase(&mut rig);
+    let of_first_life = format!("{SECRET} 0 0 ");
+    assert!(drive.has(of_first_life.as_bytes()));
+    rig.delete(SECRET);
+    rig.send(SECRET, 100);
+    erase(&mut rig);
+    assert!(!drive.has(of_first_life.as_bytes()));
+    assert_eq!(rig.check(), 31);
+}
+
+#[test]
+fn messages_and_names_that_time_alone_has_taken_are_erased() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    rig.send(SECRET, 100);
+    rig.commit(SECRET);
+    (0..10).for_each(|_| _ = rig.send("backlog", 600));
+    erase(&mut rig);
+    let body = format!("{SECRET} 0 0 ");
+    assert!(drive.has(body.as_bytes()));
+    rig.wait(HISTORY);
+    erase(&mut rig);
+    assert!(!drive.has(body.as_bytes()) && drive.has(SECRET.as_bytes()));
+    rig.wait(IDLE - HISTORY);
+    erase(&mut rig);
+    assert!(!drive.has(SECRET.as_bytes()));
+    assert_eq!(rig.check(), 10);
+}
+
+#[test]
+fn a_message_that_reclaiming_has_moved_is_erased_from_its_kept_segment() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    for name in [SECRET, "abandoned", "abandoned"] {
+        rig.send(name, 300);
+        rig.chatter(30).unwrap();
+    }
+    rig.wait(2 * HISTORY);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    assert!(drive.find(SECRET.as_bytes()).unwrap().0.ends_with(".kept"));
+    rig.delete(SECRET);
+    erase(&mut rig);
+    assert!(!drive.has(SECRET.as_bytes()));
+    assert_eq!(rig.check(), 2);
+}
+
+#[test]
+fn a_period_in_which_nothing_has_died_costs_the_same_however_much_is_stored() {
+    let cost = |messages, is_writing: bool| {
+        let drive = Drive::new(0);
+        let mut rig = with_a_secret(&drive, messages);
+        erase(&mut rig);
+        let mut rig = rig.resume(drive.open(TINY).unwrap());
+        rig.wait(1_000 * IDLE);
+        rig.chatter(if is_writing { 5 } else { 0 }).unwrap();
+        erase(&mut rig);
+        ["records_scanned", "erasure_judged_segments", "index_sweeps"].map(|name| rig.counter(name))
+    };
+    assert_eq!([cost(10, false), cost(100, false)], [[0, 2, 0]; 2]);
+    assert_eq!([cost(10, true), cost(100, true)], [[6, 2, 0]; 2]);
+}
+
+#[test]
+fn a_read_from_before_the_erasure_finds_its_bytes_gone_and_not_damaged() {
+    let mut rig = with_a_secret(&Drive::new(0), 3);
+    let (read, entry) = (rig.shard.read(SPACE, SECRET), rig.last_entry);
+    rig.delete(SECRET);
+    erase(&mut rig);
+    assert_eq!(read_messages(&rig.store, read).unwrap(), Err(Missing::Gone));
+    let entries = run(&rig.store, Job::Entries(JobId(0), vec![entry])).unwrap();
+    assert!(matches!(entries, Done::Entries(_, Err(Missing::Gone))), "{entries:?}");
+    assert_eq!(rig.counter("damaged_segments"), 0);
+}
+
+#[test]
+fn a_bad_sector_delays_only_its_own_segment_and_is_reported() {
+    let drive = Drive::new(0);
+    let mut rig = with_a_secret(&drive, 5);
+    let (file, offset) = drive.find(b"chat-2 ").unwrap();
+    drive.spoil_sector(&file, offset);
+    rig.delete(SECRET);
+    let report = try_to_erase(&mut rig).unwrap();
+    assert_eq!((report.erased_before, report.obstacle), (0, Obstacle::Damage));
+    drive.mend_sectors();
+    assert!(drive.find_all(SECRET.as_bytes()).iter().all(|(other, _)| *other == file));
+    erase(&mut rig);
+    assert!(!drive.has(SECRET.as_bytes()));
+    assert_eq!(rig.check(), 50);
+}
+
+#[test]
+fn a_transfer_from_before_the_cutoff_delays_its_sender_and_sets_its_receiver_back() {
+    let (mut sender, mut receiver) = (with_a_secret(&Drive::new(0), 2), Rig::on(&Drive::new(1)));
+    let sent_at = sender.shard.summary.time;
+    receiver.wait(HISTORY);
+    erase(&mut receiver);
+    for chunk in 0.. {
+        let export = Job::Export(JobId(0), Export { space: SPACE, transfer: 1, chunk });
+        let Done::Exported(_, Some(chunk)) = run(&sender.store, export).unwrap() else { break };
+        let import = Import { space: SpaceId(10), replaces: SpaceId(0), may_have_last_copy: false, chunk };
+        run(&receiver.store, Job::Import(JobId(0), import)).unwrap();
+    }
+    assert_eq!(try_to_erase(&mut sender).unwrap().obstacle, Obstacle::Transfer);
+    let mut news = Vec::new();
+    receiver.store.erase(&mut news).unwrap();
+    assert!(matches!(news[..], [Done::Erasure(report)] if report.erased_before == sent_at), "{news:?}");
+}
+
+#[test]
+fn a_power_cut_at_any_change_of_a_pass_loses_nothing_and_the_next_pass_leaves_nothing() {
+    for (cut, is_stripped_before) in (0..).flat_map(|cut| [(cut, true), (cut, false)]) {
+        let drive = Drive::new(cut);
+        let mut rig = with_a_secret(&drive, 4);
+        if is_stripped_before {
+            erase(&mut rig);
+        }
+        rig.delete(SECRET);
+        rig.checkpoint().unwrap();
+        drive.fail_after(Some(cut));
+        let has_ended = try_to_erase(&mut rig).is_ok();
+        drive.crash(random(cut));
+        let mut rig = rig.resume(drive.open(TINY).unwrap());
+        assert_eq!(rig.check(), 40);
+        if !has_ended {
+            erase(&mut rig);
+        }
+        assert!(!drive.has(SECRET.as_bytes()), "after a cut at {cut}");
+        while rig.store.scrub(&mut Vec::new()).unwrap() {}
+        assert_eq!((rig.check(), rig.counter("damaged_segments")), (40, 0));
+        if has_ended && !is_stripped_before {
+            break;
+        }
+    }
+}
+
+#[test]
+fn after_each_pass_of_an_irregular_life_the_files_have_exactly_the_retained_messages() {
+    for seed in 0..20 {
+        let (drive, random) = (Drive::new(seed), &mut random(seed));
+        let mut rig = Rig::on(&drive);
+        for _ in 0..10 {
+            let rounds = random() as usize % 4;
+            rig.live(random, rounds).unwrap();
+            rig.wait(random() % HISTORY);
+            erase(&mut rig);
+            rig.check();
+            let reads = Vec::from_iter(rig.shard.records.keys().map(|name| rig.shard.read(SPACE, name)));
+            for (at, body) in rig.shard.bodies.iter().filter(|(_, body)| body.len() >= 20) {
+                let is_retained = reads.iter().any(|it| it.first.life == at.life && it.first.seq <= at.seq);
+                assert_eq!(drive.has(&body[..20]), is_retained, "message {at} of seed {seed}");
+            }
+        }
+    }
+}
