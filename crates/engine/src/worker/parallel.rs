@@ -352,3 +352,67 @@ impl Worker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use runnel_cluster::peer::{Heartbeat, RaftMessage};
+    use runnel_model::config::Config;
+    use runnel_proto::ShardId;
+    use runnel_proto::wire::{Cluster, Event, event};
+    use runnel_shard::context::Connection;
+
+    use super::*;
+
+    const WALL: u64 = 1_800_000_000_000;
+    const PEER: NodeId = NodeId(2);
+
+    /// The first of two workers. The other has shard 1.
+    fn briefed(next_expiry: LogTime) -> (Worker, NodeView) {
+        let mut view = NodeView::new(NodeId(1), Config::default(), Cluster::default());
+        view.clock.read_wall(WALL, Instant::ZERO);
+        view.clock.start_from(WALL, WALL, Instant::ZERO);
+        let valid_until = Instant::from_millis(400);
+        let mut briefing =
+            Briefing { valid_until, next_expiry, heeded_peers: [PEER].into(), ..Briefing::default() };
+        briefing.assignment.assign(ShardId(1), 1);
+        let mut worker = Worker::new(&view.config, 0);
+        worker.brief(briefing.into(), 2, Instant::ZERO);
+        (worker, view)
+    }
+
+    #[test]
+    fn a_worker_halts_for_an_expired_token_a_pause_and_a_jump_of_the_wall_clock() {
+        let halts = |next_expiry, millis, wall| {
+            let (mut worker, view) = briefed(next_expiry);
+            worker.set_time(Instant::from_millis(millis), wall, &view);
+            worker.is_halted() && worker.wants_control()
+        };
+        assert!(!halts(WALL + 10, 9, WALL + 9));
+        assert!(halts(WALL + 10, 10, WALL + 10));
+        assert!(halts(LogTime::MAX, 401, WALL + 401));
+        assert!(halts(LogTime::MAX, 9, WALL - 1_000));
+    }
+
+    #[test]
+    fn a_raft_message_does_not_overtake_a_heartbeat_and_does_not_wait_for_a_watermark() {
+        let (mut worker, _) = briefed(LogTime::MAX);
+        let raft = || Kind::Raft(RaftMessage { shard: 1, ..RaftMessage::default() });
+        let mut is_mailed_after = |kind| {
+            [kind, raft()].into_iter().for_each(|kind| worker.route_peer(PEER, Item { kind: Some(kind) }));
+            (worker.poll_mail().is_some(), worker.wants_control())
+        };
+        assert_eq!(is_mailed_after(Kind::Mark(Mark::default())), (true, false));
+        assert_eq!(is_mailed_after(Kind::Heartbeat(Heartbeat::default())), (false, true));
+    }
+
+    #[test]
+    fn a_malformed_request_closes_its_connection_with_the_reason() {
+        let ((mut worker, view), id) = (briefed(LogTime::MAX), ConnectionId(1));
+        worker.local.clients.all.insert(id, Connection::default());
+        worker.route_request(id, &[0x0a, 9], &view);
+        let (_, bytes, is_last) = worker.poll_client().unwrap();
+        let frame = runnel_proto::frame::split(&mut bytes[..].into()).unwrap().unwrap();
+        let said = runnel_proto::frame::items::<Event>(frame).next().unwrap().unwrap().kind;
+        assert!(is_last && matches!(said, Some(event::Kind::Fatal(why)) if why.code() == Code::BadFrame));
+    }
+}

@@ -696,4 +696,21 @@ mod tests {
         assert!(clients.next_turn().is_none() && clients.may_have_turns());
         assert!(clients.poll().is_none() && clients.next_turn().is_some());
     }
+
+    #[test]
+    fn a_connection_s_limits_hold_for_all_workers_together_and_one_that_waits_for_room_is_named() {
+        let (mut first, id) = (connected([ALICE]), ConnectionId(0));
+        first.all.get_mut(&id).unwrap().client = Some(ClientId::default());
+        let mut third = first.for_worker(2);
+        first.count_holds(id, 3);
+        third.count_holds(id, 4);
+        assert_eq!(first.all[&id].shared.holds.get(), 7);
+
+        assert_eq!(first.set_backlog(id, 1 << 20).count(), 0);
+        third.enqueue(id, ShardId(1), Turn::Page);
+        assert!(third.next_turn().is_none() && !third.may_have_turns());
+        assert_eq!(Vec::from_iter(first.set_backlog(id, 0)), [2]);
+        third.serve_again(id);
+        assert!(third.next_turn().is_some());
+    }
 }

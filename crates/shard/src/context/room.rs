@@ -333,3 +333,31 @@ impl DiskRoom {
         bytes.saturating_add(self.transfer_floor()) <= self.capacity()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_together_use_no_more_than_the_headroom() {
+        for spend in [DiskRoom::promise, DiskRoom::count_bytes] {
+            let spent_by = |workers: usize| {
+                let mut first = DiskRoom::default();
+                first.reported(Room { free_bytes: 12_000, ..Room::default() }, 0);
+                first.divide_among(workers);
+                let (mut copies, mut total) = (vec![first.clone(); workers - 1], 0);
+                for room in copies.iter_mut().chain([&mut first]) {
+                    while room.headroom() > 0 {
+                        spend(room, 10);
+                        total += 10;
+                    }
+                }
+                copies.iter_mut().for_each(|copy| first.take_spent(copy));
+                first.divide_among(1);
+                assert_eq!(first.headroom(), 0);
+                total
+            };
+            assert_eq!([spent_by(2), spent_by(6)], [spent_by(1); 2]);
+        }
+    }
+}

@@ -398,4 +398,15 @@ mod tests {
         }
         assert!(!admits(&mut writers, "mallory", 1, 1_000));
     }
+
+    #[test]
+    fn what_a_subject_has_stored_through_one_worker_counts_against_its_share_on_another() {
+        let (mut first, now) = (WriterQuota::default(), Instant::ZERO);
+        let mut second = first.for_worker();
+        first.admit("alice", (Stock::Messages, 900), u64::MAX, now).unwrap();
+        first.report(now);
+        let results =
+            [100, 1].map(|bytes| second.admit("alice", (Stock::Messages, bytes), 1_000, now).is_ok());
+        assert_eq!(results, [true, false]);
+    }
 }
