@@ -13,7 +13,7 @@ use runnel_model::ids::{ConnectionId, SpaceId};
 use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId};
-use runnel_shard::context::{Local, NodeView, Quotas};
+use runnel_shard::context::{Jobs, Local, NodeView, Quotas};
 use runnel_shard::shard::Shard;
 
 use super::disk::Addressee;
@@ -226,15 +226,9 @@ impl Workers {
         take(&mut self.collected)
     }
 
-    /// Call at each tick. All workers' reads wait in the same queues, so one's progress excuses another's wait.
+    /// See [`Jobs::has_stalled_read`].
     pub fn has_stalled_read(&mut self, now: Instant) -> bool {
-        let has_progressed = self.iter().any(|worker| worker.local.jobs.has_progressed);
-        let mut has_stalled = false;
-        for worker in self.iter_mut() {
-            worker.local.jobs.has_progressed = has_progressed;
-            has_stalled |= worker.local.jobs.has_stalled_read(now);
-        }
-        has_stalled
+        Jobs::has_stalled_read(&mut Vec::from_iter(self.iter_mut().map(|worker| &mut worker.local.jobs)), now)
     }
 
     pub fn poll_client(&mut self) -> Option<(ConnectionId, Vec<u8>, bool)> {

@@ -89,7 +89,7 @@ pub struct Jobs {
     exports: Vec<(NodeId, u64, u64)>,
     leaders_reads: usize,
     /// Whether one of the leaders' reads has ended or paused since the last tick.
-    pub has_progressed: bool,
+    has_progressed: bool,
     /// The last tick at which that was so, or at which there was no such read.
     progressed_at: Instant,
     /// For how long a thread has been at one of the leaders' reads without a pause, as the driver has said last.
@@ -236,11 +236,17 @@ impl Jobs {
     ///
     /// Any caller can make its own reads queue for seconds, and must not move the node's leaderships by that. So a read
     /// that hangs beside others that go on is known only from the driver, which sees when each begins.
-    pub fn has_stalled_read(&mut self, now: Instant) -> bool {
-        if std::mem::take(&mut self.has_progressed) || self.leaders_reads == 0 {
-            self.progressed_at = now;
+    ///
+    /// It takes the jobs of `all` workers, because their reads wait in the same queues, and move with their shards.
+    pub fn has_stalled_read(all: &mut [&mut Jobs], now: Instant) -> bool {
+        let is_idle = all.iter().all(|jobs| jobs.leaders_reads == 0);
+        if is_idle || all.iter().any(|jobs| jobs.has_progressed) {
+            for jobs in &mut *all {
+                jobs.has_progressed = false;
+                jobs.progressed_at = now;
+            }
         }
-        self.is_stalled(now)
+        all.iter().any(|jobs| jobs.is_stalled(now))
     }
 
     /// The same, between two ticks.
@@ -288,7 +294,7 @@ mod tests {
         let purpose = Purpose::Client { connection: ConnectionId(1), kind: ReadKind::Page };
         let ids = Vec::from_iter((0..10_000).map(|_| jobs.expect(ShardId(1), purpose)));
         let (mut queue, mut now) = (ids.into_iter().skip(1), Instant::ZERO);
-        while !jobs.has_stalled_read(now) {
+        while !Jobs::has_stalled_read(&mut [&mut jobs], now) {
             for id in queue.by_ref().take(per_tick) {
                 jobs.finish(id);
             }
@@ -318,7 +324,7 @@ mod tests {
     fn a_read_that_hangs_is_found_beside_long_reads_that_make_progress() {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let [_hanging, long @ ..] = [(); 3].map(|()| jobs.expect(ShardId(1), Purpose::Sweep));
-        while !jobs.has_stalled_read(now) {
+        while !Jobs::has_stalled_read(&mut [&mut jobs], now) {
             assert!(now < Instant::ZERO + 10 * STALL, "a read that hangs is hidden");
             for id in long.repeat(2) {
                 jobs.go_on(Job::Entries(id, Vec::new()));
@@ -333,11 +339,14 @@ mod tests {
         let (mut jobs, mut now) = (Jobs::default(), Instant::ZERO);
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
         while now < Instant::ZERO + 3 * STALL {
-            assert!(!jobs.has_stalled_read(now));
+            assert!(!Jobs::has_stalled_read(&mut [&mut jobs], now));
             jobs.go_on(Job::Entries(id, Vec::new()));
             now += 4 * TICK;
         }
-        assert!(!jobs.has_stalled_read(now) && jobs.has_stalled_read(now + STALL));
+        assert!(
+            !Jobs::has_stalled_read(&mut [&mut jobs], now)
+                && Jobs::has_stalled_read(&mut [&mut jobs], now + STALL)
+        );
     }
 
     #[test]
@@ -346,7 +355,7 @@ mod tests {
         let id = jobs.expect(ShardId(1), Purpose::Sweep);
         jobs.expect(ShardId(1), Purpose::Sweep);
         while now < Instant::ZERO + 3 * STALL {
-            assert!(!jobs.has_stalled_read(now));
+            assert!(!Jobs::has_stalled_read(&mut [&mut jobs], now));
             jobs.go_on(Job::Entries(id, Vec::new()));
             now += 2 * TICK;
         }

@@ -239,6 +239,7 @@ impl World {
         self.start_disk_work(id, output.jobs);
         self.write_to_nodes(id, output.to_nodes);
         self.write_to_clients(id, output.to_clients);
+        self.review_disk(id);
     }
 
     /// Lets a paused node's threads go on, in any order.

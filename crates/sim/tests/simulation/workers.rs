@@ -102,3 +102,21 @@ fn no_worker_confirms_a_sync_once_the_witnesses_have_stopped_recording() {
         },
     );
 }
+
+#[test]
+fn a_read_that_hangs_is_not_forgotten_when_its_shard_moves_to_another_worker() {
+    play_so_often(
+        4,
+        |seed| Setup { max_workers: 4, ..Setup::plain(3, seed) },
+        |world, client| {
+            let message = world.sent(client);
+            world.hang_reads(A);
+            let hold = world.attached(client);
+            world.await_message(hold, message);
+            for _ in 0..30 {
+                world.run_for(seconds(1));
+                assert_eq!(world.leader(SHARD), Some(B));
+            }
+        },
+    );
+}
