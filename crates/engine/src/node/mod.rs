@@ -336,7 +336,7 @@ impl Node {
             self.view.is_only_slow.then(|| self.sync_times.longest().as_millis() as u32);
         let leaders = self.workers.shards().filter_map(Shard::leader);
         self.view.topics_with_excess_eras =
-            leaders.flat_map(|it| &it.topics_with_excess_eras).copied().collect();
+            leaders.flat_map(|it| it.topics_with_excess_eras()).copied().collect();
         let sends = self.workers.local().counters.sends;
         self.view.is_busy = sends - std::mem::replace(&mut self.sends_at_tick, sends) >= BUSY_SENDS;
 

@@ -280,6 +280,12 @@ impl Record {
         self.cursors.iter().find(|cursor| cursor.group == group)
     }
 
+    /// The last message that a group's holder may have now. A loan is for only so many.
+    #[inline]
+    pub fn last_for(&self, cursor: &Cursor) -> u64 {
+        if cursor.lent_until == 0 { self.last } else { self.last.min(cursor.lent_until) }
+    }
+
     /// What a holder is told of its hold. Only the topic can say whether a loan is the last attempt.
     pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
         let committed = self.exists().then(|| self.position(cursor.committed));

@@ -1,67 +1,18 @@
-//! An append on the leader: what is checked before the log, and who is told once it has been applied.
+//! What is checked of an append before it goes into the log.
 
-use bytes::Bytes;
 use runnel_model::append::Append;
 use runnel_model::channel::Key;
-use runnel_model::command::Action;
-use runnel_model::ids::{GroupId, TopicId};
-use runnel_proto::limits::{self, MAX_HEADERS};
+use runnel_model::ids::{ConnectionId, GroupId, TopicId};
+use runnel_proto::limits::MAX_HEADERS;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::form::Expiry;
-use runnel_proto::wire::{self, Call, Topic};
-use runnel_proto::{Code, Error};
+use runnel_proto::wire::{Call, Topic};
+use runnel_proto::{Code, Error, limits, wire};
 
-use super::Leading;
-use super::batch::MAX_COMMAND_BYTES;
-use super::reply_to::ReplyTo;
-use crate::state::Subject;
-
-impl Leading<'_> {
-    pub(super) fn append(
-        &mut self,
-        reply_to: ReplyTo,
-        call: &Call,
-        append: &wire::Append,
-    ) -> Result<(), Error> {
-        let topic = self.topic_of_channel(call)?;
-        check(append, topic)?;
-        let key = Key { topic: TopicId(topic.id), name: &call.channel };
-        let group = match append.expected_unread {
-            Some(_) => GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id),
-            None => GroupId::default(),
-        };
-        // Like a commit, a close adds nothing, and lets its channel's readers come to an end.
-        // If it would create the channel or lengthen its order, a nearly full disk refuses it when it is applied.
-        if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
-            self.check_intake()?;
-        }
-        self.pace_append(reply_to.connection, call, append)?;
-        let mut bytes = Vec::new();
-        Append::encode(&mut bytes, key, group, self.time(), append);
-        if bytes.len() > MAX_COMMAND_BYTES {
-            let why = format!(
-                "each message is stored with the channel's name, and then an append may have {MAX_COMMAND_BYTES} bytes; this one has {}",
-                bytes.len()
-            );
-            return Err(Error::new(Code::MessageTooLarge, why));
-        }
-        self.log(reply_to, call, Action::Append(&bytes))
-    }
-
-    /// An append has taken effect, so its messages are the channel's last.
-    #[inline(never)]
-    pub(super) fn append_applied(&mut self, subject: Subject, bytes: &[u8], entry: &Bytes) {
-        let append = Append::decode(bytes).expect("it has been applied");
-        self.cx.local.counters.sends += append.terms.count;
-        let first = subject.record.last + 1 - append.terms.count;
-        for (seq, message) in (first..).zip(append.messages()) {
-            self.appended(subject, seq, message, entry);
-        }
-        if append.terms.form.closed {
-            self.changed(subject, None);
-        }
-    }
-}
+use super::context::LeaderContext;
+use super::intake::{check_intake, pace_append};
+use super::proposals::MAX_COMMAND_BYTES;
+use super::target::topic_of_channel;
 
 fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
     limits::check_append(append, topic.max_message_bytes as usize)?;
@@ -81,4 +32,36 @@ fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
         }
         _ => Ok(()),
     }
+}
+
+/// Checks an append, and encodes it for the log.
+pub fn encode_append(
+    from: ConnectionId,
+    call: &Call,
+    append: &wire::Append,
+    cx: &mut LeaderContext,
+) -> Result<Vec<u8>, Error> {
+    let topic = topic_of_channel(call, cx)?;
+    check(append, topic)?;
+    let key = Key { topic: TopicId(topic.id), name: &call.channel };
+    let group = match append.expected_unread {
+        Some(_) => GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id),
+        None => GroupId::default(),
+    };
+    // Like a commit, a close adds nothing, and lets its channel's readers come to an end.
+    // If it would create the channel or lengthen its order, a nearly full disk refuses it when it is applied.
+    if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
+        check_intake(cx)?;
+    }
+    pace_append(from, call, append, cx)?;
+    let mut bytes = Vec::new();
+    Append::encode(&mut bytes, key, group, cx.time(), append);
+    if bytes.len() > MAX_COMMAND_BYTES {
+        let why = format!(
+            "each message is stored with the channel's name, and then an append may have {MAX_COMMAND_BYTES} bytes; this one has {}",
+            bytes.len()
+        );
+        return Err(Error::new(Code::MessageTooLarge, why));
+    }
+    Ok(bytes)
 }

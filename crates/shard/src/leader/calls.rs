@@ -6,62 +6,70 @@ use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
 use runnel_model::channel::Key;
-use runnel_model::command::{Action, Change, Command, EVERY_GROUP, Origin};
+use runnel_model::command::{Action, Change, Command, Origin};
 use runnel_model::fingerprint::Fingerprint;
-use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
+use runnel_model::ids::{ConnectionId, GroupId, TopicId};
 use runnel_model::message::Stored;
 use runnel_model::storage::unread_key_bytes;
-use runnel_proto::limits::{self, MAX_AWAITED, MAX_HEADERS};
-use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, Topic, call, suspend};
-use runnel_proto::{Code, Error, ShardId, Token, name};
+use runnel_proto::limits::{MAX_AWAITED, MAX_HEADERS};
+use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, call, suspend};
+use runnel_proto::{Code, Error, ShardId, Token, limits};
 
-use super::Leading;
-use super::budget::too_many_outcomes;
-use super::intake::Leave;
-use super::pages::{PageCall, PageKind};
-use super::pools::Scope;
-use super::queries::{Condition, Query, Wanted};
+use super::appends::encode_append;
+use super::bindings::Binding;
+use super::deferred::DeferredCall;
+use super::intake::{Leave, check_intake, take_share};
+use super::leading::Leading;
+use super::query::{Condition, JoinCall, PageCall, PageKind, Query, Scope, Wanted};
 use super::rate_limit::{Caller, Need};
 use super::reply_to::ReplyTo;
-use super::sessions::Bindings;
+use super::rights::{check_rights, check_room, check_room_to_wait};
+use super::target::{Target, target, topic, topic_of_channel};
+use super::topics::check_room_for_eras;
 use crate::context::Deadline;
-use crate::context::Load;
-use crate::state::{OUTCOME_BYTES, Recollection, Usage};
+use crate::state::{OUTCOME_BYTES, Recollection};
 
 /// How many messages a loan is for, unless its member says otherwise.
 const DEFAULT_TURN: u64 = 64;
 /// Without headroom, a call may leave its session with at most this many outcomes. A checkpoint writes them all.
 const OUTCOMES_WITHOUT_HEADROOM: usize = 64;
 
-/// What a call names, once it has been checked.
-#[derive(Clone, Copy)]
-pub(super) struct Target<'a> {
-    pub key: Key<'a>,
-    pub group: GroupId,
+fn attaches(kind: &call::Kind) -> bool {
+    matches!(kind, call::Kind::Attach(_) | call::Kind::Lease(_))
+}
+
+fn changes_something(kind: &call::Kind) -> bool {
+    use call::Kind::{Describe, Extend, Follow, Inspect, Join, List, Read, Reattach};
+    !matches!(
+        kind,
+        Reattach(_) | Extend(_) | Join(_) | Read(_) | Follow(_) | Inspect(_) | List(_) | Describe(_)
+    )
 }
 
 impl Leading<'_> {
     /// A call on a connection for which the shard is not open is dropped: the client has been told,
     /// and will send it again in its order.
     pub fn call(&mut self, connection: ConnectionId, call: &Call) {
-        let Some((session, binding)) = self.leader.bindings.of(connection) else { return };
+        let Some((session, binding)) = self.parts.bindings.call_received(connection, call.number) else {
+            return;
+        };
         let (generation, is_retry) = (binding.generation, call.number <= binding.proposed);
-        binding.received = binding.received.max(call.number);
-        if self.must_defer_calls() || !self.leader.deferred.is_empty() {
-            return self.deferred(connection, generation, call);
+
+        if self.must_defer_calls() || !self.parts.deferred.is_empty() {
+            return self.defer(connection, generation, call);
         }
         let deadline = Deadline::new(self.cx.now, call.timeout);
         let reply_to = ReplyTo { connection, session, generation, number: call.number, deadline };
         if call.number == 0 || call.awaited > MAX_AWAITED {
-            return self.refuse(
+            return self.cx.refuse(
                 connection,
                 call.number,
                 Error::new(Code::BadRequest, "`number` or `awaited` is out of range"),
             );
         }
-        self.propose_topics_for(call);
+        self.parts.topics.propose_topics_for(call, &mut self.cx);
         // A new leader can get calls before its first tick, and the log must refuse what the leader does.
-        if self.leader.announced {
+        if self.cx.term.is_announced() {
             self.propose_disk_full();
         }
         let result = match &call.kind {
@@ -75,10 +83,10 @@ impl Leading<'_> {
         if let Some(call::Kind::Attach(Attach { loan: Some(loan), .. })) =
             call.kind.as_ref().filter(|_| !is_retry)
         {
-            self.leader.pools.answered((connection, loan.member));
+            self.parts.pools.answered(connection, loan.member);
         }
         if let Err(error) = result.or_else(|error| self.defer_doubtful_refusal(reply_to, call, error)) {
-            self.refuse(connection, call.number, error);
+            self.cx.refuse(connection, call.number, error);
         }
     }
 
@@ -92,12 +100,12 @@ impl Leading<'_> {
             Code::BadRequest => matches!(call.kind, Some(call::Kind::Append(_))),
             _ => false,
         };
-        if !rests_on_topics || self.has_lease() {
+        if !rests_on_topics || self.cx.has_lease() {
             return Err(error);
         }
-        self.check_room_to_wait(reply_to.connection)?;
+        check_room_to_wait(reply_to.connection, &self.cx)?;
         self.check_load(reply_to, call)?;
-        self.leader.batches.hurry(self.cx.now);
+        self.cx.proposals.hurry(self.cx.now);
         self.wait(Query::Refusal(reply_to, error));
         Ok(())
     }
@@ -105,69 +113,67 @@ impl Leading<'_> {
     #[inline]
     fn must_defer_calls(&self) -> bool {
         // After a pause the log's time is behind, and whatever was counted from it would end early.
-        !self.cx.view.clock.is_settled(self.cx.now) || self.leader.rate_limit.makes_calls_wait()
+        !self.cx.view.clock.is_settled(self.cx.now) || self.cx.rate_limit.makes_calls_wait()
     }
 
-    fn deferred(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
-        let bytes = call.encoded_len() + size_of::<Call>();
-        self.leader.deferred_bytes += bytes as u64;
-        if self.leader.deferred_bytes > self.cx.view.config.backlog_bytes {
-            self.leader.deferred_bytes -= bytes as u64;
+    fn defer(&mut self, connection: ConnectionId, generation: u64, call: &Call) {
+        if !self.parts.deferred.push(connection, generation, call, self.cx.view.config.backlog_bytes) {
             let why = Error::new(Code::Unavailable, "too many calls are waiting for this shard's leader");
             self.unbind(connection);
             return self.cx.local.clients.dismiss(connection, why);
         }
         self.spare_while_deferred(connection, call);
-        self.leader.deferred.push((connection, generation, call.clone()));
     }
 
     /// Takes the calls that have been put off, unless their clients have opened the shard again.
     pub(super) fn take_deferred(&mut self) {
         if !self.must_defer_calls() {
-            self.leader.deferred_bytes = 0;
+            let calls = self.parts.deferred.take();
             // A holder's return must count before any borrow that was put off ahead of it.
-            for (connection, _, call) in &self.leader.deferred {
-                if let Some((session, binding)) = self.leader.bindings.of(*connection)
+            for DeferredCall { connection, call, .. } in &calls {
+                if let Some((session, binding)) = self.parts.bindings.of(*connection)
                     && (matches!(call.kind, Some(call::Kind::Reattach(_))) || call.number <= binding.proposed)
                 {
-                    self.leader.bindings.note_seen(session, self.cx.now);
+                    self.parts.bindings.note_seen(session, self.cx.now);
                 }
             }
-            for (connection, generation, call) in std::mem::take(&mut self.leader.deferred) {
-                if self.leader.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
+            for DeferredCall { connection, generation, call } in calls {
+                if self.parts.bindings.of(connection).is_some_and(|(_, it)| it.generation == generation) {
                     self.call(connection, &call);
                 }
             }
-            if self.leader.deferred.is_empty() {
-                self.leader.holds.loans.forget_deferred();
+            if self.parts.deferred.is_empty() {
+                self.parts.holds.loans_mut().forget_deferred();
             }
         }
     }
 
     #[inline]
     fn permit(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
-        if let Err(error) = self.check_rights(reply_to.connection, call, kind)
+        if let Err(error) = check_rights(reply_to.connection, call, kind, &self.cx)
             && !self.lets_go(reply_to, call, kind)
         {
             self.cx.local.clients.forbidden += 1;
             return Err(error);
         }
-        self.check_room(reply_to.connection, kind)
+        check_room(reply_to.connection, kind, &self.cx)
     }
 
     /// Whether it detaches a hold from the days of a wider access token, which pools would otherwise wait for.
     /// No other detach gets by, since its refusal would tell whether the channel has a holder.
     fn lets_go(&self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> bool {
         let is_its_own = |target: Target| {
-            let slot = self.state.table.peek(target.key).filter(|&slot| self.state.table.is_loaded(slot));
+            let slot =
+                self.cx.state.table.peek(target.key).filter(|&slot| self.cx.state.table.is_loaded(slot));
             slot.is_some_and(|slot| {
-                self.state
+                self.cx
+                    .state
                     .record(slot)
                     .check_fencing_token(target.group, Token(call.token), reply_to.session)
                     .is_ok()
             })
         };
-        matches!(kind, call::Kind::Detach(_)) && self.target(call, kind).is_ok_and(is_its_own)
+        matches!(kind, call::Kind::Detach(_)) && target(call, kind, &self.cx).is_ok_and(is_its_own)
     }
 
     fn admit(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
@@ -178,7 +184,10 @@ impl Leading<'_> {
         let reason;
         let change = match kind {
             call::Kind::Send(send) => return self.send(reply_to, call, send),
-            call::Kind::Append(append) => return self.append(reply_to, call, append),
+            call::Kind::Append(append) => {
+                let bytes = encode_append(reply_to.connection, call, append, &mut self.cx)?;
+                return self.log(reply_to, call, Action::Append(&bytes));
+            }
             call::Kind::Commit(position) => Change::Commit(*position),
             call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
             call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
@@ -204,28 +213,28 @@ impl Leading<'_> {
             call::Kind::Admin(admin) => {
                 self.check_control()?;
                 control::check(&self.cx.view.cluster, admin)?;
-                if self.leader.rate_limit.is_disk_full() && control::adds_state(admin) {
-                    return self.shed(Code::DiskFull);
+                if self.cx.rate_limit.is_disk_full() && control::adds_state(admin) {
+                    return self.cx.shed(Code::DiskFull);
                 }
-                self.check_room_for_eras(admin)?;
-                let for_topics = self.check_room_for_topics(admin)?;
+                check_room_for_eras(admin, &self.cx)?;
+                let for_topics = self.parts.topics.check_room_for_topics(admin, &mut self.cx)?;
                 self.log(reply_to, call, Action::Admin(&admin.encode_to_vec()))?;
-                if let Some((bytes, last)) = for_topics {
-                    self.leader.topics_rate_limit.charge(bytes, last, self.cx.now);
+                if let Some(cost) = for_topics {
+                    self.parts.topics.charge(cost, self.cx.now);
                 }
                 self.await_outcome(reply_to, call, Condition::of_admin(admin, &self.cx.view.cluster), None);
                 return Ok(());
             }
             _ => return self.ask(reply_to, call, kind),
         };
-        let target = self.target(call, kind)?;
+        let target = target(call, kind, &self.cx)?;
         let is_loan = matches!(change, Change::Borrow { .. });
-        if is_loan && (self.has_holder(target) || self.expects_holder(target.key, target.group, token)) {
+        if is_loan && self.has_or_expects_holder(target, token) {
             return Err(Code::NotAvailable.into());
         }
         self.log(reply_to, call, Action::Change(target.key, target.group, token, change))?;
         if is_loan {
-            self.leader.pools.take(target.key, target.group);
+            self.parts.pools.take(target.key, target.group);
         }
         if matches!(change, Change::Commit(_)) {
             self.renew_for_commit(reply_to, target.key, target.group, token);
@@ -237,9 +246,10 @@ impl Leading<'_> {
     }
 
     /// The log knows tokens, but not whether the holder that was absent has come back since the offer.
-    fn has_holder(&self, target: Target) -> bool {
-        let slot = self.state.table.peek(target.key);
-        slot.is_some_and(|slot| self.leader.holds.find(&self.state.table, slot, target.group).is_some())
+    fn has_or_expects_holder(&mut self, Target { key, group }: Target, offered: Token) -> bool {
+        let ((pools, holders), table) = (self.parts.pools_and_holders(), &self.cx.state.table);
+        table.peek(key).is_some_and(|slot| holders.holds.find(table, slot, group).is_some())
+            || pools.expects_holder(key, group, offered, holders, &self.cx)
     }
 
     fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change<'static>, Error> {
@@ -247,7 +257,7 @@ impl Leading<'_> {
             Some(suspend::End::Until(time)) => (time, true),
             Some(suspend::End::Duration(duration)) => {
                 // Counted from the latest that it can be now, and not from the log's time.
-                let doubt = self.cx.view.clock.latest(self.cx.now).saturating_sub(self.time());
+                let doubt = self.cx.view.clock.latest(self.cx.now).saturating_sub(self.cx.time());
                 (duration.saturating_add(doubt), false)
             }
             None => return Err(Error::new(Code::BadRequest, "a suspension needs a time or a duration")),
@@ -261,7 +271,7 @@ impl Leading<'_> {
     }
 
     fn send(&mut self, reply_to: ReplyTo, call: &Call, send: &Send) -> Result<(), Error> {
-        let topic = self.topic_of_channel(call)?;
+        let topic = topic_of_channel(call, &self.cx)?;
         let (id, limit, bytes) =
             (TopicId(topic.id), topic.max_message_bytes, limits::message_bytes(&send.body, &send.headers));
         if bytes > limit as usize || send.headers.len() > MAX_HEADERS {
@@ -271,23 +281,10 @@ impl Leading<'_> {
             );
             return Err(Error::new(Code::MessageTooLarge, message));
         }
-        self.check_intake()?;
+        check_intake(&mut self.cx)?;
         let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
-        Stored::encode(&mut message, id, &call.channel, self.time(), send);
+        Stored::encode(&mut message, id, &call.channel, self.cx.time(), send);
         self.log(reply_to, call, Action::Send(&message))
-    }
-
-    /// Whether the shard takes more messages now.
-    #[inline]
-    pub(super) fn check_intake(&mut self) -> Result<(), Error> {
-        if self.leader.rate_limit.is_disk_full() {
-            return self.shed(Code::DiskFull);
-        }
-        if self.leader.is_overloaded(self.state, self.cx.read()) {
-            self.leader.evidence.send_shed(self.cx.now);
-            return self.shed(Code::Overloaded);
-        }
-        Ok(())
     }
 
     /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
@@ -301,27 +298,27 @@ impl Leading<'_> {
                 (Need::Reads, false)
             }
             // A reader's follow writes only to renew a ttl, and does not try that without headroom.
-            Some(Follow(follow)) if call.token == 0 && (follow.goes_on || self.lacks_headroom()) => {
+            Some(Follow(follow)) if call.token == 0 && (follow.goes_on || self.cx.lacks_headroom()) => {
                 (Need::Reads, false)
             }
             _ => (Need::TakesRoom, true),
         };
         if need == Need::TakesRoom {
-            if self.lacks_headroom() {
-                return Err(self.refuse_without_headroom());
+            if self.cx.lacks_headroom() {
+                return Err(self.cx.refuse_without_headroom());
             }
             // The call may give its session a hold, which must not end early.
-            self.leader.bindings.latecomers.clear();
+            self.parts.latecomers.clear();
         }
-        let topic = if writes_record { self.topic_named(&call.topic) } else { None };
+        let topic = if writes_record { self.cx.topic_named(&call.topic) } else { None };
         let for_index = topic.map_or(0, |topic| unread_key_bytes(&call.channel, topic.groups.len()));
-        if self.is_log_overloaded() {
-            return self.shed(Code::Overloaded);
+        if self.cx.is_log_overloaded() {
+            return self.cx.shed(Code::Overloaded);
         }
-        if self.leader.rate_limit.is_in_force() {
+        if self.cx.rate_limit.is_in_force() {
             self.draw_rate_limit(reply_to, call, need, topic.map(|it| TopicId(it.id)), for_index)?;
         }
-        self.promise(for_index);
+        self.cx.promise(for_index);
         Ok(())
     }
 
@@ -336,7 +333,7 @@ impl Leading<'_> {
         topic: Option<TopicId>,
         for_unread_keys: u64,
     ) -> Result<(), Error> {
-        let (binding, sessions) = (&self.leader.bindings.by_session[&reply_to.session], &self.state.sessions);
+        let (binding, sessions) = (self.binding(reply_to), &self.cx.state.sessions);
         let what = (&call.topic, &call.channel, &call.group, call.kind.as_ref().map(std::mem::discriminant));
         let hash = foldhash::fast::FixedState::default().hash_one(what);
         let caller = Caller {
@@ -350,72 +347,14 @@ impl Leading<'_> {
             true => sessions.outcomes_from(reply_to.session, oldest_awaited) + binding.unapplied,
             false => 0,
         };
-        if outcomes >= OUTCOMES_WITHOUT_HEADROOM && self.lacks_headroom() {
-            return Err(self.refuse_without_headroom());
+        if outcomes >= OUTCOMES_WITHOUT_HEADROOM && self.cx.lacks_headroom() {
+            return Err(self.cx.refuse_without_headroom());
         }
         let is_saved = binding.unapplied == 0 && !sessions.is_dirty(reply_to.session);
         let for_session = if is_saved { outcomes as u64 * OUTCOME_BYTES } else { 0 };
-        let for_record = topic.map_or(0, |topic| self.record_bytes(Key { topic, name: &call.channel }));
+        let for_record = topic.map_or(0, |topic| self.cx.record_bytes(Key { topic, name: &call.channel }));
         let bytes = call.encoded_len() as u64 + for_session + for_record + for_unread_keys;
-        if self.leader.rate_limit.admit(caller, need, bytes) { Ok(()) } else { self.shed(Code::Overloaded) }
-    }
-
-    /// The size of a channel's record, if that is in memory. Any other becomes a debt when it is written.
-    fn record_bytes(&self, key: Key) -> u64 {
-        let slot = self.state.table.peek(key).filter(|&slot| self.state.table.is_loaded(slot));
-        slot.map_or(0, |slot| self.state.table.get(slot).1.len() as u64)
-    }
-
-    /// Whether the leader may log one more command of its own that writes a record. If not, that must wait.
-    pub(super) fn has_room_for_upkeep(&self) -> bool {
-        !self.lacks_headroom() && self.leader.rate_limit.allows_upkeep()
-    }
-
-    /// Counts a command of the leader's own against the room. Take `bytes` from [`Leading::upkeep_bytes`].
-    pub(super) fn charge_upkeep(&mut self, bytes: u64) {
-        self.leader.rate_limit.charge_upkeep(bytes);
-        self.promise(bytes);
-    }
-
-    /// What a checkpoint must write if a channel's record changes.
-    pub(super) fn upkeep_bytes(&self, key: Key) -> u64 {
-        self.record_bytes(key) + unread_key_bytes(key.name, self.state.summary.group_count(key.topic))
-    }
-
-    /// Whether the disks have room only for deletes.
-    #[inline]
-    pub(super) fn lacks_headroom(&self) -> bool {
-        // The rate limit follows the room only by the heartbeat, and far more than the room can be accepted in one.
-        self.leader.rate_limit.is_for_deletes() || self.cx.quotas.room.headroom() == 0
-    }
-
-    pub(super) fn refuse_without_headroom(&mut self) -> Error {
-        self.cx.local.counters.shed += 1;
-        let why = "the disks have room only for deletes; if this lasts, delete channels or topics, or grow the disks";
-        Error::new(Code::Overloaded, why)
-    }
-
-    /// Counts what a command that is about to be logged can add to the index against the node's room.
-    #[inline]
-    pub(super) fn promise(&mut self, bytes: u64) {
-        self.leader.promised.0 += bytes;
-        self.cx.quotas.room.promise(bytes);
-    }
-
-    /// Whether the node is too far behind to add any call or session to this shard's log.
-    ///
-    /// The control group is refused only if its own backlog is large too. An operator needs it most when messages
-    /// overload a node, for example to drain that node or to limit a topic.
-    #[inline]
-    pub(super) fn is_log_overloaded(&self) -> bool {
-        self.cx.view.load == Load::Extreme
-            && (self.leader.shard != ShardId::CONTROL
-                || self.leader.has_large_backlog(self.state, self.cx.read()))
-    }
-
-    pub(super) fn shed(&mut self, code: Code) -> Result<(), Error> {
-        self.cx.local.counters.shed += 1;
-        Err(code.into())
+        if self.cx.rate_limit.admit(caller, need, bytes) { Ok(()) } else { self.cx.shed(Code::Overloaded) }
     }
 
     #[inline]
@@ -424,11 +363,11 @@ impl Leading<'_> {
         let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
         let previous = if has_messages { call.previous } else { 0 };
         // The previous send is not in the log, so this one would be written only to be refused when it is applied.
-        if previous != 0 && previous > self.leader.bindings.by_session[&reply_to.session].proposed {
+        if previous != 0 && previous > self.binding(reply_to).proposed {
             return Err(Code::EarlierSendRefused.into());
         }
-        let leave = self.take_share(reply_to.connection, call, action)?;
-        self.reserve_outcome(reply_to.session, call)?;
+        let leave = take_share(reply_to.connection, call, action, &mut self.cx)?;
+        self.parts.bindings.propose_call(reply_to.session, call, &mut self.cx)?;
         let now = self.cx.now;
         let due = match action {
             Action::Change(.., Change::Commit(_) | Change::Detach { .. }) | Action::Release
@@ -438,46 +377,26 @@ impl Leading<'_> {
             }
             _ => now,
         };
-        self.leader.bindings.by_session.get_mut(&reply_to.session).expect("it is bound").proposed =
-            reply_to.number;
+
         let ReplyTo { session, number, .. } = reply_to;
         let origin =
             Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
         match leave {
-            Leave::ToStore => self.leader.batches.push(Command::Call(origin, action), due),
-            Leave::ToStoreNothingNew => self.push_as_if_full(origin, action, due),
+            Leave::ToStore => self.cx.proposals.push(Command::Call(origin, action), due),
+            Leave::ToStoreNothingNew => self.cx.proposals.push_as_if_full(origin, action, due),
         }
         if has_messages {
-            let time = self.time();
-            self.leader.batches.note_doubt(self.cx.view.clock.doubt(time, now));
+            let time = self.cx.time();
+            self.cx.proposals.note_doubt(self.cx.view.clock.doubt(time, now));
         }
-        self.leader.active_at = now;
-        Ok(())
-    }
-
-    /// Counts a call's outcome against its subject's budget, until the call is applied. A call that takes the place
-    /// of outcomes that its own session no longer needs is always admitted, so no session is ever stuck.
-    #[inline]
-    fn reserve_outcome(&mut self, session: SessionId, call: &Call) -> Result<(), Error> {
-        let (Bindings { by_session, budget, .. }, sessions) =
-            (&mut self.leader.bindings, &self.state.sessions);
-        let binding = by_session.get_mut(&session).expect("it is bound");
-        let oldest_awaited = call.number.saturating_sub(call.awaited.into());
-        if !budget.admits_outcome(sessions.sums(), binding.subject)
-            && binding.unapplied >= sessions.room_in(session, oldest_awaited)
-        {
-            self.cx.local.counters.shed += 1;
-            return Err(too_many_outcomes());
-        }
-        binding.unapplied += 1;
-        budget.proposed.add(binding.subject, Usage::OUTCOME);
+        self.cx.proposals.note_activity(now);
         Ok(())
     }
 
     /// A retry writes nothing. It is answered from its session, once all before it has been applied.
     fn repeat(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) {
         // A client never sends a call that it has given up, so another copy of the client gave this one up.
-        let known = self.state.sessions.recall(reply_to.session, reply_to.number, Fingerprint::of(call));
+        let known = self.cx.state.sessions.recall(reply_to.session, reply_to.number, Fingerprint::of(call));
         if matches!(known, Recollection::OtherCall | Recollection::GivenUp) {
             return self.dismiss_copy(reply_to.connection);
         }
@@ -490,8 +409,8 @@ impl Leading<'_> {
             call::Kind::Admin(admin) => Condition::of_admin(admin, &self.cx.view.cluster),
             _ => Condition::None,
         };
-        let is_forbidden = attaches(kind) && self.check_rights(reply_to.connection, call, kind).is_err();
-        let target = self.target(call, kind).ok().filter(|_| attaches(kind));
+        let is_forbidden = attaches(kind) && check_rights(reply_to.connection, call, kind, &self.cx).is_err();
+        let target = target(call, kind, &self.cx).ok().filter(|_| attaches(kind));
         let wanted = target.map(|target| Wanted { is_forbidden, ..self.want(target, kind) });
         self.await_outcome(reply_to, call, condition, wanted);
     }
@@ -516,7 +435,7 @@ impl Leading<'_> {
         };
         let window = if window == 0 { limits::DEFAULT_WINDOW } else { window.min(limits::MAX_WINDOW) };
         let is_lease = matches!(kind, call::Kind::Lease(_));
-        let slot = self.state.table.pin(target.key);
+        let slot = self.cx.state.table.pin(target.key);
         Wanted { slot, group: target.group, window, deadline, is_lease, is_forbidden: false }
     }
 
@@ -529,18 +448,19 @@ impl Leading<'_> {
         if prefix.len() > limits::MAX_NAME_BYTES {
             return Err(Code::BadName.into());
         }
-        if self.leader.shard == ShardId::CONTROL {
+        if self.cx.shard == ShardId::CONTROL {
             return Err(Error::new(Code::WrongShard, "shard 0 has no channels"));
         }
-        let topic = self.topic(call)?;
+        let topic = topic(call, &self.cx)?;
         let group = GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id);
         let scope = Scope { topic: TopicId(topic.id), group, prefix: Bytes::copy_from_slice(prefix) };
+        let join = JoinCall { reply_to, scope, member, room, keeps_alive };
         // A new pool waits for the log, which may not have brought its group yet.
-        if self.leader.pools.has(&scope) {
-            self.join(reply_to, scope, member, room, keeps_alive);
+        if self.parts.pools.has(&join.scope) {
+            self.join(join);
         } else {
-            self.cx.charge(reply_to.connection, 1)?;
-            self.wait(Query::Join { reply_to, scope, member, room, keeps_alive });
+            self.cx.of_shard().charge(reply_to.connection, 1)?;
+            self.wait(Query::Join(join));
         }
         Ok(())
     }
@@ -549,14 +469,14 @@ impl Leading<'_> {
     fn ask(&mut self, reply_to: ReplyTo, call: &Call, kind: &call::Kind) -> Result<(), Error> {
         if let call::Kind::Reattach(reattach) = kind {
             let target =
-                self.target(call, kind).map_err(|error| Error::new(Code::HoldLost, error.message))?;
+                target(call, kind, &self.cx).map_err(|error| Error::new(Code::HoldLost, error.message))?;
             let (wanted, taken) = (self.want(target, kind), reattach.taken.unwrap_or_default());
             let query =
                 Query::Reattach { reply_to, wanted, token: Token(call.token), round: reattach.round, taken };
-            self.leader.holds.loans.claim(reply_to.session, Token(call.token), reattach.elapsed);
+            self.parts.holds.loans_mut().claim(reply_to.session, Token(call.token), reattach.elapsed);
             // Without its lease this node may have been deposed, and its successor may have answered a newer attach.
-            if !self.has_lease() {
-                self.leader.batches.hurry(self.cx.now);
+            if !self.cx.has_lease() {
+                self.cx.proposals.hurry(self.cx.now);
             }
             self.wait(query);
             return Ok(());
@@ -565,96 +485,54 @@ impl Leading<'_> {
         let query = match kind {
             call::Kind::Join(join) => return self.ask_to_join(reply_to, call, join),
             call::Kind::Follow(follow) => {
-                let Target { key, group } = self.target(call, kind)?;
-                return self.follow(
+                let Target { key, group } = target(call, kind, &self.cx)?;
+                return self.parts.follows.begin(
                     reply_to,
                     key,
                     (call.token != 0).then_some((group, Token(call.token))),
                     *follow,
+                    &mut self.cx,
                 );
             }
             call::Kind::Extend(_) => {
-                let (wanted, token) = (self.want(self.target(call, kind)?, kind), Token(call.token));
+                let (wanted, token) = (self.want(target(call, kind, &self.cx)?, kind), Token(call.token));
                 self.expect_extension(reply_to, wanted, token);
                 Query::Extend { reply_to, wanted, token }
             }
             call::Kind::Describe(_) => {
                 self.check_control()?;
-                self.cx.charge(reply_to.connection, 1)?;
+                self.cx.of_shard().charge(reply_to.connection, 1)?;
                 Query::Describe(reply_to)
             }
             call::Kind::List(list) => {
-                let topic = self.topic(call)?;
+                let topic = topic(call, &self.cx)?;
                 let group =
                     || topic.group(&call.group).map(|group| GroupId(group.id)).ok_or(Code::UnknownGroup);
                 let unread_by = list.unread.then(group).transpose()?;
                 Query::Page(PageCall { reply_to, kind: PageKind::list(TopicId(topic.id), unread_by, list)? })
             }
             call::Kind::Read(read) => {
-                let slot = self.state.table.pin(self.target(call, kind)?.key);
+                let slot = self.cx.state.table.pin(target(call, kind, &self.cx)?.key);
                 Query::Page(PageCall { reply_to, kind: PageKind::Read(slot, *read) })
             }
-            _ => Query::Inspect(reply_to, self.state.table.pin(self.target(call, kind)?.key)),
+            _ => Query::Inspect(reply_to, self.cx.state.table.pin(target(call, kind, &self.cx)?.key)),
         };
         // Only an entry that is proposed after the call came, and is committed, shows that this is
         // still the leader. It brings the log's time up to date as well.
-        self.leader.batches.hurry(self.cx.now);
+        self.cx.proposals.hurry(self.cx.now);
         self.wait(query);
         Ok(())
     }
 
+    #[inline]
+    fn binding(&self, of: ReplyTo) -> &Binding {
+        self.parts.bindings.get(of.session).expect("it is bound")
+    }
+
     fn check_control(&self) -> Result<(), Error> {
-        match self.leader.shard {
+        match self.cx.shard {
             ShardId::CONTROL => Ok(()),
             _ => Err(Error::new(Code::WrongShard, "this call goes to shard 0")),
         }
     }
-
-    #[inline]
-    fn topic(&self, call: &Call) -> Result<&Topic, Error> {
-        self.topic_named(&call.topic).ok_or_else(|| {
-            let topic = name::or_default(&call.topic);
-            let unknown = format!(
-                "there is no topic `{}`; create it with `runnel topic create`",
-                String::from_utf8_lossy(topic)
-            );
-            name::check_label("topic", topic).err().unwrap_or(Error::new(Code::UnknownTopic, unknown))
-        })
-    }
-
-    #[inline]
-    pub(super) fn topic_of_channel(&self, call: &Call) -> Result<&Topic, Error> {
-        name::check_channel(&call.channel)?;
-        let topic = self.topic(call)?;
-        match self.cx.view.cluster.shard_of(&call.topic, &call.channel) {
-            Some(shard) if shard == self.leader.shard => Ok(topic),
-            _ => Err(Code::WrongShard.into()),
-        }
-    }
-
-    #[inline]
-    pub(super) fn target<'c>(&self, call: &'c Call, kind: &call::Kind) -> Result<Target<'c>, Error> {
-        let topic = self.topic_of_channel(call)?;
-        let group = match kind {
-            call::Kind::Read(_) | call::Kind::Inspect(_) | call::Kind::Delete(_) => EVERY_GROUP,
-            call::Kind::Follow(_) if call.token == 0 => EVERY_GROUP,
-            call::Kind::Suspend(_) | call::Kind::Resume(_) if call.token == 0 && call.group.is_empty() => {
-                EVERY_GROUP
-            }
-            _ => GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id),
-        };
-        Ok(Target { key: Key { topic: TopicId(topic.id), name: &call.channel }, group })
-    }
-}
-
-fn attaches(kind: &call::Kind) -> bool {
-    matches!(kind, call::Kind::Attach(_) | call::Kind::Lease(_))
-}
-
-fn changes_something(kind: &call::Kind) -> bool {
-    use call::Kind::{Describe, Extend, Follow, Inspect, Join, List, Read, Reattach};
-    !matches!(
-        kind,
-        Reattach(_) | Extend(_) | Join(_) | Read(_) | Follow(_) | Inspect(_) | List(_) | Describe(_)
-    )
 }

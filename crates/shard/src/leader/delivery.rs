@@ -1,356 +1,266 @@
-//! Pushing messages to holders.
+//! The way of a channel's messages to a reader, which holds and follows share.
 //!
-//! A message for a holder that is caught up goes out straight from the entry that carries it. Any
-//! other waits on disk, the newest in memory too, and its hold goes into the connection's ready set.
-//! Every event that could let a hold move ends in [`Leading::wake`], which decides from the record
-//! alone what it waits for next.
-
-use std::time::Duration;
+//! 1. [`Next::after`] says, from the record alone, whether the reader may have more.
+//! 2. [`fetch`] takes those messages from memory if they are new. Otherwise it reads them from disk, in the connection's turn.
+//! 3. [`take_read`] checks what the disk has brought.
+//!
+//! Only the output differs: a hold pushes each message, and a follow answers with all of them.
 
 use bytes::Bytes;
-use runnel_model::channel::{Key, Record};
-use runnel_model::ids::{ConnectionId, GroupId, TopicId};
-use runnel_model::message::Stored;
-use runnel_model::storage::{JobId, Missing, Read};
-use runnel_proto::limits::{MAX_WINDOW, window_cost};
-use runnel_proto::wire::{self, Credit, Delivery, Finished, Interrupt, answer, event};
-use runnel_proto::{Code, Position, Token};
+use runnel_model::channel::{Cursor, Record};
+use runnel_model::ids::{ConnectionId, LogTime};
+use runnel_model::storage;
+use runnel_model::storage::{Job, JobId, Missing, Read};
+use runnel_proto::limits::{PAGE_BYTES, window_cost};
+use runnel_proto::{Code, Error, Position, wire};
 
-use super::Leading;
-use super::holds::{Holds, Wait};
-use super::pages::Reading;
-use super::queries::Wanted;
-use super::reads::{is_near_end, total_cost};
-use super::reply_to::ReplyTo;
+use super::context::LeaderContext;
+use super::reads::Reading;
+use super::reply_to::{FollowId, ReplyTo};
 use crate::context::{ReadKind, Turn};
-use crate::state::{HoldId, Subject};
+use crate::state::{HoldId, SlotId, Subject};
 
-/// The most that a hold gets in one turn, so that a long backlog shares its connection.
-const TURN_BYTES: i32 = 128 << 10;
-const TURN_MESSAGES: u32 = 512;
+/// A read of at most this many messages is small, and a holder that lacks no more is nearly caught up.
+const SMALL_READ: u64 = 32;
 
-/// How many holds whose pause has ended a node queues in one tick. This bounds only the tick's own work.
-const DUE_PER_TICK: usize = 5_000;
+/// A smaller answer comes from memory however much else has.
+const SMALL_ANSWER_BYTES: u32 = 16 << 10;
 
-impl Leading<'_> {
-    /// Starts or restarts the hold whose token the record has, after `taken`. `elapsed` is of a loan's deadline.
-    pub(super) fn grant(
-        &mut self,
+/// What a record has for a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    Messages,
+    /// There are some, but the group is paused until then. The record is as of the last entry, so that time may have passed.
+    Paused(LogTime),
+    Nothing,
+    /// The channel is closed, and there are no more.
+    End,
+}
+
+impl Next {
+    /// For a reader that has had the messages up to `seq`. It has a `cursor` if it reads for a group.
+    #[inline]
+    pub fn after(seq: u64, record: &Record, cursor: Option<&Cursor>) -> Next {
+        let (last, open_at) = cursor.map_or((record.last, 0), |it| (record.last_for(it), it.open_at()));
+        match seq < last {
+            true if open_at != 0 => Next::Paused(open_at),
+            true => Next::Messages,
+            false if record.is_closed() && seq >= record.last => Next::End,
+            false => Next::Nothing,
+        }
+    }
+}
+
+/// Whom messages are fetched for.
+#[derive(Clone, Copy)]
+pub enum Reader {
+    Hold(ConnectionId, HoldId),
+    Follow {
+        id: FollowId,
         reply_to: ReplyTo,
-        wanted: Wanted,
-        record: &Record,
-        taken: Position,
-        elapsed: u32,
-    ) {
-        let Wanted { slot, group, window, deadline, .. } = wanted;
-        let cursor = record.cursor(group).expect("its token has been checked");
-        let holds = &mut self.leader.holds;
-        // Any other token's hold ended when this one's attach was applied, and any other
-        // connection's when this one opened the shard.
-        let id = holds.find(&self.state.table, slot, group).unwrap_or_else(|| {
-            let id = holds.insert(&mut self.state.table, slot, group, reply_to.connection, cursor.token);
-            let list = &mut self.leader.bindings.of(reply_to.connection).expect("it is bound").1.holds;
-            holds[id].place = list.len() as u32;
-            list.push(id);
-            self.cx.local.clients.count_holds(reply_to.connection, 1);
-            id
-        });
-        let hold = &mut holds[id];
-        assert_eq!(
-            (hold.connection, hold.token),
-            (reply_to.connection, cursor.token),
-            "a group has one hold"
-        );
-        (hold.round, hold.credit) = (cursor.round, window as i32);
-        hold.delivered = taken.min(record.position(record.last));
-        holds.set_wait(id, Wait::Nothing);
-        if cursor.lent_until != 0 {
-            holds.loans.take_up(id, deadline, elapsed, self.cx.now);
-        }
-        let key = self.state.table.get(slot).0;
-        self.leader.pools.forget(key, group);
+        is_lease: bool,
+        /// It goes on from an earlier follow, and waits for news.
+        is_tailing: bool,
+    },
+}
 
-        let mut held = record.to_held(cursor);
-        held.last_attempt = held.isolated && self.is_last_attempt(key.topic, cursor);
-        self.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
-        self.watch_for_abandonment(id, record);
-        self.wake(id, record);
-    }
+/// Some messages of one channel that a reader may have now.
+pub struct Fetch<'a> {
+    pub reader: Reader,
+    pub channel: Subject<'a>,
+    pub first: u64,
+    /// The most messages.
+    pub limit: u32,
+    /// The most bytes, if they come from memory.
+    pub memory_budget: u32,
+    /// The most bytes, if they come from disk.
+    pub disk_budget: u32,
+    /// Whether the reader is having its turn in its connection's ready set.
+    pub has_turn: bool,
+}
 
-    pub(super) fn interrupt(&mut self, to: ConnectionId, token: Token, lost: Option<Code>) {
-        let interrupt = Interrupt { shard: self.leader.shard.0, token: token.0, lost: lost.map(Into::into) };
-        self.cx.local.clients.send(to, event::Kind::Interrupt(interrupt));
-    }
+pub enum Fetched {
+    Messages(Vec<wire::Message>),
+    /// The reader has been queued in its connection's ready set.
+    AwaitsTurn,
+    AwaitsDisk(JobId),
+    /// The disk could not answer before the call's deadline.
+    TooLate,
+}
 
-    /// Ends a hold, and tells its holder why unless it asked for that.
-    pub(super) fn end_hold(&mut self, id: HoldId, why: Option<Code>) {
-        let hold = self.leader.holds.remove(id, &mut self.state.table);
-        self.cx.local.clients.count_holds(hold.connection, -1);
-        let list =
-            &mut self.leader.bindings.of(hold.connection).expect("a hold ends with its binding").1.holds;
-        list.swap_remove(hold.place as usize);
-        if let Some(&moved) = list.get(hold.place as usize) {
-            self.leader.holds[moved].place = hold.place;
-        }
-        if why.is_some() {
-            self.interrupt(hold.connection, hold.token, why);
-        }
+pub fn fetch(wanted: Fetch, cx: &mut LeaderContext) -> Fetched {
+    let Fetch { reader, channel: Subject { slot, record }, first, limit, .. } = wanted;
+    assert!((1..=record.last).contains(&first), "only messages that exist are fetched");
+    let (connection, turn) = match reader {
+        Reader::Hold(connection, id) => (connection, Turn::Hold(id)),
+        Reader::Follow { id, .. } => (id.connection, Turn::Follow { number: id.number }),
+    };
+    if cx.local.clients.has_room(connection)
+        && let Some(messages) = fetch_from_memory(&wanted, cx)
+    {
+        return Fetched::Messages(messages);
     }
+    if !wanted.has_turn {
+        cx.local.clients.enqueue(connection, cx.shard, turn);
+        return Fetched::AwaitsTurn;
+    }
+    let kind = read_kind(reader, record.last - first < SMALL_READ);
+    if !cx.local.clients.claims_slot(connection, kind, cx.shard, turn) {
+        return Fetched::AwaitsTurn;
+    }
+    let read = Read {
+        budget: wanted.disk_budget,
+        may_end_early: true,
+        ..plan_read(slot, record, first, limit, 0, cx)
+    };
+    let reading = match reader {
+        Reader::Hold(_, id) => Reading::Backlog(id, read.first),
+        Reader::Follow { reply_to, .. } if sheds_read(reply_to, &read, cx) => return Fetched::TooLate,
+        Reader::Follow { id, reply_to, .. } => Reading::Follow { id, reply_to, kind, first: read.first },
+    };
+    Fetched::AwaitsDisk(start_read(connection, kind, reading, read, cx))
+}
 
-    /// A channel has been changed by something other than a send. `loan_end` is what to tell the member
-    /// of a loan that has ended with that.
-    pub(super) fn changed(&mut self, Subject { slot, record }: Subject, loan_end: Option<Code>) {
-        self.notify_follows(slot, record);
-        let mut next = Holds::first(&self.state.table, slot);
-        while let Some(id) = next {
-            next = self.leader.holds.after(id);
-            let hold = &mut self.leader.holds[id];
-            let cursor = record.cursor(hold.group).expect("a hold ends with its group");
-            if cursor.token != hold.token {
-                let displaced = cursor.token > hold.token;
-                self.cx.local.counters.displacements += u64::from(displaced);
-                let loan_end = loan_end.filter(|_| self.leader.holds.loans.contains(id));
-                self.end_hold(id, displaced.then_some(Code::Displaced).or(loan_end));
-            } else if std::mem::replace(&mut hold.round, cursor.round) != cursor.round {
-                let (connection, token) = (hold.connection, hold.token);
-                self.leader.holds.set_wait(id, Wait::Restart);
-                self.interrupt(connection, token, None);
-            } else {
-                self.wake(id, record);
-            }
-        }
+fn fetch_from_memory(wanted: &Fetch, cx: &mut LeaderContext) -> Option<Vec<wire::Message>> {
+    let &Fetch { reader, channel, first, limit, memory_budget, .. } = wanted;
+    if let Reader::Follow { .. } = reader {
+        return answer_from_memory(channel.record, first, limit, memory_budget, cx);
     }
+    let messages = cx.state.recent_messages(channel.record, first, limit, memory_budget)?;
+    cx.local.clients.count_copied_for_hold(total_cost(&messages));
+    cx.local.counters.kept_deliveries += messages.len() as u64;
+    Some(messages)
+}
 
-    /// A group has committed, which ends its loan or renews it, if it has one.
-    #[inline]
-    pub(super) fn committed_to(&mut self, subject: Subject, group: GroupId) {
-        if !self.leader.holds.loans.is_empty()
-            && let Some(id) = self.leader.holds.find(&self.state.table, subject.slot, group)
-            && self.leader.holds.loans.contains(id)
-        {
-            self.leader.holds.loans.renew(id, None, self.cx.now);
-            self.changed(subject, Some(Code::LoanEnded));
-        } else if subject.record.is_closed() {
-            // It may have committed the last message without having been sent it.
-            self.changed(subject, None);
-        } else if subject.record.abandons_at().is_some()
-            && subject.record.cursor(group).is_some_and(|cursor| cursor.open_at() != 0)
-        {
-            // A lease's follow that waited for the end of the pause may now have to wait for the abandonment instead.
-            self.notify_follows(subject.slot, subject.record);
-        }
+fn read_kind(reader: Reader, is_near_end: bool) -> ReadKind {
+    match (reader, is_near_end) {
+        (Reader::Follow { is_tailing: false, is_lease: false, .. }, true) => ReadKind::ShortPage,
+        (Reader::Follow { is_tailing: false, .. }, false) => ReadKind::Page,
+        (_, true) => ReadKind::Near,
+        (_, false) => ReadKind::Backlog,
     }
+}
 
-    /// A channel has got a message. Its record has all that came with that one.
-    #[inline]
-    pub(super) fn appended(&mut self, subject: Subject, seq: u64, message: &[u8], entry: &Bytes) {
-        let Subject { slot, record } = subject;
-        self.notify_readers(slot);
-        let mut next = Holds::first(&self.state.table, slot);
-        while let Some(id) = next {
-            next = self.leader.holds.after(id);
-            let hold = &self.leader.holds[id];
-            let is_live = hold.wait() == Wait::Nothing
-                && self.has_lease()
-                && self.cx.local.clients.has_room(hold.connection);
-            if is_live && self.next_step(id, record) == Ok(seq) {
-                let message =
-                    Stored::decode(message).and_then(|stored| stored.to_wire(record.position(seq), entry));
-                self.push(id, message.expect("a leader encoded it"));
-                self.cx.local.counters.live_deliveries += 1;
-            } else {
-                self.wake(id, record);
-            }
-        }
-    }
+/// Messages that a record holds were not on the disk.
+pub struct Damaged;
 
-    #[inline]
-    fn push(&mut self, id: HoldId, message: wire::Message) {
-        let hold = &mut self.leader.holds[id];
-        hold.delivered = message.position.unwrap_or_default();
-        hold.credit -= window_cost(&message.body, &message.headers) as i32;
-        let delivery = Delivery { shard: self.leader.shard.0, token: hold.token.0, message: Some(message) };
-        self.cx.local.clients.send(hold.connection, event::Kind::Delivery(delivery));
+/// Gives what has been read from `first` on, or nothing if the reader should fetch again. The channel may have changed
+/// meanwhile, so the reader must still ask [`Next::after`].
+pub fn take_read(
+    result: Result<Vec<wire::Message>, Missing>,
+    first: Position,
+    slot: SlotId,
+    to: ConnectionId,
+    cx: &LeaderContext,
+) -> Result<Vec<wire::Message>, Damaged> {
+    match result {
+        Ok(messages) if !cx.local.clients.is_overfed(to) => Ok(messages),
+        Err(_) if cx.state.record(slot).retains(first) => Err(Damaged),
+        _ => Ok(Vec::new()),
     }
+}
 
-    fn push_waiting(&mut self, id: HoldId, message: wire::Message) {
-        let waited = self.cx.view.clock.earliest(self.cx.now).saturating_sub(message.time);
-        self.cx
-            .local
-            .timings
-            .backlog_delivery
-            .get_or_insert_default()
-            .record(Duration::from_millis(waited), 1);
-        self.cx.local.counters.backlog_deliveries += 1;
-        self.push(id, message);
-    }
+/// The messages for a `read` or a follow, if all are in memory and the engine has time to copy them.
+pub fn answer_from_memory(
+    record: &Record,
+    first: u64,
+    limit: u32,
+    budget: u32,
+    cx: &mut LeaderContext,
+) -> Option<Vec<wire::Message>> {
+    let most = if cx.local.clients.may_copy_for_calls() { u32::MAX } else { SMALL_ANSWER_BYTES };
+    let messages = cx.state.recent_messages(record, first, limit, budget.min(most))?;
+    let cost = Some(total_cost(&messages)).filter(|&cost| cost < most)?;
+    cx.local.clients.count_copied_for_call(cost);
+    Some(messages)
+}
 
-    /// The message that a hold may get next, or what it must wait for.
-    #[inline]
-    fn next_step(&mut self, id: HoldId, record: &Record) -> Result<u64, Wait> {
-        let hold = &self.leader.holds[id];
-        let cursor = record.cursor(hold.group).expect("a hold ends with its group");
-        let delivered = if hold.delivered.life == record.life { hold.delivered.seq } else { 0 };
-        let next = delivered.max(cursor.committed) + 1;
-        match cursor.open_at() {
-            _ if next > record.last || hold.credit <= 0 => Err(Wait::Nothing),
-            _ if cursor.lent_until != 0 && next > cursor.lent_until => Err(Wait::Nothing),
-            time if time != 0 && time > self.time() => Err(Wait::Until(time)),
-            _ => Ok(next),
-        }
-    }
+/// Whether a caller's read that needs the disk must be refused instead. That is counted.
+pub fn sheds_read(reply_to: ReplyTo, read: &storage::Read, cx: &mut LeaderContext) -> bool {
+    let is_late = cx.local.read_pace.is_too_late(reply_to.deadline, is_small(read), cx.now);
+    cx.local.counters.late_reads += u64::from(is_late);
+    is_late
+}
 
-    pub(super) fn wake(&mut self, id: HoldId, record: &Record) {
-        if matches!(self.leader.holds[id].wait(), Wait::Nothing | Wait::Until(_)) {
-            let wait = self.next_step(id, record).err().unwrap_or(Wait::Turn);
-            self.leader.holds.set_wait(id, wait);
-            if wait == Wait::Turn {
-                self.cx.local.clients.enqueue(
-                    self.leader.holds[id].connection,
-                    self.leader.shard,
-                    Turn::Hold(id),
-                );
-            } else if record.is_closed() {
-                self.finish(id, record);
-            }
-        }
+pub fn plan_read(
+    slot: SlotId,
+    record: &Record,
+    first: u64,
+    limit: u32,
+    since: LogTime,
+    cx: &LeaderContext,
+) -> storage::Read {
+    let key = cx.state.table.get(slot).0;
+    let last = if since == 0 { record.last.min(first + u64::from(limit) - 1) } else { record.last };
+    storage::Read {
+        space: cx.state.space,
+        topic: key.topic,
+        name: Bytes::copy_from_slice(key.name),
+        first: record.position(first),
+        last,
+        since,
+        limit,
+        budget: PAGE_BYTES as u32,
+        known: cx.state.known_locations(record, first, last),
+        so_far: Vec::new(),
+        may_end_early: false,
     }
+}
 
-    /// Tells a hold that it has had all of a closed channel, if it has. The end counts as one more
-    /// message delivered, so it is told once, and again after a `reattach`.
-    #[cold]
-    fn finish(&mut self, id: HoldId, record: &Record) {
-        let (hold, end) = (&mut self.leader.holds[id], record.position(record.last));
-        let cursor = record.cursor(hold.group).expect("a hold ends with its group");
-        if hold.delivered.max(record.position(cursor.committed)) == end {
-            hold.delivered = record.position(record.last + 1);
-            let finished = Finished { shard: self.leader.shard.0, token: hold.token.0, end: Some(end) };
-            self.cx.local.clients.send(hold.connection, event::Kind::Finished(finished));
-        }
-    }
+pub fn start_read(
+    connection: ConnectionId,
+    kind: ReadKind,
+    reading: Reading,
+    read: storage::Read,
+    cx: &mut LeaderContext,
+) -> JobId {
+    let is_small = kind != ReadKind::Backlog && is_small(&read);
+    let id = expect_read(connection, kind, reading, is_small, cx);
+    push_read(id, read, cx);
+    id
+}
 
-    pub(super) fn rewake(&mut self, id: HoldId) {
-        self.leader.holds.set_wait(id, Wait::Nothing);
-        self.wake(id, &self.state.record(self.leader.holds[id].slot));
-    }
+pub fn push_read(id: JobId, read: storage::Read, cx: &mut LeaderContext) {
+    // The followers may have committed a message that this node has not written yet.
+    let newest = read.known.iter().map(|(_, location)| location.address).max();
+    cx.local.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
+}
 
-    pub(super) fn wake_due(&mut self) {
-        let time = self.time();
-        for _ in 0..(DUE_PER_TICK / self.cx.view.leaders.max(1)).max(1) {
-            let Some(id) = self.leader.holds.next_due(time) else { break };
-            self.leader.holds.set_wait(id, Wait::Turn);
-            self.cx.local.clients.enqueue_resumed(self.leader.holds[id].connection, self.leader.shard, id);
-        }
-    }
+/// Takes one of a connection's slots, and gives the id for the job.
+pub fn expect_read(
+    connection: ConnectionId,
+    kind: ReadKind,
+    reading: Reading,
+    is_small: bool,
+    cx: &mut LeaderContext,
+) -> JobId {
+    let client = (cx.local.clients.all[&connection].subject, connection);
+    let id = cx.local.jobs.expect_read(cx.shard, client, kind, is_small);
+    cx.local.clients.read_started(connection, kind);
+    cx.reads.insert(id, reading, is_small, cx.now);
+    id
+}
 
-    #[inline]
-    pub(super) fn wake_unleased(&mut self) {
-        while let Some(id) = self.leader.holds.unleased.pop() {
-            if self.leader.holds.get(id).is_some_and(|hold| hold.wait() == Wait::Turn) {
-                self.rewake(id);
-            }
-        }
-    }
+fn total_cost(messages: &[wire::Message]) -> u32 {
+    messages.iter().map(|it| window_cost(&it.body, &it.headers)).sum()
+}
 
-    pub fn credit(&mut self, connection: ConnectionId, credit: &Credit) {
-        let Some(topic) = self.topic_named(&credit.topic) else { return };
-        let Some(slot) = self.state.table.peek(Key { topic: TopicId(topic.id), name: &credit.channel })
-        else {
-            return;
-        };
-        let holds = &mut self.leader.holds;
-        let is_it = |&id: &HoldId| (holds[id].connection, holds[id].token.0) == (connection, credit.token);
-        let found = holds.on(&self.state.table, slot).find(is_it);
-        if let Some(id) = found {
-            holds[id].credit = holds[id].credit.saturating_add_unsigned(credit.cost).min(MAX_WINDOW as i32);
-            self.wake(id, &self.state.record(slot));
-        }
-    }
+fn is_small(read: &storage::Read) -> bool {
+    (read.last + 1 - read.first.seq).min(read.limit.into()) <= SMALL_READ
+}
 
-    /// Holds a hold back until the leader can be sure again that it leads.
-    fn await_lease(&mut self, id: HoldId) {
-        self.leader.holds.set_wait(id, Wait::Turn);
-        self.leader.holds.unleased.push(id);
-        self.cx.local.counters.unleased_deliveries += 1;
-        self.ask_for_lease();
-    }
+/// It has the code that the caller's own timeout would soon have given.
+pub fn too_late() -> Error {
+    let why =
+        "the node's disk has more reads waiting than it can do within this call's timeout; try again shortly";
+    Error::new(Code::Unavailable, why)
+}
 
-    /// A hold's turn has come in its connection's ready set.
-    pub fn serve_hold(&mut self, connection: ConnectionId, id: HoldId) {
-        let waits = |hold: &&super::holds::Hold| hold.connection == connection && hold.wait() == Wait::Turn;
-        let Some((slot, credit)) =
-            self.leader.holds.get(id).filter(waits).map(|hold| (hold.slot, hold.credit))
-        else {
-            return;
-        };
-        let record = self.state.record(slot);
-        match self.next_step(id, &record) {
-            Err(_) if record.is_closed() => self.rewake(id),
-            Err(wait) => self.leader.holds.set_wait(id, wait),
-            Ok(_) if !self.has_lease() => self.await_lease(id),
-            Ok(first) => {
-                let lent_until = record.cursor(self.leader.holds[id].group).map_or(0, |it| it.lent_until);
-                let limit = match lent_until {
-                    0 => TURN_MESSAGES,
-                    last => (last + 1 - first).min(TURN_MESSAGES.into()) as u32,
-                };
-                let budget = credit.min(TURN_BYTES) as u32;
-                if let Some(messages) = self.state.recent_messages(&record, first, limit, budget) {
-                    self.cx.local.clients.count_copied_for_hold(total_cost(&messages));
-                    self.cx.local.counters.kept_deliveries += messages.len() as u64;
-                    for message in messages {
-                        self.push_waiting(id, message);
-                    }
-                    self.leader.holds.set_wait(id, Wait::Nothing);
-                    return self.wake(id, &record);
-                }
-                let kind = if is_near_end(&record, first) { ReadKind::Near } else { ReadKind::Backlog };
-                if self.cx.local.clients.claims_slot(connection, kind, self.leader.shard, Turn::Hold(id)) {
-                    let read = Read {
-                        budget,
-                        may_end_early: true,
-                        ..self.plan_read(slot, &record, first, limit, 0)
-                    };
-                    let job = self.start_read(connection, kind, Reading::Backlog(id, read.first), read);
-                    self.leader.holds.set_wait(id, Wait::Disk(job.0 as u32));
-                }
-            }
-        }
-    }
-
-    /// Pushes what has been read for a hold, as far as it is still wanted. Says whether messages
-    /// that are held turned out not to be there.
-    pub(super) fn backlog_read(
-        &mut self,
-        job: JobId,
-        id: HoldId,
-        first: Position,
-        result: Result<Vec<wire::Message>, Missing>,
-    ) -> bool {
-        if self.leader.holds.get(id).is_none_or(|hold| hold.wait() != Wait::Disk(job.0 as u32)) {
-            return false;
-        }
-        let record = self.state.record(self.leader.holds[id].slot);
-        match result {
-            Ok(_) if !self.has_lease() => {
-                self.await_lease(id);
-                return false;
-            }
-            Ok(_) if self.cx.local.clients.is_overfed(self.leader.holds[id].connection) => {}
-            Ok(messages) => {
-                for message in messages {
-                    if self.next_step(id, &record).ok().map(|seq| record.position(seq)) == message.position {
-                        self.push_waiting(id, message);
-                    }
-                }
-            }
-            Err(_) if record.retains(first) => {
-                self.leader.holds.set_wait(id, Wait::Restart);
-                return true;
-            }
-            Err(_) => {}
-        }
-        self.rewake(id);
-        false
-    }
+pub fn not_held(oldest: Position, end: Position) -> Error {
+    let held = if oldest > end {
+        "no message is".to_owned()
+    } else {
+        format!("the oldest message that is held is {oldest}")
+    };
+    Error::new(Code::NotHeld, format!("the start is no longer held; {held}"))
 }

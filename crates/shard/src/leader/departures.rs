@@ -25,8 +25,10 @@ use runnel_model::summary::Verdict;
 use runnel_model::time::Instant;
 use runnel_proto::Token;
 
-use super::Leading;
-use crate::state::HoldId;
+use super::bindings::Bindings;
+use super::context::LeaderContext;
+use super::holds::Hold;
+use super::pools::Pools;
 use crate::timer::Due;
 
 #[derive(Default)]
@@ -38,9 +40,16 @@ pub struct Departures {
     unanswered: Option<BTreeSet<(u64, u64)>>,
     /// By the lost loan's fencing token, the verdicts that will be taken back once the disks have room for that.
     acquittals: BTreeMap<u64, Verdict>,
-    /// The connections whose machines seemed to have vanished, each with the time of its latest verdict and the fencing
-    /// tokens of its lost loans. Anything that arrives later takes those verdicts back.
-    vanished: BTreeMap<ConnectionId, (Instant, Vec<u64>)>,
+    /// The connections whose machines seemed to have vanished. Anything that arrives later takes their verdicts back.
+    vanished: BTreeMap<ConnectionId, Vanished>,
+}
+
+#[derive(Default)]
+struct Vanished {
+    /// The moment of the latest verdict.
+    since: Instant,
+    /// The fencing tokens of the lost loans.
+    tokens: Vec<u64>,
 }
 
 struct Departure {
@@ -98,7 +107,7 @@ impl Departures {
 }
 
 /// Ends a loan, and counts an attempt if there is evidence of its worker's death.
-pub(super) fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<Evidence>) -> Command {
+pub fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<Evidence>) -> Command {
     match death {
         Some(evidence) => Command::Abandon(key, group, token, evidence),
         None => Command::Recall(key, group, token),
@@ -109,173 +118,136 @@ fn id_of(verdict: &Verdict) -> (u64, u64) {
     (verdict.session, verdict.token)
 }
 
-impl Leading<'_> {
-    /// Starts the grace of a client that has closed its connection, or has vanished. Call this before the connection is unbound.
-    pub fn note_departure(&mut self, connection: ConnectionId, evidence: Evidence) {
-        let is_node_at_fault = self.may_be_at_fault();
-        let Some((session, binding)) = self.leader.bindings.of(connection).filter(|_| !is_node_at_fault)
-        else {
-            return;
-        };
-        if binding.is_back(&self.cx.local.clients) {
-            return;
-        }
-        let holds = &self.leader.holds;
-        let loans = binding.holds.iter().filter(|&&id| holds.loans.contains(id)).map(|&id| &holds[id]);
-        let loans: Vec<LostLoan> = loans
-            .map(|hold| LostLoan::new(self.state.table.get(hold.slot).0, hold.group, hold.token, true))
-            .collect();
-        if !loans.is_empty() || !binding.members.is_empty() {
-            let dead_at = self.cx.now + self.cx.view.config.reconnect_grace;
-            self.leader.departures.awaited.insert(session, Departure { dead_at, evidence, loans });
-        }
+impl Departures {
+    /// Awaits a worker whose connection has closed while it had these loans.
+    pub fn begin_grace<'a>(
+        &mut self,
+        session: SessionId,
+        loans: impl Iterator<Item = &'a Hold>,
+        evidence: Evidence,
+        cx: &mut LeaderContext,
+    ) {
+        let loans =
+            loans.map(|hold| LostLoan::new(cx.state.table.get(hold.slot).0, hold.group, hold.token, true));
+        let dead_at = cx.now + cx.view.config.reconnect_grace;
+        self.awaited.insert(session, Departure { dead_at, evidence, loans: loans.collect() });
     }
 
-    /// Call as soon as an `Open` is read. Binding it waits for the log, and a slow log must not use up the grace.
-    /// Gives the client's session, if it has one.
-    pub(super) fn note_return(&mut self, connection: ConnectionId) -> Option<SessionId> {
-        let client = self.cx.local.clients.all.get(&connection).and_then(|connection| connection.client);
-        let session = self.state.sessions.of_client(&client?)?;
-        self.leader.departures.awaited.remove(&session);
-        if let Some(binding) = self.leader.bindings.by_session.get_mut(&session) {
-            binding.opener = Some(connection);
-        }
-        Some(session)
+    /// Call as soon as a session's `Open` is read.
+    pub fn note_return(&mut self, session: SessionId) {
+        self.awaited.remove(&session);
     }
 
     /// Takes back the attempts that a session's death has cost its loans with fencing tokens from `first` to `last`.
-    pub(super) fn acquit(&mut self, SessionId(session): SessionId, first: Bound<u64>, last: u64) {
-        let verdicts = &self.state.summary.verdicts;
-        let unanswered =
-            self.leader.departures.unanswered.get_or_insert_with(|| verdicts.iter().map(id_of).collect());
+    pub fn acquit(
+        &mut self,
+        SessionId(session): SessionId,
+        first: Bound<u64>,
+        last: u64,
+        cx: &mut LeaderContext,
+    ) {
+        let verdicts = &cx.state.summary.verdicts;
+        let unanswered = self.unanswered.get_or_insert_with(|| verdicts.iter().map(id_of).collect());
         let range = (first.map(|token| (session, token)), Bound::Included((session, last)));
         let due: BTreeSet<_> = unanswered.extract_if(range, |_| true).collect();
         for verdict in verdicts.iter().filter(|verdict| due.contains(&id_of(verdict))).take(due.len()) {
-            self.leader.departures.acquittals.insert(verdict.token, verdict.clone());
+            self.acquittals.insert(verdict.token, verdict.clone());
         }
-        self.log_acquittals();
+        self.log_acquittals(cx);
     }
 
-    pub(super) fn log_acquittals(&mut self) {
-        while self.has_room_for_upkeep()
-            && let Some((token, verdict)) = self.leader.departures.acquittals.pop_first()
+    pub fn log_acquittals(&mut self, cx: &mut LeaderContext) {
+        while cx.has_room_for_upkeep()
+            && let Some((token, verdict)) = self.acquittals.pop_first()
         {
             let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
             let command = Command::Acquit(key, GroupId(verdict.group), verdict.message, Token(token));
-            self.charge_upkeep(self.upkeep_bytes(key));
-            self.leader.batches.push(command, self.cx.now);
+            cx.charge_upkeep(cx.upkeep_bytes(key));
+            cx.proposals.push(command, cx.now);
         }
-    }
-
-    /// Whether a loan's worker has promised to extend it.
-    pub(super) fn is_kept_alive(&self, id: HoldId) -> bool {
-        let (hold, bindings) = (&self.leader.holds[id], &self.leader.bindings);
-        let key = self.state.table.get(hold.slot).0;
-        bindings.by_connection.get(&hold.connection).is_some_and(|session| {
-            self.leader.pools.keeps_alive(
-                hold.connection,
-                &bindings.by_session[session].members,
-                key,
-                hold.group,
-            )
-        })
-    }
-
-    /// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.
-    pub(super) fn judge_overrun(&self, id: HoldId, session: SessionId, length: Duration) -> Option<Evidence> {
-        let (hold, binding) = (&self.leader.holds[id], &self.leader.bindings.by_session[&session]);
-        let (client, now) = (self.cx.local.clients.all.get(&hold.connection)?, self.cx.now);
-        if client.closing
-            || binding.is_back(&self.cx.local.clients)
-            || self.may_be_at_fault()
-            || self.cx.view.is_behind
-        {
-            return None;
-        }
-        if !self.is_kept_alive(id) {
-            return self.cx.read().has_vanished(hold.connection).then_some(Evidence::Doubtful);
-        }
-        // Silence during this node's own pause proves nothing.
-        let is_silent = client.shared.heard_at.get().max(self.cx.view.pause_grace_until) + length / 2 <= now;
-        let has_answered = client.shared.acknowledged_at.get() > client.shared.heard_at.get()
-            && now <= client.shared.acknowledged_at.get() + length * 3 / 4;
-        let may_have_lost_relay = client.is_relayed && !has_answered;
-        // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
-        let has_had_time = client.shared.reachable_since.get()
-            + client.shared.reachable_since.get().since(client.shared.heard_at.get())
-            <= now;
-        let is_certain = has_answered && has_had_time && !client.is_relayed;
-        (is_silent && !may_have_lost_relay).then_some(if is_certain {
-            Evidence::Certain
-        } else {
-            Evidence::Doubtful
-        })
     }
 
     /// Call when a verdict has been applied. A worker that does not keep its loans alive sends no late `extend`, and
     /// after a short cut no `Open` either.
-    pub(super) fn watch_for_return(&mut self) {
-        let Some(verdict) = self.state.summary.verdicts.last().filter(|it| it.is_doubtful) else { return };
+    pub fn watch_for_return(&mut self, bindings: &Bindings, pools: &Pools, cx: &mut LeaderContext) {
+        let Some(verdict) = cx.state.summary.verdicts.last().filter(|it| it.is_doubtful) else { return };
         let key = Key { topic: TopicId(verdict.topic), name: &verdict.channel };
-        if let Some(binding) = self.leader.bindings.by_session.get(&SessionId(verdict.session))
+        if let Some(binding) = bindings.get(SessionId(verdict.session))
             && let Some(connection) = binding.connection
-            && !self.leader.pools.keeps_alive(connection, &binding.members, key, GroupId(verdict.group))
+            && !pools.keeps_alive(connection, key, GroupId(verdict.group))
         {
-            let (since, tokens) = self.leader.departures.vanished.entry(connection).or_default();
-            *since = self.cx.now;
+            let Vanished { since, tokens } = self.vanished.entry(connection).or_default();
+            *since = cx.now;
             tokens.push(verdict.token);
         }
     }
 
-    pub(super) fn acquit_those_heard_again(&mut self) {
-        let clients = &self.cx.local.clients.all;
-        let has_news = |id: &_, (since, _): &mut (Instant, _)| {
+    pub fn acquit_those_heard_again(&mut self, bindings: &Bindings, cx: &mut LeaderContext) {
+        let clients = &cx.local.clients.all;
+        let has_news = |id: &_, Vanished { since, .. }: &mut _| {
             clients.get(id).is_none_or(|it| it.shared.heard_at.get() > *since)
         };
-        for (connection, (_, tokens)) in
-            Vec::from_iter(self.leader.departures.vanished.extract_if(.., has_news))
-        {
-            if let Some((session, _)) = self.leader.bindings.of(connection) {
-                tokens.into_iter().for_each(|token| self.acquit(session, Bound::Included(token), token));
+        for (connection, Vanished { tokens, .. }) in Vec::from_iter(self.vanished.extract_if(.., has_news)) {
+            if let Some((session, _)) = bindings.of(connection) {
+                tokens.into_iter().for_each(|token| self.acquit(session, Bound::Included(token), token, cx));
             }
         }
     }
 
-    /// Whether a client may have given up on this node, or may have made calls that were not accepted.
-    fn may_be_at_fault(&self) -> bool {
-        self.cx.now < self.cx.view.pause_grace_until
-            || self.is_log_overloaded()
-            || !self.leader.deferred.is_empty()
-    }
-
-    pub(super) fn abandon_loans_of_dead_workers(&mut self) {
-        let now = self.cx.now;
-        if now < self.cx.view.pause_grace_until {
+    pub fn abandon_loans_of_dead_workers(&mut self, cx: &mut LeaderContext) {
+        let now = cx.now;
+        if now < cx.view.pause_grace_until {
             // The node has been paused, so a worker that tried to reconnect in time got no answer.
-            self.leader.departures.awaited.clear();
+            self.awaited.clear();
         }
-        if self.cx.view.is_behind {
+        if cx.view.is_behind {
             // A worker's `Open` may be waiting to be read.
             return;
         }
-        let dead = self.leader.departures.awaited.extract_if(.., |_, departure| departure.dead_at <= now);
+        let dead = self.awaited.extract_if(.., |_, departure| departure.dead_at <= now);
         for (session, Departure { dead_at, evidence, loans }) in dead.collect::<Vec<_>>() {
             let mut loans = loans.into_iter();
-            while self.has_room_for_upkeep()
+            while cx.has_room_for_upkeep()
                 && let Some(LostLoan { topic, channel, group, token, was_granted }) = loans.next()
             {
                 let key = Key { topic, name: &channel };
-                self.charge_upkeep(self.upkeep_bytes(key));
-                self.leader
-                    .batches
-                    .push(end_of_loan(key, group, token, was_granted.then_some(evidence)), now);
+                cx.charge_upkeep(cx.upkeep_bytes(key));
+                cx.proposals.push(end_of_loan(key, group, token, was_granted.then_some(evidence)), now);
             }
             if loans.len() > 0 {
-                self.leader
-                    .departures
-                    .awaited
-                    .insert(session, Departure { dead_at, evidence, loans: loans.collect() });
+                self.awaited.insert(session, Departure { dead_at, evidence, loans: loans.collect() });
             }
         }
     }
+}
+
+/// Whether a loan's worker has promised to extend it.
+pub fn is_kept_alive(hold: &Hold, pools: &Pools, cx: &LeaderContext) -> bool {
+    pools.keeps_alive(hold.connection, cx.state.table.get(hold.slot).0, hold.group)
+}
+
+/// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.
+pub fn judge_overrun(hold: &Hold, length: Duration, pools: &Pools, cx: &LeaderContext) -> Option<Evidence> {
+    let (client, now) = (cx.local.clients.all.get(&hold.connection)?, cx.now);
+    if client.closing || cx.view.is_behind {
+        return None;
+    }
+    if !is_kept_alive(hold, pools, cx) {
+        return cx.read().has_vanished(hold.connection).then_some(Evidence::Doubtful);
+    }
+    // Silence during this node's own pause proves nothing.
+    let is_silent = client.shared.heard_at.get().max(cx.view.pause_grace_until) + length / 2 <= now;
+    let has_answered = client.shared.acknowledged_at.get() > client.shared.heard_at.get()
+        && now <= client.shared.acknowledged_at.get() + length * 3 / 4;
+    let may_have_lost_relay = client.is_relayed && !has_answered;
+    // After a cut, TCP may wait as long as the cut took before it sends a lost `extend` again.
+    let has_had_time = client.shared.reachable_since.get()
+        + client.shared.reachable_since.get().since(client.shared.heard_at.get())
+        <= now;
+    let is_certain = has_answered && has_had_time && !client.is_relayed;
+    (is_silent && !may_have_lost_relay).then_some(if is_certain {
+        Evidence::Certain
+    } else {
+        Evidence::Doubtful
+    })
 }

@@ -1,15 +1,15 @@
-//! Which calls count against their subject's share of the disks, and for how much. [`crate::context::Writers`] counts.
+//! Whether a shard takes more messages, and which calls count against their subject's share of the disks.
+//! [`crate::context::Writers`] counts.
 
 use runnel_model::channel::Key;
-use runnel_model::command::{Action, Change, Command, Origin};
+use runnel_model::command::{Action, Change};
 use runnel_model::ids::{ConnectionId, TopicId};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
-use runnel_model::time::Instant;
 use runnel_proto::grants::{Action as Right, Scope};
-use runnel_proto::wire::{self, Call, call};
-use runnel_proto::{Error, limits};
+use runnel_proto::wire::{Call, call};
+use runnel_proto::{Code, Error, limits, wire};
 
-use super::Leading;
+use super::context::LeaderContext;
 use crate::context::{Bulk, Clients, Stock};
 
 /// About what a message takes in the log and the index, beside its content and its channel's name.
@@ -49,94 +49,89 @@ fn bulk_of(name: &[u8], append: &wire::Append) -> Bulk {
     }
 }
 
-impl Leading<'_> {
-    /// Call before an append is encoded, so that a refusal costs little.
-    pub(super) fn pace_append(
-        &mut self,
-        from: ConnectionId,
-        call: &Call,
-        append: &wire::Append,
-    ) -> Result<(), Error> {
-        let Some(subject) = subject(&self.cx.local.clients, from, call) else { return Ok(()) };
-        self.cx.quotas.writers.pace(subject, bulk_of(&call.channel, append), self.cx.now)
+/// Whether the shard takes more messages now.
+#[inline]
+pub fn check_intake(cx: &mut LeaderContext) -> Result<(), Error> {
+    if cx.rate_limit.is_disk_full() {
+        return cx.shed(Code::DiskFull);
     }
+    if cx.proposals.is_overloaded(cx.state, cx.view) {
+        cx.term.evidence.send_shed(cx.now);
+        return cx.shed(Code::Overloaded);
+    }
+    Ok(())
+}
 
-    /// Counts a call that is about to be logged against its subject's share of the disks. Beyond that share, messages
-    /// are refused here. Whether any other call would make a record is known only when it is applied.
-    #[inline]
-    pub(super) fn take_share(
-        &mut self,
-        from: ConnectionId,
-        call: &Call,
-        action: Action,
-    ) -> Result<Leave, Error> {
-        // On full disks, the log itself refuses all that would store something new.
-        if !self.cx.view.config.needs_tokens || self.leader.rate_limit.is_disk_full() {
-            return Ok(Leave::ToStore);
-        }
-        let Some((stock, bytes)) = self.growth(call, action) else { return Ok(Leave::ToStore) };
-        let Some(subject) = subject(&self.cx.local.clients, from, call) else { return Ok(Leave::ToStore) };
-        match (
-            self.cx.quotas.writers.admit(subject, (stock, bytes), self.leader.subject_share, self.cx.now),
-            stock,
-        ) {
-            (Ok(()), _) => Ok(Leave::ToStore),
-            (Err(_), Stock::Records) => Ok(Leave::ToStoreNothingNew),
-            (Err(error), Stock::Messages) => {
-                self.cx.local.counters.shed += 1;
-                Err(error)
-            }
+/// Call before an append is encoded, so that a refusal costs little.
+pub fn pace_append(
+    from: ConnectionId,
+    call: &Call,
+    append: &wire::Append,
+    cx: &mut LeaderContext,
+) -> Result<(), Error> {
+    let Some(subject) = subject(&cx.local.clients, from, call) else { return Ok(()) };
+    cx.quotas.writers.pace(subject, bulk_of(&call.channel, append), cx.now)
+}
+
+/// Counts a call that is about to be logged against its subject's share of the disks. Beyond that share, messages
+/// are refused here. Whether any other call would make a record is known only when it is applied.
+#[inline]
+pub fn take_share(
+    from: ConnectionId,
+    call: &Call,
+    action: Action,
+    cx: &mut LeaderContext,
+) -> Result<Leave, Error> {
+    // On full disks, the log itself refuses all that would store something new.
+    if !cx.view.config.needs_tokens || cx.rate_limit.is_disk_full() {
+        return Ok(Leave::ToStore);
+    }
+    let Some((stock, bytes)) = growth(call, action, cx) else { return Ok(Leave::ToStore) };
+    let Some(subject) = subject(&cx.local.clients, from, call) else { return Ok(Leave::ToStore) };
+    match (cx.quotas.writers.admit(subject, (stock, bytes), cx.voters.subject_share, cx.now), stock) {
+        (Ok(()), _) => Ok(Leave::ToStore),
+        (Err(_), Stock::Records) => Ok(Leave::ToStoreNothingNew),
+        (Err(error), Stock::Messages) => {
+            cx.local.counters.shed += 1;
+            Err(error)
         }
     }
+}
 
-    /// Logs a call so that it alone is applied as on full disks. A `fail` must go on, but does so without its reason.
-    #[cold]
-    pub(super) fn push_as_if_full(&mut self, origin: Origin, mut action: Action, due: Instant) {
-        if let Action::Change(.., Change::Fail { reason, .. }) = &mut action {
-            *reason = "";
-        }
-        let call = Command::Call(origin, action);
-        self.leader.batches.push_together([Command::DiskFull(true), call, Command::DiskFull(false)], due);
-        self.leader.logged_disk_full = Some(false);
-    }
-
-    /// The most that a call can add to the disks, unless it only changes some numbers in a record that is there.
-    #[inline]
-    fn growth(&self, call: &Call, action: Action) -> Option<(Stock, u64)> {
-        let for_record = || {
-            let topic = self.topic_named(&call.topic)?;
-            let table = &self.state.table;
-            let slot = table.peek(Key { topic: TopicId(topic.id), name: &call.channel });
-            let is_stored = slot.is_some_and(|slot| table.is_loaded(slot) && !table.get(slot).1.is_empty());
-            // A send is spared the decoding. If its record had only a hold, the message is still counted.
-            let exists = match action {
-                Action::Send(_) => is_stored,
-                _ => is_stored && self.state.record(slot?).exists(),
-            };
-            (!exists).then(|| INDEX_ENTRY_BYTES + unread_key_bytes(&call.channel, 1 + topic.groups.len()))
+/// The most that a call can add to the disks, unless it only changes some numbers in a record that is there.
+#[inline]
+fn growth(call: &Call, action: Action, cx: &LeaderContext) -> Option<(Stock, u64)> {
+    let for_record = || {
+        let topic = cx.topic_named(&call.topic)?;
+        let table = &cx.state.table;
+        let slot = table.peek(Key { topic: TopicId(topic.id), name: &call.channel });
+        let is_stored = slot.is_some_and(|slot| table.is_loaded(slot) && !table.get(slot).1.is_empty());
+        // A send is spared the decoding. If its record had only a hold, the message is still counted.
+        let exists = match action {
+            Action::Send(_) => is_stored,
+            _ => is_stored && cx.state.record(slot?).exists(),
         };
-        match (action, call.kind.as_ref()?) {
-            (Action::Send(message), _) => {
-                Some((Stock::Messages, message.len() as u64 + INDEX_ENTRY_BYTES + for_record().unwrap_or(0)))
-            }
-            (Action::Append(_), call::Kind::Append(append)) => {
-                let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
-                let for_producer = if append.producer.is_some() { PRODUCER_BYTES } else { 0 };
-                let for_record = for_record().map_or(0, |bytes| bytes + content_type as u64) + for_producer;
-                let bytes =
-                    for_record + append.order.len() as u64 + bulk_of(&call.channel, append).stored_bytes;
-                let is_close =
-                    append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed);
-                let stock = if is_close { Stock::Records } else { Stock::Messages };
-                (bytes != 0).then_some((stock, bytes))
-            }
-            (Action::Change(.., Change::Fail { reason, .. }), _) if !reason.is_empty() => {
-                Some((Stock::Records, reason.len() as u64))
-            }
-            (Action::Change(.., token, change), _) if change.can_create_record(token) => {
-                Some((Stock::Records, for_record()?))
-            }
-            _ => None,
+        (!exists).then(|| INDEX_ENTRY_BYTES + unread_key_bytes(&call.channel, 1 + topic.groups.len()))
+    };
+    match (action, call.kind.as_ref()?) {
+        (Action::Send(message), _) => {
+            Some((Stock::Messages, message.len() as u64 + INDEX_ENTRY_BYTES + for_record().unwrap_or(0)))
         }
+        (Action::Append(_), call::Kind::Append(append)) => {
+            let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
+            let for_producer = if append.producer.is_some() { PRODUCER_BYTES } else { 0 };
+            let for_record = for_record().map_or(0, |bytes| bytes + content_type as u64) + for_producer;
+            let bytes = for_record + append.order.len() as u64 + bulk_of(&call.channel, append).stored_bytes;
+            let is_close = append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed);
+            let stock = if is_close { Stock::Records } else { Stock::Messages };
+            (bytes != 0).then_some((stock, bytes))
+        }
+        (Action::Change(.., Change::Fail { reason, .. }), _) if !reason.is_empty() => {
+            Some((Stock::Records, reason.len() as u64))
+        }
+        (Action::Change(.., token, change), _) if change.can_create_record(token) => {
+            Some((Stock::Records, for_record()?))
+        }
+        _ => None,
     }
 }

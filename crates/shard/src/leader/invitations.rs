@@ -20,8 +20,9 @@ use runnel_model::time::Instant;
 use runnel_proto::Token;
 use runnel_proto::wire::{Invite, event};
 
-use super::Leading;
-use super::sessions::Bindings;
+use super::bindings::Bindings;
+use super::context::LeaderContext;
+use super::holds::Holds;
 use super::sweep::Sweep;
 use crate::context::{Load, ReadContext};
 use crate::state::SlotId;
@@ -80,7 +81,7 @@ impl Invitations {
         if self.is_in_lane(session) {
             return cx.now + cx.view.config.absence;
         }
-        let deferred = bindings.by_session.get(&session).map_or(Instant::ZERO, |it| it.expected_until);
+        let deferred = bindings.get(session).map_or(Instant::ZERO, |it| it.expected_until);
         deferred.max(bindings.seen_at(session, cx.now) + cx.view.config.absence)
     }
 
@@ -98,176 +99,211 @@ impl Invitations {
     }
 }
 
-impl Leading<'_> {
+impl Invitations {
     /// Takes the number of deferred holds from the `Open` of a session that has just been bound.
-    pub(super) fn begin_deferral(&mut self, session: SessionId, connection: ConnectionId, holds: u32) {
-        if holds > 0 {
-            self.begin_sweeps();
+    pub fn begin_deferral(
+        &mut self,
+        session: SessionId,
+        connection: ConnectionId,
+        count: u32,
+        holds: &Holds,
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) {
+        if count > 0 {
+            self.begin_sweeps(holds, bindings, cx);
         }
-        self.leader.invitations.deferrals.insert(session, Deferral { connection, holds, is_in_lane: false });
-        self.continue_deferral(session, holds);
+        self.deferrals.insert(session, Deferral { connection, holds: count, is_in_lane: false });
+        self.continue_deferral(session, count, cx);
     }
 
     /// A client has reattached a batch, and reports how many of its holds are still deferred.
-    pub fn report_deferred(&mut self, connection: ConnectionId, holds: u32) {
-        if let Some((session, binding)) = self.leader.bindings.of(connection)
-            && self.leader.invitations.deferrals.contains_key(&session)
+    pub fn report_deferred(
+        &mut self,
+        connection: ConnectionId,
+        holds: u32,
+        bindings: &mut Bindings,
+        cx: &mut LeaderContext,
+    ) {
+        if let Some((session, _)) = bindings.of(connection)
+            && self.deferrals.contains_key(&session)
         {
-            binding.expected_until = self.cx.now + self.cx.view.config.absence;
-            self.continue_deferral(session, holds);
+            bindings.expect_until(session, cx.now + cx.view.config.absence);
+            self.continue_deferral(session, holds, cx);
         }
     }
 
-    fn continue_deferral(&mut self, session: SessionId, holds: u32) {
-        let (invitations, member) = (&mut self.leader.invitations, (self.leader.shard, session));
+    fn continue_deferral(&mut self, session: SessionId, holds: u32, cx: &mut LeaderContext) {
+        let member = (cx.shard, session);
         if holds == 0 {
-            invitations.deferrals.remove(&session);
-            for tokens in [&mut invitations.unnamed, &mut invitations.named] {
+            self.deferrals.remove(&session);
+            for tokens in [&mut self.unnamed, &mut self.named] {
                 tokens.extract_if(tokens_of(session), |_| true).for_each(drop);
             }
             return;
         }
-        let deferral = invitations.deferrals.get_mut(&session).expect("the caller has just seen it");
+        let deferral = self.deferrals.get_mut(&session).expect("the caller has just seen it");
         (deferral.holds, deferral.is_in_lane) = (holds, true);
-        if invitations.unnamed.range(tokens_of(session)).next().is_some() {
-            self.cx.local.urgent_lane.join(member);
+        if self.unnamed.range(tokens_of(session)).next().is_some() {
+            cx.local.urgent_lane.join(member);
         } else {
-            self.cx.local.background_lane.join(member);
+            cx.local.background_lane.join(member);
         }
     }
 
     /// A session has lost its connection. Its client may not have seen what was named, so that will be named again.
-    pub(super) fn interrupt_deferral(&mut self, session: SessionId) {
-        let invitations = &mut self.leader.invitations;
-        let expected_until = invitations.expected_until(session, &self.leader.bindings, self.cx.read());
-        if invitations.deferrals.remove(&session).is_some() {
-            invitations.unnamed.extend(invitations.named.extract_if(tokens_of(session), |_| true));
-            self.leader.bindings.by_session.entry(session).or_default().expected_until = expected_until;
+    pub fn interrupt_deferral(&mut self, session: SessionId, bindings: &mut Bindings, cx: &LeaderContext) {
+        let expected_until = self.expected_until(session, bindings, cx.read());
+        if self.deferrals.remove(&session).is_some() {
+            self.unnamed.extend(self.named.extract_if(tokens_of(session), |_| true));
+            bindings.expect_until(session, expected_until);
         }
     }
 
     /// A session's turn has come in one of the node's lanes.
-    pub fn invite_batch(&mut self, session: SessionId) {
-        let invitations = &mut self.leader.invitations;
-        let Some(deferral) = invitations.deferrals.get_mut(&session).filter(|it| it.is_in_lane) else {
+    pub fn invite_batch(&mut self, session: SessionId, bindings: &mut Bindings, cx: &mut LeaderContext) {
+        let Some(deferral) = self.deferrals.get_mut(&session).filter(|it| it.is_in_lane) else {
             return;
         };
         deferral.is_in_lane = false;
-        let (config, now) = (&self.cx.view.config, self.cx.now);
-        let unnamed = invitations.unnamed.extract_if(tokens_of(session), |_| true);
+        let (config, now) = (&cx.view.config, cx.now);
+        let unnamed = self.unnamed.extract_if(tokens_of(session), |_| true);
         let tokens: Vec<u64> = unnamed.take(config.invitation_batch as usize).map(|(_, it)| it.0).collect();
-        invitations.named.extend(tokens.iter().map(|&token| (session, Token(token))));
+        self.named.extend(tokens.iter().map(|&token| (session, Token(token))));
         let others = if tokens.is_empty() { deferral.holds.min(config.invitation_batch) } else { 0 };
 
-        let is_backed_up = self.cx.view.is_behind
-            || self.cx.view.load > Load::Normal
-            || self.leader.batches.waiting_queries() > BACKED_UP_QUERIES;
+        let is_backed_up = cx.view.is_behind
+            || cx.view.load > Load::Normal
+            || cx.proposals.waiting_queries() > BACKED_UP_QUERIES;
         let count = tokens.len() as u32 + others;
         let cost = config.invitation_interval * count * if is_backed_up { SLOWDOWN } else { 1 };
-        let lane =
-            if others == 0 { &mut self.cx.local.urgent_lane } else { &mut self.cx.local.background_lane };
+        let lane = if others == 0 { &mut cx.local.urgent_lane } else { &mut cx.local.background_lane };
         lane.charge(cost, now);
-        self.cx.local.background_lane.leave((self.leader.shard, session));
-        self.cx.local.counters.holds_named += tokens.len() as u64;
-        self.cx.local.counters.idle_holds_invited += u64::from(others);
+        cx.local.background_lane.leave((cx.shard, session));
+        cx.local.counters.holds_named += tokens.len() as u64;
+        cx.local.counters.idle_holds_invited += u64::from(others);
 
-        self.leader.bindings.by_session.entry(session).or_default().expected_until = now + config.absence;
-        let invite = Invite { shard: self.leader.shard.0, tokens, others, wants_report: true };
-        self.cx.local.clients.send(deferral.connection, event::Kind::Invite(invite));
+        bindings.expect_until(session, now + config.absence);
+        let invite = Invite { shard: cx.shard.0, tokens, others, wants_report: true };
+        cx.local.clients.send(deferral.connection, event::Kind::Invite(invite));
     }
 
     /// Names each of a channel's fencing tokens that has no hold, because the channel has just changed.
     #[inline]
-    pub(super) fn invite_holders(&mut self, slot: SlotId, record: &Record) {
+    pub fn invite_holders(
+        &mut self,
+        slot: SlotId,
+        record: &Record,
+        holds: &Holds,
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) {
         for cursor in &record.cursors {
-            if cursor.is_held_by_session()
-                && self.leader.holds.find(&self.state.table, slot, cursor.group).is_none()
-            {
-                self.name_now(cursor.session, cursor.token);
+            if cursor.is_held_by_session() && holds.find(&cx.state.table, slot, cursor.group).is_none() {
+                self.name_now(cursor.session, cursor.token, bindings, cx);
             }
         }
     }
 
     /// Asks a client to reattach one hold ahead of all batches, if it may have deferred that hold.
-    pub(super) fn name_now(&mut self, session: SessionId, token: Token) {
-        let invitations = &mut self.leader.invitations;
-        let Some(connection) =
-            invitations.connection_of(session).filter(|&id| self.cx.local.clients.has_room(id))
-        else {
-            return self.name_later(session, token);
+    pub fn name_now(
+        &mut self,
+        session: SessionId,
+        token: Token,
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) {
+        let Some(connection) = self.connection_of(session).filter(|&id| cx.local.clients.has_room(id)) else {
+            return self.name_later(session, token, bindings, cx);
         };
-        invitations.unnamed.remove(&(session, token));
-        if invitations.has_room(self.cx.view.config.invited_tokens)
-            && !invitations.named.insert((session, token))
-        {
+        self.unnamed.remove(&(session, token));
+        if self.has_room(cx.view.config.invited_tokens) && !self.named.insert((session, token)) {
             return;
         }
-        self.cx.local.counters.holds_named += 1;
-        let invite = Invite { shard: self.leader.shard.0, tokens: vec![token.0], ..Invite::default() };
-        self.cx.local.clients.send(connection, event::Kind::Invite(invite));
+        cx.local.counters.holds_named += 1;
+        let invite = Invite { shard: cx.shard.0, tokens: vec![token.0], ..Invite::default() };
+        cx.local.clients.send(connection, event::Kind::Invite(invite));
     }
 
     /// Has a hold named in one of its session's next batches, or when the session is next opened.
-    pub(super) fn name_later(&mut self, session: SessionId, token: Token) {
-        let invitations = &mut self.leader.invitations;
-        let has_all_holds =
-            self.leader.bindings.is_bound(session) && !invitations.deferrals.contains_key(&session);
+    pub fn name_later(
+        &mut self,
+        session: SessionId,
+        token: Token,
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) {
+        let has_all_holds = bindings.is_bound(session) && !self.deferrals.contains_key(&session);
         if has_all_holds
-            || !invitations.has_room(self.cx.view.config.invited_tokens)
-            || invitations.named.contains(&(session, token))
+            || !self.has_room(cx.view.config.invited_tokens)
+            || self.named.contains(&(session, token))
         {
             return;
         }
-        invitations.unnamed.insert((session, token));
-        if invitations.is_in_lane(session) {
-            self.cx.local.urgent_lane.join((self.leader.shard, session));
+        self.unnamed.insert((session, token));
+        if self.is_in_lane(session) {
+            cx.local.urgent_lane.join((cx.shard, session));
         }
     }
 
     /// Finds the held channels with unread messages that are in the table, and begins to look for the rest.
-    fn begin_sweeps(&mut self) {
-        if self.leader.invitations.sweeps.is_some() {
+    fn begin_sweeps(&mut self, holds: &Holds, bindings: &Bindings, cx: &mut LeaderContext) {
+        if self.sweeps.is_some() {
             return;
         }
-        for slot in self.state.table.held_and_unread() {
-            self.name_unread(Some(slot), &self.state.record(slot));
+        for slot in cx.state.table.held_and_unread() {
+            self.name_unread(Some(slot), &cx.state.record(slot), holds, bindings, cx);
         }
-        let topics = self.state.summary.topics.iter().map(|eras| eras.topic());
+        let topics = cx.state.summary.topics.iter().map(|eras| eras.topic());
         let sweeps = topics.flat_map(|topic| {
-            topic.groups.iter().map(|group| Sweep::of_index(TopicId(topic.id), GroupId(group.id), self.state))
+            topic.groups.iter().map(|group| Sweep::of_index(TopicId(topic.id), GroupId(group.id), cx.state))
         });
-        self.leader.invitations.sweeps = Some(sweeps.collect());
-        self.ask_for_unread();
+        self.sweeps = Some(sweeps.collect());
+        self.ask_for_unread(cx);
     }
 
-    pub(super) fn ask_for_unread(&mut self) {
-        if let Some(sweep) = self.leader.invitations.sweeps.as_mut().and_then(VecDeque::front_mut) {
-            sweep.ask(SWEEP_PAGE, self.leader.shard, self.state, &mut self.cx);
+    pub fn ask_for_unread(&mut self, cx: &mut LeaderContext) {
+        if let Some(sweep) = self.sweeps.as_mut().and_then(VecDeque::front_mut) {
+            sweep.ask(SWEEP_PAGE, cx);
         }
     }
 
     /// Takes a page of a sweep, if it is for the invitations.
-    pub(super) fn unread_page(&mut self, job: JobId, page: &Records) {
-        let Some(sweeps) = &mut self.leader.invitations.sweeps else { return };
+    pub fn unread_page(
+        &mut self,
+        job: JobId,
+        page: &Records,
+        holds: &Holds,
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) {
+        let Some(sweeps) = &mut self.sweeps else { return };
         let Some(sweep) = sweeps.front_mut().filter(|sweep| sweep.awaits(job)) else { return };
-        let (page, _) = sweep.take(page, self.leader.shard, self.state, &mut self.cx);
+        let (page, _) = sweep.take(page, cx);
         if sweeps.pop_front_if(|sweep| sweep.is_over()).is_some() {
-            self.ask_for_unread();
+            self.ask_for_unread(cx);
         }
         for (key, stored) in page.iter() {
-            let slot = self.state.table.peek(key);
-            let bytes = slot.map_or(stored, |slot| self.state.table.get(slot).1);
-            if let Ok(record) = self.state.summary.record(key.topic, bytes) {
-                self.name_unread(slot, &record);
+            let slot = cx.state.table.peek(key);
+            let bytes = slot.map_or(stored, |slot| cx.state.table.get(slot).1);
+            if let Ok(record) = cx.state.summary.record(key.topic, bytes) {
+                self.name_unread(slot, &record, holds, bindings, cx);
             }
         }
     }
 
-    fn name_unread(&mut self, slot: Option<SlotId>, record: &Record) {
+    fn name_unread(
+        &mut self,
+        slot: Option<SlotId>,
+        record: &Record,
+        holds: &Holds,
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) {
         for cursor in &record.cursors {
-            let hold = slot.and_then(|slot| self.leader.holds.find(&self.state.table, slot, cursor.group));
+            let hold = slot.and_then(|slot| holds.find(&cx.state.table, slot, cursor.group));
             if cursor.is_held_by_session() && cursor.committed < record.last && hold.is_none() {
-                self.name_later(cursor.session, cursor.token);
+                self.name_later(cursor.session, cursor.token, bindings, cx);
             }
         }
     }

@@ -8,67 +8,84 @@
 use std::cmp::Reverse;
 
 use runnel_model::command::ClientId;
-use runnel_model::ids::{ConnectionId, Map, SubjectId};
+use runnel_model::ids::{Map, SessionId, SubjectId};
 use runnel_proto::grants::Action;
 
-use super::Leading;
+use super::bindings::Bindings;
+use super::context::LeaderContext;
 use super::rate_limit::{Caller, Need, OWN_SHARE_BYTES};
 
 /// The most latecomers in a shard. Only the older half can be replaced, which leaves each over ten seconds for its calls.
 const MAX_LATECOMERS: usize = 512;
 
-/// The oldest comes first.
-pub type Latecomers = Vec<(ClientId, SubjectId)>;
+struct Latecomer {
+    client: ClientId,
+    subject: SubjectId,
+}
 
-impl Leading<'_> {
+#[derive(Default)]
+pub struct Latecomers {
+    /// The oldest comes first.
+    all: Vec<Latecomer>,
+}
+
+/// The room for a new session.
+pub enum Room {
+    None,
+    Free,
+    /// The caller must end this session.
+    InPlaceOf(SessionId),
+}
+
+impl Latecomers {
     /// Says whether the disks have room for a new session now, and counts it if so.
-    pub(super) fn find_room_for_session(
+    pub fn find_room(
         &mut self,
-        connection: ConnectionId,
+        caller: Caller,
         client: ClientId,
-        subject: SubjectId,
-        makes_room: bool,
-    ) -> bool {
-        let grants = self.cx.local.clients.all.get(&connection).and_then(|it| it.grants.as_deref());
+        bindings: &Bindings,
+        cx: &mut LeaderContext,
+    ) -> Room {
+        let grants = cx.local.clients.all.get(&caller.connection).and_then(|it| it.grants.as_deref());
         let may_delete = grants.is_none_or(|it| it.all.iter().any(|grant| grant.action == Action::Admin));
         let need = if may_delete { Need::AdminConnects } else { Need::Connects };
-        let (is_late, bindings) = (self.lacks_headroom(), &self.leader.bindings);
-        let must_replace = is_late && bindings.latecomers.len() >= MAX_LATECOMERS;
+        let is_late = cx.lacks_headroom();
+        let must_replace = is_late && self.all.len() >= MAX_LATECOMERS;
         // A session that is still on its way through the log can't be replaced.
-        if must_replace && bindings.budget.proposed.total().sessions >= MAX_LATECOMERS as u64 / 2 {
-            return false;
+        if must_replace && bindings.proposed_sessions() >= MAX_LATECOMERS as u64 / 2 {
+            return Room::None;
         }
         // A replaced session leaves a tombstone in the index, so each share allows only one in a heartbeat.
         let bytes = if must_replace { OWN_SHARE_BYTES } else { client.len() as u64 };
-        if !self.leader.rate_limit.admit(Caller { connection, subject, call: None, makes_room }, need, bytes)
-        {
-            return false;
+        if !cx.rate_limit.admit(caller, need, bytes) {
+            return Room::None;
         }
-        if must_replace {
-            self.evict_a_latecomer();
-        }
+        let replaced = if must_replace { self.remove_one(bindings, cx) } else { None };
         if is_late {
-            self.leader.bindings.latecomers.push((client, subject));
+            self.all.push(Latecomer { client, subject: caller.subject });
         }
-        true
+        replaced.map_or(Room::Free, Room::InPlaceOf)
+    }
+
+    /// Makes them sessions like any other.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.all.clear();
     }
 
     /// Picks from the subject that has the most, so that a flood replaces its own. An absent session goes first.
-    fn evict_a_latecomer(&mut self) {
-        let (bindings, sessions) = (&self.leader.bindings, &self.state.sessions);
+    fn remove_one(&mut self, bindings: &Bindings, cx: &LeaderContext) -> Option<SessionId> {
+        let sessions = &cx.state.sessions;
         let mut counts = Map::<SubjectId, usize>::default();
-        for &(_, subject) in &bindings.latecomers {
+        for &Latecomer { subject, .. } in &self.all {
             *counts.entry(subject).or_default() += 1;
         }
         let rank = |&at: &usize| {
-            let (client, subject) = bindings.latecomers[at];
+            let Latecomer { client, subject } = self.all[at];
             let is_bound = sessions.of_client(&client).is_some_and(|session| bindings.is_bound(session));
             (Reverse(counts[&subject]), is_bound)
         };
         let at = (0..MAX_LATECOMERS / 2).min_by_key(rank).expect("the range is not empty");
-        let (client, _) = self.leader.bindings.latecomers.remove(at);
-        if let Some(session) = self.state.sessions.of_client(&client) {
-            self.evict_session(session);
-        }
+        sessions.of_client(&self.all.remove(at).client)
     }
 }

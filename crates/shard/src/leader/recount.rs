@@ -16,9 +16,10 @@ use runnel_model::storage::{JobId, Records, unread_key_bytes};
 use runnel_proto::Token;
 use runnel_proto::limits::MAX_NAME_BYTES;
 
-use super::Leading;
+use super::context::LeaderContext;
 use super::sweep::Sweep;
 use crate::context::Load;
+use crate::timer::Due;
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
@@ -27,7 +28,7 @@ const ERAS_PER_RECORD: usize = 16;
 /// With more eras than this in some shard, a topic takes no change that would leave another until its recount has ended.
 const MAX_ERAS: usize = 128;
 
-pub struct Recount {
+struct Recount {
     topic: TopicId,
     /// Of the description that called for it.
     version: u64,
@@ -38,87 +39,101 @@ pub struct Recount {
     unsaved: Vec<Box<[u8]>>,
 }
 
-impl Leading<'_> {
-    pub(super) fn tick_recount(&mut self) {
+#[derive(Default)]
+pub struct Recounts {
+    present: Option<Recount>,
+    topics_with_excess_eras: Vec<u32>,
+}
+
+impl Recounts {
+    /// The topics whose recounts have fallen so far behind their changes that they should get no more eras.
+    pub fn topics_with_excess_eras(&self) -> &[u32] {
+        &self.topics_with_excess_eras
+    }
+
+    pub fn due(&self) -> Due {
+        Due::review(self.present.is_some())
+    }
+
+    pub fn tick(&mut self, cx: &mut LeaderContext) {
         // Only a recount ends the excess, so without one the next change must be let through to begin it.
-        let topics = self.state.summary.topics.iter();
+        let topics = cx.state.summary.topics.iter();
         let excess = topics.filter(|eras| eras.count() > MAX_ERAS && eras.stats.recount != 0);
-        self.leader.topics_with_excess_eras = excess.map(|eras| eras.topic().id).collect();
-        let Some(topic) = self.choose_recount() else { return self.leader.recount = None };
+        self.topics_with_excess_eras = excess.map(|eras| eras.topic().id).collect();
+        let Some(topic) = self.choose_recount(cx) else { return self.present = None };
         let most_per_record =
-            unread_key_bytes(&[0; MAX_NAME_BYTES], self.state.summary.group_count(topic).max(1));
-        let fitting =
-            (self.cx.quotas.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
-        let eras = self.state.summary.eras(topic).map_or(1, Eras::count);
-        let count = fitting.div_ceil(self.cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
-        if let Some(Recount { sweep, unsaved, .. }) = &mut self.leader.recount
+            unread_key_bytes(&[0; MAX_NAME_BYTES], cx.state.summary.group_count(topic).max(1));
+        let fitting = (cx.quotas.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
+        let eras = cx.state.summary.eras(topic).map_or(1, Eras::count);
+        let count = fitting.div_ceil(cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
+        if let Some(Recount { sweep, unsaved, .. }) = &mut self.present
             && !sweep.is_over()
-            && self.cx.view.load == Load::Normal
-            && !self.leader.rate_limit.is_in_force()
+            && cx.view.load == Load::Normal
+            && !cx.rate_limit.is_in_force()
         {
             if unsaved.is_empty() {
-                sweep.ask(count, self.leader.shard, self.state, &mut self.cx);
+                sweep.ask(count, cx);
             }
             for name in unsaved.split_off(unsaved.len().saturating_sub(count)) {
-                self.rewrite(Key { topic, name: &name });
+                rewrite(Key { topic, name: &name }, cx);
             }
         }
     }
 
     /// Goes on with the present recount or begins the next, and gives its topic. Topics take turns, so that one which
     /// keeps changing holds up no other.
-    fn choose_recount(&mut self) -> Option<TopicId> {
-        let summary = &self.state.summary;
-        if let Some(Recount { topic, version, sweep, .. }) = &self.leader.recount
+    fn choose_recount(&mut self, cx: &mut LeaderContext) -> Option<TopicId> {
+        let summary = &cx.state.summary;
+        if let Some(Recount { topic, version, sweep, .. }) = &self.present
             && let Some(eras) = summary.eras(*topic)
             // To begin again with every change would never let the eras be forgotten.
-            && (eras.stats.recount == *version || !sweep.is_over() && self.has_many_eras(*topic))
+            && (eras.stats.recount == *version || !sweep.is_over() && has_many_eras(*topic, cx))
         {
             return Some(*topic);
         }
-        let last = self.leader.recount.as_ref().map_or(0, |recount| recount.topic.0);
+        let last = self.present.as_ref().map_or(0, |recount| recount.topic.0);
         let due = summary.topics.iter().filter(|eras| eras.stats.recount != 0);
         let eras = due.min_by_key(|eras| eras.topic().id <= last)?;
         let (topic, version, era) = (TopicId(eras.topic().id), eras.stats.recount, eras.number());
-        let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, self.state);
-        let uncounted = records.iter().filter(|&(key, bytes)| self.is_uncounted(key, bytes));
+        let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, cx.state);
+        let uncounted = records.iter().filter(|&(key, bytes)| is_uncounted(key, bytes, cx));
         let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();
-        self.leader.recount = Some(Recount { topic, version, era, sweep, unsaved });
+        self.present = Some(Recount { topic, version, era, sweep, unsaved });
         Some(topic)
     }
 
-    fn has_many_eras(&self, topic: TopicId) -> bool {
-        self.state.summary.eras(topic).is_some_and(|eras| eras.count() > self.cx.view.config.retained_eras)
-    }
-
     /// Takes a page of a sweep, if it is for this.
-    pub(super) fn recount_page(&mut self, job: JobId, page: &Records) {
-        if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.leader.recount
+    pub fn take_page(&mut self, job: JobId, page: &Records, cx: &mut LeaderContext) {
+        if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.present
             && sweep.awaits(job)
         {
-            let (page, _) = sweep.take(page, self.leader.shard, self.state, &mut self.cx);
+            let (page, _) = sweep.take(page, cx);
             let end = sweep.is_over().then_some((*topic, *version, *era));
             for (key, record) in page.iter() {
-                if self.is_uncounted(key, record) {
-                    self.rewrite(key);
+                if is_uncounted(key, record, cx) {
+                    rewrite(key, cx);
                 }
             }
             if let Some((topic, version, era)) = end {
-                self.cx.local.counters.recounts += 1;
-                self.leader.batches.push(Command::Swept(topic, version), self.cx.now);
-                if self.has_many_eras(topic) {
-                    self.leader.batches.push(Command::ForgetEras(topic, era), self.cx.now);
+                cx.local.counters.recounts += 1;
+                cx.proposals.push(Command::Swept(topic, version), cx.now);
+                if has_many_eras(topic, cx) {
+                    cx.proposals.push(Command::ForgetEras(topic, era), cx.now);
                 }
             }
         }
     }
+}
 
-    fn is_uncounted(&self, key: Key, record: &[u8]) -> bool {
-        self.state.summary.record(key.topic, record).is_ok_and(|record| record.is_uncounted)
-    }
+fn has_many_eras(topic: TopicId, cx: &LeaderContext) -> bool {
+    cx.state.summary.eras(topic).is_some_and(|eras| eras.count() > cx.view.config.retained_eras)
+}
 
-    fn rewrite(&mut self, key: Key) {
-        self.promise(unread_key_bytes(key.name, self.state.summary.group_count(key.topic)));
-        self.leader.batches.push(Command::Recall(key, EVERY_GROUP, Token(0)), self.cx.now);
-    }
+fn is_uncounted(key: Key, record: &[u8], cx: &LeaderContext) -> bool {
+    cx.state.summary.record(key.topic, record).is_ok_and(|record| record.is_uncounted)
+}
+
+fn rewrite(key: Key, cx: &mut LeaderContext) {
+    cx.promise(unread_key_bytes(key.name, cx.state.summary.group_count(key.topic)));
+    cx.proposals.push(Command::Recall(key, EVERY_GROUP, Token(0)), cx.now);
 }

@@ -14,5 +14,10 @@ pub struct ReplyTo {
     pub deadline: Deadline,
 }
 
-/// A follow's connection, and a number that the leader will not soon use again.
-pub type FollowId = (ConnectionId, u32);
+/// Names a follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FollowId {
+    pub connection: ConnectionId,
+    /// The leader will not soon use it again.
+    pub number: u32,
+}

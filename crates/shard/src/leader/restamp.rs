@@ -9,7 +9,7 @@
 //! A pass always splits for the present `history`, and is not begun anew when that changes. Its end then answers the
 //! calls that came before its start, and another pass follows for the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use runnel_cluster::peer::TopicsInForce;
@@ -18,12 +18,15 @@ use runnel_model::command::Command;
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::storage::{Job, JobId, Missing, Records};
 use runnel_model::summary::Summary;
-use runnel_proto::{Position, wire};
+use runnel_proto::{Position, ShardId, wire};
 
+use super::context::LeaderContext;
+use super::delivery::{plan_read, push_read};
 use super::sweep::Sweep;
-use super::{Leader, Leading};
+use super::topics::report_topics;
 use crate::context::{Load, Purpose};
 use crate::state::SlotId;
+use crate::timer::Due;
 
 /// A node looks at 20,000 records a second at most.
 const PER_TICK: usize = 500;
@@ -35,14 +38,14 @@ const MEASURED_AT_ONCE: u32 = 8_192;
 const MEASURED_PER_TURN: u64 = 4 * MEASURED_AT_ONCE as u64;
 
 /// A topic whose stamps have yet to be split for its present `history`.
-pub struct Unsplit {
+struct Unsplit {
     /// Every channel keeps to the `history` that the topic had in this version of the topics, or to a later one.
     split_version: u64,
     /// Its pass, while another topic has the turn.
     waiting: Option<Restamp>,
 }
 
-pub struct Restamp {
+struct Restamp {
     topic: TopicId,
     /// The version of the topics when the pass began.
     version: u64,
@@ -106,66 +109,85 @@ struct Split {
     measured: Extent,
 }
 
-impl Leader {
+fn next_split(record: &Record, summary: &Summary, topic: TopicId, from: LogTime) -> Option<(u64, LogTime)> {
+    let eras = summary.eras(topic)?;
+    record.next_split(eras, summary.time, from, summary.latest_for(eras.present().from))
+}
+#[derive(Default)]
+pub struct Restamps {
+    /// The pass that has the turn.
+    restamp: Option<Restamp>,
+    /// The topic that was last given the turn.
+    last_restamped: Option<TopicId>,
+    /// The topics whose stamps have yet to be split. A topic is here from the moment at which its shortening is applied.
+    unsplit_topics: BTreeMap<TopicId, Unsplit>,
+    /// The version of the topics when `unsplit_topics` was last brought up to date.
+    noted_topics_version: u64,
+}
+
+impl Restamps {
     /// What the control group is told of a shard that has this version of the topics. While passes are due, a second
     /// report names the newest version that needs none, so that an answer need not wait for later changes.
-    pub fn topics_in_force(&self, version: u64) -> impl Iterator<Item = TopicsInForce> {
-        let (shard, unsplit) = (self.shard.0, self.unsplit_topics.keys().map(|topic| topic.0).collect());
+    pub fn topics_in_force(
+        &self,
+        ShardId(shard): ShardId,
+        version: u64,
+    ) -> impl Iterator<Item = TopicsInForce> {
+        let unsplit = self.unsplit_topics.keys().map(|topic| topic.0).collect();
         let split_version = self.unsplit_topics.values().map(|it| it.split_version).min();
         let earlier = split_version.map(|version| TopicsInForce { shard, version, unsplit: Vec::new() });
         std::iter::once(TopicsInForce { shard, version, unsplit }).chain(earlier)
     }
-}
 
-impl Leading<'_> {
+    pub fn due(&self) -> Due {
+        match self.restamp.is_some() || !self.unsplit_topics.is_empty() {
+            true => Due::EveryTick,
+            false => Due::lazy_if(self.last_restamped.is_some()),
+        }
+    }
+
     /// Brings up to date what the control group is told of the passes.
-    pub(super) fn note_unsplit_topics(&mut self) {
-        let (leader, summary) = (&mut *self.leader, &self.state.summary);
-        let split_version = std::mem::replace(&mut leader.noted_topics_version, summary.topics_version);
-        let mut known = std::mem::take(&mut leader.unsplit_topics);
+    pub fn note_unsplit_topics(&mut self, cx: &mut LeaderContext) {
+        let summary = &cx.state.summary;
+        let split_version = std::mem::replace(&mut self.noted_topics_version, summary.topics_version);
+        let mut known = std::mem::take(&mut self.unsplit_topics);
         for eras in summary.topics.iter().filter(|eras| eras.periods_changed_in != 0) {
             let topic = TopicId(eras.topic().id);
             let unsplit = known.remove(&topic).unwrap_or(Unsplit { split_version, waiting: None });
-            leader.unsplit_topics.insert(topic, unsplit);
+            self.unsplit_topics.insert(topic, unsplit);
         }
     }
 
     /// Call when the end of a pass has been applied, and with it all of its splits.
-    pub(super) fn restamped(&mut self, topic: TopicId, era: u32) {
-        if let Some(pass) =
-            self.leader.restamp.take_if(|it| it.has_ended && (it.topic, it.era) == (topic, era))
-            && let Some(unsplit) = self.leader.unsplit_topics.get_mut(&topic)
+    pub fn restamped(&mut self, topic: TopicId, era: u32, cx: &mut LeaderContext) {
+        if let Some(pass) = self.restamp.take_if(|it| it.has_ended && (it.topic, it.era) == (topic, era))
+            && let Some(unsplit) = self.unsplit_topics.get_mut(&topic)
         {
             unsplit.split_version = pass.version;
         }
-        self.note_unsplit_topics();
-        self.report_topics();
+        self.note_unsplit_topics(cx);
+        report_topics(cx);
     }
 
-    pub(super) fn tick_restamp(&mut self) {
-        self.choose_restamp();
-        let is_alone = self.leader.unsplit_topics.len() == 1;
-        if let Some(Restamp { sweep, names, has_had_page, .. }) = &mut self.leader.restamp
+    pub fn tick(&mut self, cx: &mut LeaderContext) {
+        self.choose_restamp(cx);
+        let is_alone = self.unsplit_topics.len() == 1;
+        if let Some(Restamp { sweep, names, has_had_page, .. }) = &mut self.restamp
             && names.is_empty()
             && sweep.can_ask()
             && (is_alone || !*has_had_page)
-            && self.cx.view.load == Load::Normal
+            && cx.view.load == Load::Normal
         {
             *has_had_page = true;
-            sweep.ask(
-                PER_TICK.div_ceil(self.cx.view.leaders.max(1)),
-                self.leader.shard,
-                self.state,
-                &mut self.cx,
-            );
+            sweep.ask(PER_TICK.div_ceil(cx.view.leaders.max(1)), cx);
         }
-        self.continue_restamp();
+        self.continue_restamp(cx);
     }
 
     /// Goes on with the present pass or another. Topics take turns by the page, or sooner if there is much to measure,
     /// so a small one waits for no large one.
-    fn choose_restamp(&mut self) {
-        let Leader { restamp, unsplit_topics, last_restamped, .. } = &mut *self.leader;
+    fn choose_restamp(&mut self, cx: &mut LeaderContext) {
+        let Restamps { restamp, unsplit_topics, last_restamped, .. } = self;
         if let Some(present) = restamp
             && let Some(unsplit) = unsplit_topics.get_mut(&present.topic)
         {
@@ -176,110 +198,84 @@ impl Leading<'_> {
             present.measured_in_turn = 0;
             // A waiting pass pins nothing. Names are taken from the back, so the first channel will be the first again.
             for slot in present.pinned.drain(..).rev() {
-                present.names.push(self.state.table.get(slot).0.name.into());
-                self.state.table.unpin(slot);
+                present.names.push(cx.state.table.get(slot).0.name.into());
+                cx.state.table.unpin(slot);
             }
             unsplit.waiting = restamp.take();
         }
         let next = unsplit_topics.keys().copied().min_by_key(|&topic| Some(topic) <= *last_restamped);
         let waiting = next.and_then(|topic| unsplit_topics.get_mut(&topic)?.waiting.take());
         *last_restamped = next;
-        self.drop_restamp();
-        self.leader.restamp = waiting.or_else(|| self.begin_restamp(next?));
+        self.drop_restamp(cx);
+        self.restamp = waiting.or_else(|| begin_restamp(next?, cx));
     }
 
-    fn begin_restamp(&self, topic: TopicId) -> Option<Restamp> {
-        let era = self.state.summary.eras(topic)?.periods_changed_in;
-        let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, self.state);
-        Some(Restamp {
-            topic,
-            version: self.state.summary.topics_version,
-            era,
-            sweep,
-            names: self.names_to_restamp(&unsaved),
-            pinned: VecDeque::new(),
-            from: 0,
-            split_at: None,
-            search: None,
-            has_had_page: false,
-            measured_in_turn: 0,
-            paused: None,
-            has_ended: false,
-        })
-    }
-
-    pub(super) fn drop_restamp(&mut self) {
-        for slot in self.leader.restamp.take().into_iter().flat_map(|restamp| restamp.pinned) {
-            self.state.table.unpin(slot);
+    pub fn drop_restamp(&mut self, cx: &mut LeaderContext) {
+        for slot in self.restamp.take().into_iter().flat_map(|restamp| restamp.pinned) {
+            cx.state.table.unpin(slot);
         }
     }
 
     /// Takes a page of a sweep, if it is for this.
-    pub(super) fn restamp_page(&mut self, job: JobId, page: &Records) {
-        if let Some(restamp) = self.leader.restamp.as_mut().filter(|it| it.sweep.awaits(job)) {
-            let (page, _) = restamp.sweep.take(page, self.leader.shard, self.state, &mut self.cx);
-            let names = self.names_to_restamp(&page);
-            self.leader.restamp.as_mut().expect("it took the page").names.extend(names);
-            self.continue_restamp();
+    pub fn take_page(&mut self, job: JobId, page: &Records, cx: &mut LeaderContext) {
+        if let Some(restamp) = self.restamp.as_mut().filter(|it| it.sweep.awaits(job)) {
+            let (page, _) = restamp.sweep.take(page, cx);
+            let names = names_to_restamp(&page, cx);
+            self.restamp.as_mut().expect("it took the page").names.extend(names);
+            self.continue_restamp(cx);
         }
-    }
-
-    fn names_to_restamp(&self, records: &Records) -> Vec<Box<[u8]>> {
-        let (summary, table) = (&self.state.summary, &self.state.table);
-        let may_split = |&(key, stored): &(Key, &[u8])| {
-            let record = summary.record(key.topic, table.peek(key).map_or(stored, |slot| table.get(slot).1));
-            record.is_ok_and(|record| next_split(&record, summary, key.topic, 0).is_some())
-        };
-        records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()
     }
 
     /// Begins the next search, or logs that the pass is over. A shard has one search at a time.
-    fn continue_restamp(&mut self) {
-        if self.cx.view.load != Load::Normal || !self.has_room_for_upkeep() {
+    fn continue_restamp(&mut self, cx: &mut LeaderContext) {
+        if cx.view.load != Load::Normal || !cx.has_room_for_upkeep() {
             return;
         }
-        while let Some(restamp) =
-            self.leader.restamp.as_mut().filter(|it| it.search.is_none() && !it.is_paused())
-        {
+        while let Some(restamp) = self.restamp.as_mut().filter(|it| it.search.is_none() && !it.is_paused()) {
             let topic = restamp.topic;
             while restamp.pinned.len() < MAX_PINNED
                 && let Some(name) = restamp.names.pop()
             {
-                restamp.pinned.push_back(self.state.table.pin(Key { topic, name: &name }));
+                restamp.pinned.push_back(cx.state.table.pin(Key { topic, name: &name }));
             }
             let Some(&slot) = restamp.pinned.front() else {
                 if restamp.sweep.is_over() && !std::mem::replace(&mut restamp.has_ended, true) {
-                    self.leader.batches.push(Command::Restamped(topic, restamp.era), self.cx.now);
+                    cx.proposals.push(Command::Restamped(topic, restamp.era), cx.now);
                 }
                 return;
             };
-            if !self.state.table.is_loaded(slot) {
+            if !cx.state.table.is_loaded(slot) {
                 return;
             }
             if let Some(split) = restamp.paused.take() {
-                self.measure_or_log(slot, split);
+                self.measure_or_log(slot, split, cx);
                 continue;
             }
-            let (record, summary) = (self.state.record(slot), &self.state.summary);
+            let (record, summary) = (cx.state.record(slot), &cx.state.summary);
             let Some((first, boundary)) = next_split(&record, summary, topic, restamp.from) else {
                 restamp.pinned.pop_front();
                 restamp.from = 0;
-                self.state.table.unpin(slot);
+                cx.state.table.unpin(slot);
                 continue;
             };
-            let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
+            let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
             let since = summary.earliest_for(boundary);
             restamp.search = Some((job, Search::Boundary { boundary, since, first: record.position(first) }));
-            self.push_read(job, self.plan_read(slot, &record, first, 1, since));
+            push_read(job, plan_read(slot, &record, first, 1, since, cx), cx);
         }
     }
 
     /// Takes the result of a read, if it is for this.
-    pub(super) fn restamp_read(&mut self, job: JobId, result: Result<Vec<wire::Message>, Missing>) {
-        let Some(restamp) = &mut self.leader.restamp else { return };
+    pub fn read_done(
+        &mut self,
+        job: JobId,
+        result: Result<Vec<wire::Message>, Missing>,
+        cx: &mut LeaderContext,
+    ) {
+        let Some(restamp) = &mut self.restamp else { return };
         let Some((_, search)) = restamp.search.take_if(|(awaited, _)| *awaited == job) else { return };
         let slot = restamp.pinned[0];
-        let (record, summary) = (self.state.record(slot), &self.state.summary);
+        let (record, summary) = (cx.state.record(slot), &cx.state.summary);
         let found =
             result.as_deref().map(|messages| messages.first().and_then(|it| Some((it.position?, it.time))));
         match (search, found) {
@@ -287,9 +283,9 @@ impl Leading<'_> {
                 restamp.from = summary.latest_for(sent_at).max(boundary) + 1;
                 let message = Position::new(found.life, found.seq - 1);
                 if record.stamp_to_split(message, 0).is_some() {
-                    let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
+                    let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
                     restamp.search = Some((job, Search::Time { message, before: since }));
-                    self.push_read(job, self.plan_read(slot, &record, message.seq, 1, 0));
+                    push_read(job, plan_read(slot, &record, message.seq, 1, 0, cx), cx);
                 }
             }
             // Messages have left the history during the search, so it is made again.
@@ -304,17 +300,21 @@ impl Leading<'_> {
                     let is_earlier = |it: &Position| it.life == message.life && it.seq < message.seq;
                     let earlier = restamp.split_at.replace(message).filter(is_earlier);
                     let next = record.first_in_stamp(at).max(earlier.map_or(0, |it| it.seq + 1));
-                    self.measure_or_log(slot, Split { message, sent_by, next, measured: Extent::default() });
+                    self.measure_or_log(
+                        slot,
+                        Split { message, sent_by, next, measured: Extent::default() },
+                        cx,
+                    );
                 }
             }
             (Search::Size(_), _) => unreachable!("measuring reads no message"),
         }
-        self.continue_restamp();
+        self.continue_restamp(cx);
     }
 
     /// Takes the size of the next messages of a split's earlier part.
-    pub fn measured(&mut self, job: JobId, extent: Extent) {
-        let Some(restamp) = &mut self.leader.restamp else { return };
+    pub fn measured(&mut self, job: JobId, extent: Extent, cx: &mut LeaderContext) {
+        let Some(restamp) = &mut self.restamp else { return };
         let Some((_, Search::Size(mut split))) = restamp.search.take_if(|(awaited, _)| *awaited == job)
         else {
             return;
@@ -327,35 +327,59 @@ impl Leading<'_> {
         split.measured.messages += extent.messages;
         split.measured.bytes += extent.bytes;
         restamp.measured_in_turn += extent.messages;
-        if restamp.measured_in_turn >= MEASURED_PER_TURN && self.leader.unsplit_topics.len() > 1 {
+        if restamp.measured_in_turn >= MEASURED_PER_TURN && self.unsplit_topics.len() > 1 {
             restamp.paused = Some(split);
             return;
         }
         let slot = restamp.pinned[0];
-        self.measure_or_log(slot, split);
-        self.continue_restamp();
+        self.measure_or_log(slot, split, cx);
+        self.continue_restamp(cx);
     }
 
     /// Measures the next messages of a split's earlier part, or logs the split if none is left.
-    fn measure_or_log(&mut self, slot: SlotId, split: Split) {
-        let (record, Split { message, sent_by, next, measured }) = (self.state.record(slot), &split);
+    fn measure_or_log(&mut self, slot: SlotId, split: Split, cx: &mut LeaderContext) {
+        let (record, Split { message, sent_by, next, measured }) = (cx.state.record(slot), &split);
         if record.stamp_to_split(*message, *sent_by).is_none() {
             return;
         }
         if *next > message.seq {
-            self.charge_upkeep(self.upkeep_bytes(self.state.table.get(slot).0));
-            let command = Command::Restamp(self.state.table.get(slot).0, *message, *sent_by, *measured);
-            self.leader.batches.push(command, self.cx.now);
+            cx.charge_upkeep(cx.upkeep_bytes(cx.state.table.get(slot).0));
+            let command = Command::Restamp(cx.state.table.get(slot).0, *message, *sent_by, *measured);
+            cx.proposals.push(command, cx.now);
             return;
         }
-        let job = self.cx.local.jobs.expect(self.leader.shard, Purpose::Sweep);
+        let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
         let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
-        self.cx.local.jobs.push(Job::Measure(job, self.plan_read(slot, &record, *next, limit, 0)));
-        self.leader.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
+        cx.local.jobs.push(Job::Measure(job, plan_read(slot, &record, *next, limit, 0, cx)));
+        self.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
     }
 }
 
-fn next_split(record: &Record, summary: &Summary, topic: TopicId, from: LogTime) -> Option<(u64, LogTime)> {
-    let eras = summary.eras(topic)?;
-    record.next_split(eras, summary.time, from, summary.latest_for(eras.present().from))
+fn begin_restamp(topic: TopicId, cx: &LeaderContext) -> Option<Restamp> {
+    let era = cx.state.summary.eras(topic)?.periods_changed_in;
+    let (sweep, unsaved) = Sweep::begin(topic, Bytes::new(), None, cx.state);
+    Some(Restamp {
+        topic,
+        version: cx.state.summary.topics_version,
+        era,
+        sweep,
+        names: names_to_restamp(&unsaved, cx),
+        pinned: VecDeque::new(),
+        from: 0,
+        split_at: None,
+        search: None,
+        has_had_page: false,
+        measured_in_turn: 0,
+        paused: None,
+        has_ended: false,
+    })
+}
+
+fn names_to_restamp(records: &Records, cx: &LeaderContext) -> Vec<Box<[u8]>> {
+    let (summary, table) = (&cx.state.summary, &cx.state.table);
+    let may_split = |&(key, stored): &(Key, &[u8])| {
+        let record = summary.record(key.topic, table.peek(key).map_or(stored, |slot| table.get(slot).1));
+        record.is_ok_and(|record| next_split(&record, summary, key.topic, 0).is_some())
+    };
+    records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()
 }

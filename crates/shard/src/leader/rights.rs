@@ -10,8 +10,7 @@ use runnel_proto::name::DEFAULT;
 use runnel_proto::wire::{Call, Cluster, TopicChange, admin, call};
 use runnel_proto::{Code, Error};
 
-use super::Leading;
-use super::queries::Query;
+use super::context::{LeaderContext, too_many_calls};
 
 /// When nodes fail, one may lead all of a client's shards. It takes over this many times a connection's holds.
 const FAILOVER_SLACK: usize = 4;
@@ -60,132 +59,11 @@ fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
     }
 }
 
-impl Leading<'_> {
-    #[inline]
-    pub(super) fn check_rights(
-        &self,
-        from: ConnectionId,
-        call: &Call,
-        kind: &call::Kind,
-    ) -> Result<(), Error> {
-        if !self.cx.view.config.needs_tokens {
-            return Ok(());
-        }
-        let connection = self.cx.local.clients.all.get(&from).ok_or(Code::Unauthenticated)?;
-        connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, &self.cx.view.cluster, call, kind))
-    }
-
-    /// Whether a connection may consume a channel for a group, and so see the reasons of that group's failures.
-    /// Those often hold an exception's text, which is not for whoever only watches.
-    pub(super) fn may_consume(&self, id: ConnectionId, key: Key, group: &str) -> bool {
-        let (Some(connection), Some(eras)) =
-            (self.cx.local.clients.all.get(&id), self.state.summary.eras(key.topic))
-        else {
-            return false;
-        };
-        let channel = Scope::Channel(eras.topic().name.as_bytes(), key.name);
-        connection
-            .grants
-            .as_deref()
-            .is_none_or(|grants| grants.check_consume(group.as_bytes(), channel).is_ok())
-    }
-
-    /// For a new call. Sends and commits wait in the log, which has bounds of its own.
-    #[inline]
-    pub(super) fn check_room(&self, from: ConnectionId, kind: &call::Kind) -> Result<(), Error> {
-        if matches!(
-            kind,
-            call::Kind::Send(_) | call::Kind::Append(_) | call::Kind::Commit(_) | call::Kind::Detach(_)
-        ) {
-            return Ok(());
-        }
-        let (Some(connection), limits) =
-            (self.cx.local.clients.all.get(&from), self.cx.view.config.per_connection)
-        else {
-            return Ok(());
-        };
-        if matches!(kind, call::Kind::Attach(_))
-            && connection.shared.holds.get() + connection.shared.attaching.get() >= limits.holds
-        {
-            return Err(too_many_holds(limits.holds));
-        }
-        if matches!(kind, call::Kind::Follow(_)) && connection.shared.follows.get() >= limits.waiting {
-            return Err(too_many_calls(limits.waiting));
-        }
-        if connection.shared.waiting.get() >= limits.waiting {
-            return Err(too_many_calls(limits.waiting));
-        }
-        let (clients, subject) = (&self.cx.local.clients, connection.subject);
-        match kind {
-            call::Kind::Attach(_) if !clients.has_room_to_hold(subject, limits.holds) => {
-                Err(node_has_all_holds())
-            }
-            call::Kind::Follow(_) | call::Kind::Read(_) | call::Kind::List(_)
-                if !clients.has_room_to_read(subject, limits.waiting) =>
-            {
-                Err(node_has_all_reads())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// For a call that has to wait although those of its kind usually don't.
-    pub(super) fn check_room_to_wait(&self, from: ConnectionId) -> Result<(), Error> {
-        let most = self.cx.view.config.per_connection.waiting;
-        match self.cx.local.clients.all.get(&from) {
-            Some(connection) if connection.shared.waiting.get() >= most => Err(too_many_calls(most)),
-            _ => Ok(()),
-        }
-    }
-
-    /// For a hold that comes back to this node.
-    pub(super) fn check_room_to_return(&self, to: ConnectionId) -> Result<(), Error> {
-        let most = self.cx.view.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
-        match self.cx.local.clients.all.get(&to) {
-            Some(connection) if connection.shared.holds.get() >= most => Err(too_many_holds(most)),
-            Some(connection) if !self.cx.local.clients.has_room_to_hold(connection.subject, most) => {
-                Err(node_has_all_holds())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Has a query run once everything before it has been applied. It counts until [`Self::waited`].
-    pub(super) fn wait(&mut self, query: Query) {
-        let (id, most) = (query.connection(), self.cx.view.config.per_connection.waiting);
-        if let Some(connection) = self.cx.local.clients.all.get(&id) {
-            connection.shared.waiting.add(1);
-            connection.shared.attaching.add(query.is_attach().into());
-            // Only retries and `Open`s get this far, which can't be refused.
-            if connection.shared.waiting.get() > most.saturating_mul(2) {
-                self.cx.local.clients.dismiss(id, too_many_calls(most));
-            }
-        }
-        if let Some(wanted) = query.wanted_hold() {
-            self.leader.holds.begin_request(wanted.slot, wanted.group);
-        }
-        self.leader.batches.wait(query, self.cx.now);
-    }
-
-    pub(super) fn waited(&mut self, id: ConnectionId, is_attach: bool) {
-        if let Some(connection) = self.cx.local.clients.all.get(&id) {
-            connection.shared.waiting.add(-1);
-            connection.shared.attaching.add(-isize::from(is_attach));
-        }
-    }
-}
-
 #[cold]
 fn too_many_holds(most: usize) -> Error {
     let why =
         format!("the connection has the {most} holds that it may; detach some, or raise --max-attachments");
     Error::new(Code::LimitReached, why)
-}
-
-#[cold]
-fn too_many_calls(most: usize) -> Error {
-    let why = format!("the connection has {most} calls waiting; await some, or raise --max-waiting-calls");
-    Error::new(Code::Overloaded, why)
 }
 
 #[cold]
@@ -198,4 +76,87 @@ fn node_has_all_holds() -> Error {
 fn node_has_all_reads() -> Error {
     let why = "the node has all the waiting reads that it may for this token's subject; await some, or raise --max-waiting-calls";
     Error::new(Code::Overloaded, why)
+}
+
+#[inline]
+pub fn check_rights(
+    from: ConnectionId,
+    call: &Call,
+    kind: &call::Kind,
+    cx: &LeaderContext,
+) -> Result<(), Error> {
+    if !cx.view.config.needs_tokens {
+        return Ok(());
+    }
+    let connection = cx.local.clients.all.get(&from).ok_or(Code::Unauthenticated)?;
+    connection.grants.as_deref().map_or(Ok(()), |grants| check(grants, &cx.view.cluster, call, kind))
+}
+
+/// Whether a connection may consume a channel for a group, and so see the reasons of that group's failures.
+/// Those often hold an exception's text, which is not for whoever only watches.
+pub fn may_consume(id: ConnectionId, key: Key, group: &str, cx: &LeaderContext) -> bool {
+    let (Some(connection), Some(eras)) = (cx.local.clients.all.get(&id), cx.state.summary.eras(key.topic))
+    else {
+        return false;
+    };
+    let channel = Scope::Channel(eras.topic().name.as_bytes(), key.name);
+    connection.grants.as_deref().is_none_or(|grants| grants.check_consume(group.as_bytes(), channel).is_ok())
+}
+
+/// For a new call. Sends and commits wait in the log, which has bounds of its own.
+#[inline]
+pub fn check_room(from: ConnectionId, kind: &call::Kind, cx: &LeaderContext) -> Result<(), Error> {
+    if matches!(
+        kind,
+        call::Kind::Send(_) | call::Kind::Append(_) | call::Kind::Commit(_) | call::Kind::Detach(_)
+    ) {
+        return Ok(());
+    }
+    let (Some(connection), limits) = (cx.local.clients.all.get(&from), cx.view.config.per_connection) else {
+        return Ok(());
+    };
+    if matches!(kind, call::Kind::Attach(_))
+        && connection.shared.holds.get() + connection.shared.attaching.get() >= limits.holds
+    {
+        return Err(too_many_holds(limits.holds));
+    }
+    if matches!(kind, call::Kind::Follow(_)) && connection.shared.follows.get() >= limits.waiting {
+        return Err(too_many_calls(limits.waiting));
+    }
+    if connection.shared.waiting.get() >= limits.waiting {
+        return Err(too_many_calls(limits.waiting));
+    }
+    let (clients, subject) = (&cx.local.clients, connection.subject);
+    match kind {
+        call::Kind::Attach(_) if !clients.has_room_to_hold(subject, limits.holds) => {
+            Err(node_has_all_holds())
+        }
+        call::Kind::Follow(_) | call::Kind::Read(_) | call::Kind::List(_)
+            if !clients.has_room_to_read(subject, limits.waiting) =>
+        {
+            Err(node_has_all_reads())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// For a call that has to wait although those of its kind usually don't.
+pub fn check_room_to_wait(from: ConnectionId, cx: &LeaderContext) -> Result<(), Error> {
+    let most = cx.view.config.per_connection.waiting;
+    match cx.local.clients.all.get(&from) {
+        Some(connection) if connection.shared.waiting.get() >= most => Err(too_many_calls(most)),
+        _ => Ok(()),
+    }
+}
+
+/// For a hold that comes back to this node.
+pub fn check_room_to_return(to: ConnectionId, cx: &LeaderContext) -> Result<(), Error> {
+    let most = cx.view.config.per_connection.holds.saturating_mul(FAILOVER_SLACK);
+    match cx.local.clients.all.get(&to) {
+        Some(connection) if connection.shared.holds.get() >= most => Err(too_many_holds(most)),
+        Some(connection) if !cx.local.clients.has_room_to_hold(connection.subject, most) => {
+            Err(node_has_all_holds())
+        }
+        _ => Ok(()),
+    }
 }

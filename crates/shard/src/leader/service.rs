@@ -13,7 +13,9 @@ use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 use runnel_proto::wire::replica_status::Service;
 
-use super::{Leader, Leading};
+use super::Leader;
+use super::evidence::is_within;
+use super::leading::Leading;
 use crate::context::ReadContext;
 use crate::state::State;
 
@@ -21,8 +23,6 @@ use crate::state::State;
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(6);
 /// A probe renews evidence of this age, so that someone who asks every second never sees it lapse.
 const PROBE_AFTER: Duration = Duration::from_secs(4);
-/// A refusal for overload is reported for this long, since an overloaded leader refuses in bursts.
-const SHEDDING_LINGERS: Duration = Duration::from_secs(1);
 /// A committed entry may wait this long for the index before that counts against the disk.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -75,7 +75,7 @@ impl Progress {
         now: Instant,
     ) -> Option<Service> {
         let sampled_at = self.awaited.filter(|&(index, _)| index > applied).map(|(_, since)| since);
-        let proposed_at = leader.and_then(|leader| leader.stopwatch.first_proposed_after(applied));
+        let proposed_at = leader.and_then(|leader| leader.first_proposed_after(applied));
         let is_stalled = sampled_at.into_iter().chain(proposed_at).any(|since| now >= since + STALL);
         is_stalled.then_some(if committed > applied { Service::NotApplying } else { Service::NotCommitting })
     }
@@ -85,56 +85,17 @@ impl Progress {
     }
 }
 
-/// What one leader has seen of the steps that need more than the log.
-#[derive(Default)]
-pub struct Evidence {
-    lease_held_at: Option<Instant>,
-    lease_wanted_since: Option<Instant>,
-    clock_unchecked_since: Option<Instant>,
-    send_shed_at: Option<Instant>,
-}
-
-impl Evidence {
-    pub fn lease_wanted(&mut self, now: Instant) {
-        self.lease_wanted_since.get_or_insert(now);
-    }
-
-    #[inline]
-    pub fn lease_held(&mut self, now: Instant) {
-        (self.lease_held_at, self.lease_wanted_since) = (Some(now), None);
-    }
-
-    pub fn awaits_lease(&self) -> bool {
-        self.lease_wanted_since.is_some()
-    }
-
-    pub fn clock_seen(&mut self, is_checked: bool, now: Instant) {
-        self.clock_unchecked_since = (!is_checked).then(|| self.clock_unchecked_since.unwrap_or(now));
-    }
-
-    pub fn send_shed(&mut self, now: Instant) {
-        self.send_shed_at = Some(now);
-    }
-}
-
-fn is_within(moment: Option<Instant>, span: Duration, now: Instant) -> bool {
-    moment.is_some_and(|moment| now < moment + span)
-}
-
 impl Leader {
     /// How the shard is doing, given that its log is not [stalled](Progress::stall).
     pub fn service(&self, progress: &Progress, state: &State, cx: ReadContext) -> Service {
-        let (evidence, now) = (&self.evidence, cx.now);
-        let is_stalled = |since: Option<Instant>| since.is_some_and(|since| now >= since + STALL);
-        let is_shedding =
-            self.is_overloaded(state, cx) || is_within(evidence.send_shed_at, SHEDDING_LINGERS, now);
+        let (evidence, now) = (&self.term.evidence, cx.now);
+
+        let is_shedding = self.proposals.is_overloaded(state, cx.view) || evidence.has_shed_lately(now);
         let is_proven = self.is_established()
             && progress.has_applied_within(EVIDENCE_LIFETIME, state, now)
-            && is_within(evidence.lease_held_at, EVIDENCE_LIFETIME, now);
-        if is_stalled(evidence.clock_unchecked_since) {
-            Service::NoClock
-        } else if is_stalled(evidence.lease_wanted_since) {
-            Service::NoLease
+            && evidence.has_held_lease_within(EVIDENCE_LIFETIME, now);
+        if let Some(stall) = evidence.stall(now) {
+            stall
         } else if cx.local.jobs.is_stalled(now) && self.reads.longest_wait(&cx.local.jobs, now) >= STALL {
             Service::NotReading
         } else if self.rate_limit.is_disk_full() || state.summary.disk_full {
@@ -154,14 +115,16 @@ impl Leading<'_> {
     /// Proposes an empty entry and asks for the lease, unless there is recent evidence of each or some is on its way.
     pub fn probe(&mut self, progress: &Progress) {
         let now = self.cx.now;
-        if !self.leader.announced || self.leader.rate_limit.is_disk_full() {
+        if !self.cx.term.is_announced() || self.cx.rate_limit.is_disk_full() {
             return;
         }
-        if !progress.has_applied_within(PROBE_AFTER, self.state, now) && self.state.pending_entries() == 0 {
-            self.leader.batches.hurry(now);
+        if !progress.has_applied_within(PROBE_AFTER, self.cx.state, now)
+            && self.cx.state.pending_entries() == 0
+        {
+            self.cx.proposals.hurry(now);
         }
-        if !is_within(self.leader.evidence.lease_held_at, PROBE_AFTER, now) {
-            self.ask_for_lease();
+        if !self.cx.term.evidence.has_held_lease_within(PROBE_AFTER, now) {
+            self.cx.ask_for_lease();
         }
     }
 }
@@ -176,7 +139,8 @@ mod tests {
 
     use super::*;
     use crate::context::Fixture;
-    use crate::leader::pages::Reading;
+    use crate::leader::evidence::SHEDDING_LINGERS;
+    use crate::leader::reads::Reading;
     use crate::state::HoldId;
 
     #[test]
@@ -203,8 +167,9 @@ mod tests {
         let mut fixture = Fixture::new(NodeId(1), cluster, Instant::ZERO + after);
         let state = State::new(fixture.quotas.new_space(), Summary::default(), 0);
         let mut leader = Leader::new(ShardId(1), 1, 0, Instant::ZERO, Instant::ZERO);
-        (leader.announced, leader.fenced_until) = (true, None);
-        leader.evidence.lease_held(Instant::ZERO);
+        leader.term.announce();
+        leader.term.lift_fence(Instant::ZERO, || true);
+        leader.term.evidence.lease_held(Instant::ZERO);
         happen(&mut leader);
         leader.service(
             &Progress { applied_at: Some(Instant::ZERO + after), ..Progress::default() },
@@ -219,8 +184,8 @@ mod tests {
             leader.reads.insert(JobId(1), Reading::Backlog(HoldId(1), Position::START), false, Instant::ZERO);
         };
         let stalls: [(Event, Service); 3] = [
-            (|leader| leader.evidence.lease_wanted(Instant::ZERO), Service::NoLease),
-            (|leader| leader.evidence.clock_seen(false, Instant::ZERO), Service::NoClock),
+            (|leader| leader.term.evidence.lease_wanted(Instant::ZERO), Service::NoLease),
+            (|leader| leader.term.evidence.clock_seen(false, Instant::ZERO), Service::NoClock),
             (read, Service::NotReading),
         ];
         for (stall, expected) in stalls {
@@ -241,7 +206,7 @@ mod tests {
 
     #[test]
     fn a_refusal_for_overload_is_reported_for_a_while() {
-        let after = |span| service(span, |leader| leader.evidence.send_shed(Instant::ZERO));
+        let after = |span| service(span, |leader| leader.term.evidence.send_shed(Instant::ZERO));
         assert_eq!(
             [SHEDDING_LINGERS / 2, SHEDDING_LINGERS].map(after),
             [Service::Shedding, Service::Serving]

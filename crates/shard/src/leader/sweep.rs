@@ -8,9 +8,9 @@ use bytes::Bytes;
 use runnel_model::channel::Record;
 use runnel_model::ids::{GroupId, TopicId};
 use runnel_model::storage::{Job, JobId, List, Records};
-use runnel_proto::ShardId;
 
-use crate::context::{Context, Purpose};
+use super::context::LeaderContext;
+use crate::context::Purpose;
 use crate::state::State;
 
 /// A page is gone through on the thread that delivers messages, so it is short.
@@ -70,17 +70,17 @@ impl Sweep {
     }
 
     /// Asks for the next page, unless one is on its way.
-    pub fn ask(&mut self, most: usize, shard: ShardId, state: &State, cx: &mut Context) {
+    pub fn ask(&mut self, most: usize, cx: &mut LeaderContext) {
         if self.asked.is_none() {
-            self.list(most, most, shard, state, cx);
+            self.list(most, most, cx);
         }
     }
 
-    fn list(&mut self, wanted: usize, limit: usize, shard: ShardId, state: &State, cx: &mut Context) {
-        let (job, limit) = (cx.local.jobs.expect(shard, Purpose::Sweep), limit.min(MAX_PAGE));
-        self.asked = Some(Asked { job, limit, wanted, saved: state.saved_index() });
+    fn list(&mut self, wanted: usize, limit: usize, cx: &mut LeaderContext) {
+        let (job, limit) = (cx.local.jobs.expect(cx.shard, Purpose::Sweep), limit.min(MAX_PAGE));
+        self.asked = Some(Asked { job, limit, wanted, saved: cx.state.saved_index() });
         let Sweep { topic, unread_by, .. } = *self;
-        let (space, prefix, after) = (state.space, self.prefix.clone(), self.after.clone());
+        let (space, prefix, after) = (cx.state.space, self.prefix.clone(), self.after.clone());
         cx.local.jobs.push(Job::List(
             job,
             List { space, topic, prefix, after, limit: limit as u32, unread_by, so_far: Default::default() },
@@ -102,13 +102,7 @@ impl Sweep {
     /// That is not sure once a checkpoint has let records leave the table. The sweep goes on all the same, because a
     /// slow disk may never give a page between two checkpoints. An outdated record is one that was unsaved when the
     /// sweep began or has changed since, so the caller has had its news.
-    pub fn take(
-        &mut self,
-        page: &Records,
-        shard: ShardId,
-        state: &State,
-        cx: &mut Context,
-    ) -> (Records, bool) {
+    pub fn take(&mut self, page: &Records, cx: &mut LeaderContext) -> (Records, bool) {
         let Asked { limit, wanted, saved, .. } = self.asked.take().expect("a page is awaited");
         let (mut records, mut last) = (Records::default(), None);
         self.is_over = page.len() < limit;
@@ -127,9 +121,9 @@ impl Sweep {
         }
         if records.is_empty() && !self.is_over {
             // At the caller's pace, the sweep might never overtake the births.
-            self.list(wanted, 2 * limit, shard, state, cx);
+            self.list(wanted, 2 * limit, cx);
         }
-        (records, saved == state.saved_index())
+        (records, saved == cx.state.saved_index())
     }
 
     pub fn is_over(&self) -> bool {

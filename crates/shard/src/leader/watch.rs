@@ -1,14 +1,16 @@
 //! What the leader does as each call is applied: answer it, and push to the channel's holders.
 
 use bytes::Bytes;
+use runnel_model::append::Append;
 use runnel_model::command::{Action, Change};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{GroupId, SessionId, TopicId};
 use runnel_proto::{Code, Token};
 
-use super::holds::Holds;
-use super::queries::to_answer;
-use super::{Leader, Leading};
+use super::Leader;
+use super::answers::to_answer;
+use super::leading::{Leading, Parts};
+use super::topics::report_topics;
 use crate::context::Context;
 use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
 
@@ -23,25 +25,22 @@ impl Observer for Watch<'_> {
         &mut self.cx.local.counters
     }
 
-    /// Warms the holds, as the table does its slots.
     fn expect(&mut self, state: &State, slots: &[SlotId]) {
         if let Some(leader) = &self.leader {
-            let holds =
-                slots.iter().filter_map(|&slot| Holds::first(&state.table, slot)).map(|id| &leader.holds[id]);
-            std::hint::black_box(holds.fold(0, |sum, hold| sum ^ hold.connection.0 ^ u64::from(hold.place)));
+            leader.parts.holds.warm(&state.table, slots);
         }
     }
 
     #[inline]
     fn call_applied(&mut self, state: &mut State, applied: Applied) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, cx: self.cx.reborrow() }.call_applied(applied);
+            leader.at_work(state, &mut self.cx).call_applied(applied);
         }
     }
 
     fn recalled(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
+            let mut leading = leader.at_work(state, &mut self.cx);
             leading.changed(subject, Some(Code::LoanOverrun));
             leading.reconsider(subject.slot, subject.record);
         }
@@ -50,9 +49,10 @@ impl Observer for Watch<'_> {
     fn abandoned(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             self.cx.local.counters.abandoned_loans += 1;
-            leader.departures.note_verdict(&state.summary.verdicts);
-            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
-            leading.watch_for_return();
+            leader.parts.departures.note_verdict(&state.summary.verdicts);
+            let mut leading = leader.at_work(state, &mut self.cx);
+            let Parts { departures, bindings, pools, .. } = &mut *leading.parts;
+            departures.watch_for_return(bindings, pools, &mut leading.cx);
             // Only a frozen worker still has a hold, and so can be told.
             leading.changed(subject, Some(Code::LoanOverrun));
             leading.reconsider(subject.slot, subject.record);
@@ -61,7 +61,7 @@ impl Observer for Watch<'_> {
 
     fn acquitted(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
+            let mut leading = leader.at_work(state, &mut self.cx);
             // The channel may have been backing off until now.
             leading.changed(subject, None);
             leading.reconsider(subject.slot, subject.record);
@@ -70,29 +70,28 @@ impl Observer for Watch<'_> {
 
     fn renewed(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, cx: self.cx.reborrow() }.reconsider(subject.slot, subject.record);
+            leader.at_work(state, &mut self.cx).reconsider(subject.slot, subject.record);
         }
     }
 
     fn restamped(&mut self, state: &mut State, topic: TopicId, era: u32) {
         if let Some(leader) = self.leader.as_deref_mut() {
-            Leading { leader, state, cx: self.cx.reborrow() }.restamped(topic, era);
+            let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
+            parts.restamps.restamped(topic, era, &mut cx);
         }
     }
 
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]) {
-        if let Some(leader) = self.leader.as_deref_mut() {
-            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
-            leading.notify_all_follows();
-            leading.note_unsplit_topics();
-            leading.report_topics();
-        }
-        if let Some(leader) = self.leader.as_deref_mut().filter(|_| !groups.is_empty()) {
-            let mut leading = Leading { leader, state, cx: self.cx.reborrow() };
-            for hold in leading.leader.holds.in_groups(groups) {
-                leading.end_hold(hold, Some(Code::HoldLost));
+        let Some(leader) = self.leader.as_deref_mut() else { return };
+        let Leading { parts, cx } = &mut leader.at_work(state, &mut self.cx);
+        parts.follows.topics_changed();
+        parts.restamps.note_unsplit_topics(cx);
+        report_topics(cx);
+        if !groups.is_empty() {
+            for hold in parts.holds.in_groups(groups) {
+                parts.holds.end(hold, Some(Code::HoldLost), cx);
             }
-            leading.end_pools(groups);
+            parts.pools.end_groups(groups, cx);
         }
     }
 }
@@ -108,34 +107,35 @@ impl Leading<'_> {
             Action::Admin(_) => false,
         };
         // A call from before the client's last `Open` is answered when the client asks again.
-        let binding = self.leader.bindings.call_applied(origin.session);
+        let binding = self.parts.bindings.call_applied(origin.session);
         if let Some(connection) = binding
             .filter(|binding| answered_here && origin.number > binding.inherited)
             .and_then(|binding| binding.connection)
         {
-            self.answer(connection, origin.number, to_answer(outcome, &self.state.summary));
+            self.cx.answer(connection, origin.number, to_answer(outcome, &self.cx.state.summary));
         }
 
         let Some(subject) = subject else { return };
         if let Action::Change(key, group, _, Change::Borrow { .. }) = action {
-            self.leader.pools.forget(key, group);
+            self.parts.pools.forget(key, group);
             if let Outcome::Attached(token) = outcome {
-                self.leader.departures.add_unseen_loan(origin.session, key, group, token);
+                self.parts.departures.add_unseen_loan(origin.session, key, group, token);
             }
         }
         if outcome.is_effective() {
             if is_birth {
                 self.cx.local.counters.births += 1;
-                self.notify_follows_at_birth(subject.slot);
-                self.watch_new_life_for_abandonment(subject);
+                self.parts.follows.born(subject.slot, &self.cx);
+                self.parts.holds.watch_new_life_for_abandonment(subject, &mut self.cx);
             }
             self.invite_for(action, subject, displaced);
             self.took_effect(action, subject, entry);
             if let Action::Change(key, group, _, Change::Detach { untaken: true }) = action {
-                self.put_back(key, group, subject.slot, subject.record);
+                let (pools, holders) = self.parts.pools_and_holders();
+                pools.put_back(key, group, subject.slot, subject.record, holders, &mut self.cx);
             }
             if awaited_parking && matches!(action, Action::Change(.., Change::Commit(_))) {
-                self.invite_holders(subject.slot, subject.record);
+                self.invite_holders(subject);
                 self.changed(subject, None);
             }
         }
@@ -148,13 +148,13 @@ impl Leading<'_> {
         match action {
             Action::Change(_, group, _, Change::Attach | Change::Borrow { .. } | Change::Lease { .. }) => {
                 if let Some((session, token)) = displaced
-                    && self.leader.holds.find(&self.state.table, subject.slot, group).is_none()
+                    && self.parts.holds.find(&self.cx.state.table, subject.slot, group).is_none()
                 {
-                    self.name_now(session, token);
+                    self.parts.invitations.name_now(session, token, &self.parts.bindings, &mut self.cx);
                 }
             }
             Action::Change(.., Change::Commit(_) | Change::Detach { .. }) => {}
-            _ => self.invite_holders(subject.slot, subject.record),
+            _ => self.invite_holders(subject),
         }
     }
 
@@ -185,6 +185,55 @@ impl Leading<'_> {
                 self.changed(subject, (!is_detach).then_some(Code::LoanEnded));
             }
             Action::Admin(_) | Action::Release => {}
+        }
+    }
+
+    #[inline]
+    fn invite_holders(&mut self, Subject { slot, record }: Subject) {
+        let Parts { invitations, holds, bindings, .. } = &mut *self.parts;
+        invitations.invite_holders(slot, record, holds, bindings, &mut self.cx);
+    }
+
+    /// A channel has got a message.
+    #[inline]
+    fn appended(&mut self, subject: Subject, seq: u64, message: &[u8], entry: &Bytes) {
+        self.parts.follows.appended(subject.slot, &self.cx);
+        self.parts.holds.appended(subject, seq, message, entry, &mut self.cx);
+    }
+
+    /// An append has taken effect, so its messages are the channel's last.
+    #[inline(never)]
+    fn append_applied(&mut self, subject: Subject, bytes: &[u8], entry: &Bytes) {
+        let append = Append::decode(bytes).expect("it has been applied");
+        self.cx.local.counters.sends += append.terms.count;
+        let first = subject.record.last + 1 - append.terms.count;
+        for (seq, message) in (first..).zip(append.messages()) {
+            self.appended(subject, seq, message, entry);
+        }
+        if append.terms.form.closed {
+            self.changed(subject, None);
+        }
+    }
+
+    /// A channel has been changed by something other than a send.
+    fn changed(&mut self, subject: Subject, loan_end: Option<Code>) {
+        self.parts.follows.changed(subject.slot, subject.record, &self.cx);
+        self.parts.holds.changed(subject, loan_end, &mut self.cx);
+    }
+
+    /// A group has committed, which ends its loan or renews it, if it has one.
+    #[inline]
+    fn committed_to(&mut self, subject: Subject, group: GroupId) {
+        if self.parts.holds.renew_loan(subject.slot, group, &mut self.cx) {
+            self.changed(subject, Some(Code::LoanEnded));
+        } else if subject.record.is_closed() {
+            // It may have committed the last message without having been sent it.
+            self.changed(subject, None);
+        } else if subject.record.abandons_at().is_some()
+            && subject.record.cursor(group).is_some_and(|cursor| cursor.open_at() != 0)
+        {
+            // A lease's follow that waited for the end of the pause may now have to wait for the abandonment instead.
+            self.parts.follows.changed(subject.slot, subject.record, &self.cx);
         }
     }
 }

@@ -180,7 +180,7 @@ impl Shard {
 
     #[inline]
     pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
-        Some(Leading { leader: self.leader.as_mut()?, state: &mut self.state, cx: cx.reborrow() })
+        Some(self.leader.as_mut()?.at_work(&mut self.state, cx))
     }
 
     /// Where a client should go, as far as this replica knows.
@@ -291,7 +291,7 @@ impl Shard {
     pub fn resign(&mut self, cx: &mut Context) {
         if let Some(mut leader) = self.leader.take() {
             let successor = self.route();
-            Leading { leader: &mut leader, state: &mut self.state, cx: cx.reborrow() }.resign(successor);
+            leader.at_work(&mut self.state, cx).resign(successor);
         }
     }
 
@@ -310,8 +310,7 @@ impl Shard {
             if let Some(leader) = &mut self.leader {
                 match is_growing {
                     true => leader.postpone(cx.now + GROWING_PAUSE),
-                    false => Leading { leader, state: &mut self.state, cx: cx.reborrow() }
-                        .propose(&mut self.consensus, lease_until),
+                    false => leader.at_work(&mut self.state, cx).propose(&mut self.consensus, lease_until),
                 }
             }
             self.write(cx, log);
@@ -426,7 +425,7 @@ impl Shard {
             &mut Watch { leader: self.leader.as_mut(), cx: cx.reborrow() },
         ) {
             if let Some(leader) = &mut self.leader {
-                leader.stopwatch.applied(self.state.summary.index, lap, cx);
+                leader.entry_applied(self.state.summary.index, lap, cx);
             }
             lap = Lap::of(&cx.local.counters);
             if let Some(change) = membership {
@@ -441,7 +440,7 @@ impl Shard {
         }
         if let Some(leader) = &mut self.leader {
             let unanimous = || self.consensus.followers().all(|follower| follower.matched > 0);
-            Leading { leader, state: &mut self.state, cx: cx.reborrow() }.applied(unanimous);
+            leader.at_work(&mut self.state, cx).applied(unanimous);
         }
     }
 
@@ -546,7 +545,7 @@ impl Shard {
     /// Has an idle shard that this replica leads show that it still works.
     pub fn probe(&mut self, cx: &mut Context) {
         if let Some(leader) = &mut self.leader {
-            Leading { leader, state: &mut self.state, cx: cx.reborrow() }.probe(&self.progress);
+            leader.at_work(&mut self.state, cx).probe(&self.progress);
         }
     }
 

@@ -24,7 +24,7 @@ use smallvec::SmallVec;
 use super::Shard;
 use crate::consensus::{Consensus, EntryLog};
 use crate::context::{Context, ReadContext};
-use crate::leader::Allowance;
+use crate::leader::{Allowance, VotersRoom};
 use crate::state::State;
 
 /// A follower that calls its disk slow is taken to hang once it has confirmed nothing for this long.
@@ -119,10 +119,9 @@ impl Shard {
         shares.sort_unstable();
         let subject_share = shares.get(shares.len().saturating_sub(2)).copied().unwrap_or(u64::MAX);
 
-        let has_log_only_voter = self.voters().any(|id| self.followers.is_log_only(id));
+        let any_is_log_only = self.voters().any(|id| self.followers.is_log_only(id));
         if let Some(leader) = &mut self.leader {
-            leader.has_log_only_voter = has_log_only_voter;
-            leader.subject_share = subject_share;
+            leader.set_voters_room(VotersRoom { any_is_log_only, subject_share });
             leader.set_allowance(allowance.filter(|_| self.followers.needs_all_voters), may_pass, cx);
         }
     }

@@ -62,7 +62,7 @@ impl Shard {
     /// When a thrifty leader stops waiting for its fastest follower alone, and sends to the other as well.
     pub(super) fn hedge_due(&self) -> Option<Instant> {
         let settled = self.consensus.last_offered().max(self.consensus.committed());
-        Some(self.leader.as_ref()?.stopwatch.first_proposed_after(settled)? + HEDGE_DELAY)
+        Some(self.leader.as_ref()?.first_proposed_after(settled)? + HEDGE_DELAY)
     }
 
     /// Fires the timers that are due. `retained` is how many entries' places it may keep in memory for members that lag.

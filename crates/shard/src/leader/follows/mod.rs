@@ -1,11 +1,10 @@
 //! Follows: reads that wait on the leader, for any reader or for a lease.
 //!
-//! Every event that could let one move ends in [`Leading::advance`], which decides from the record alone whether
+//! Every event that could let one move ends in [`Follows::advance`], which decides from the record alone whether
 //! to answer it or what it waits for next. Messages that carry on from the caller's position are given at once,
 //! if the leader has its lease and none has expired since the last entry. Anything else is said only after an entry that was
 //! proposed since the call came has been applied. A lease gets messages only while the leader's own lease lasts, as any hold does.
 
-mod messages;
 mod parking;
 mod view;
 
@@ -16,24 +15,29 @@ use runnel_model::channel::{Cursor, Key, Record, lease_slack};
 use runnel_model::command::Command;
 use runnel_model::config::TICK;
 use runnel_model::ids::{ConnectionId, GroupId};
+use runnel_model::storage::Missing;
 use runnel_model::time::Instant;
-use runnel_proto::limits::{MAX_WAIT, PAGE_BYTES};
-use runnel_proto::wire::{self, answer, follow::Start};
-use runnel_proto::{Code, Error, Token};
+use runnel_proto::limits::{MAX_PAGE_ITEMS, MAX_WAIT, PAGE_BYTES};
+use runnel_proto::wire::answer;
+use runnel_proto::wire::follow::Start;
+use runnel_proto::{Code, Error, Position, Token, wire};
 
-use super::Leading;
-use super::queries::Query;
+use super::context::LeaderContext;
+use super::delivery::{Fetch, Fetched, Next, Reader, fetch, take_read, too_late};
+use super::query::Query;
 use super::reply_to::{FollowId, ReplyTo};
-
-use crate::state::SlotId;
+use crate::state::{SlotId, Subject};
 use crate::timer::Due;
 use parking::{Concern, Parking, Spot};
-use view::{Next, View};
+use view::View;
 
 /// So that a crowd that is due at one instant holds up nobody else.
 const DUE_PER_TICK: usize = 512;
 /// On one channel, for each group. A lease needs one, and the rest is room for those that nobody awaits any more.
 const MAX_PARKED_FOR_LEASES: usize = 256;
+
+/// A follow that goes on shares its connection's turns with holds, so it reads little more than they do.
+const TURN_BYTES: u32 = 256 << 10;
 
 struct Follow {
     reply_to: ReplyTo,
@@ -91,13 +95,14 @@ enum Occasion {
     Read(Vec<wire::Message>),
 }
 
-impl Leading<'_> {
-    pub(super) fn follow(
+impl Follows {
+    pub fn begin(
         &mut self,
         reply_to: ReplyTo,
         key: Key,
         lease: Option<(GroupId, Token)>,
         mut asked: wire::Follow,
+        cx: &mut LeaderContext,
     ) -> Result<(), Error> {
         if lease.is_some() && matches!(asked.start, Some(Start::AtEnd(_))) {
             return Err(Error::new(Code::BadRequest, "a lease can't skip to the end; commit that position"));
@@ -105,11 +110,11 @@ impl Leading<'_> {
         if asked.max_bytes == 0 || asked.max_bytes as usize > PAGE_BYTES {
             asked.max_bytes = PAGE_BYTES as u32;
         }
-        let is_touch_skipped = !asked.goes_on && self.lacks_headroom();
-        let (slot, follows) = (self.state.table.pin(key), &mut self.leader.follows);
-        follows.last_number = follows.last_number.wrapping_add(1);
-        let id = (reply_to.connection, follows.last_number);
-        let deadline = self.cx.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
+        let is_touch_skipped = !asked.goes_on && cx.lacks_headroom();
+        let slot = cx.state.table.pin(key);
+        self.last_number = self.last_number.wrapping_add(1);
+        let id = FollowId { connection: reply_to.connection, number: self.last_number };
+        let deadline = cx.now + Duration::from_millis(asked.wait.min(MAX_WAIT).into());
         let follow = Follow {
             reply_to,
             slot,
@@ -121,37 +126,37 @@ impl Leading<'_> {
             is_touch_skipped,
             wait: Wait::Job,
         };
-        follows.all.insert(id, follow);
-        self.cx.local.clients.count_follows(reply_to.connection, 1);
+        self.all.insert(id, follow);
+        cx.local.clients.count_follows(reply_to.connection, 1);
         if !asked.goes_on && !is_touch_skipped {
-            self.leader.batches.push(Command::Touch(key), self.cx.now);
+            cx.proposals.push(Command::Touch(key), cx.now);
         }
-        if asked.goes_on && self.state.table.is_loaded(slot) {
-            self.advance(id, Occasion::News);
+        if asked.goes_on && cx.state.table.is_loaded(slot) {
+            self.advance(id, Occasion::News, cx);
         } else {
-            self.go_behind_log(id);
+            self.go_behind_log(id, cx);
         }
         Ok(())
     }
 
     /// Answers a follow, or has it wait for the next thing that it needs. It may have ended since it began to wait.
-    fn advance(&mut self, id: FollowId, occasion: Occasion) {
-        let (time, now) = (self.time(), self.cx.now);
-        let Follows { all, parking, .. } = &mut self.leader.follows;
+    fn advance(&mut self, id: FollowId, occasion: Occasion, cx: &mut LeaderContext) {
+        let (time, now) = (cx.time(), cx.now);
+        let Follows { all, parking, .. } = self;
         let Some(follow) = all.get_mut(&id) else { return };
         if let Wait::Parked(spot) = std::mem::replace(&mut follow.wait, Wait::Job) {
-            parking.leave(id, spot, &mut self.state.table, now);
+            parking.leave(id, spot, &mut cx.state.table, now);
         }
         let Follow { slot, deadline, current_at, .. } = *follow;
-        let record = self.state.record(slot);
+        let record = cx.state.record(slot);
         if std::mem::take(&mut follow.is_touch_skipped) && record.exists() && record.ttl().is_some() {
-            let refusal = self.refuse_without_headroom();
-            return self.end_follow(id, answer::Kind::Refused(refusal));
+            let refusal = cx.refuse_without_headroom();
+            return self.answer(id, answer::Kind::Refused(refusal), cx);
         }
-        let is_topic_gone = self.state.summary.eras(self.state.table.get(slot).0.topic).is_none();
+        let is_topic_gone = cx.state.summary.eras(cx.state.table.get(slot).0.topic).is_none();
         let view = match follow.lease {
             Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
-            None => match View::of_reader(&record, &follow.asked, &self.state.summary) {
+            None => match View::of_reader(&record, &follow.asked, &cx.state.summary) {
                 // No birth could wake it, since a topic of the same name has another id.
                 Ok(_) if is_topic_gone => Err(Code::UnknownTopic.into()),
                 view => view,
@@ -159,65 +164,61 @@ impl Leading<'_> {
         };
         let view = match view {
             Ok(view) if current_at.is_some() => view,
-            Ok(view) if view.continues && view.next != Next::End && self.is_current(slot, &record) => view,
-            Err(error) if current_at.is_some() => return self.end_follow(id, answer::Kind::Refused(error)),
-            _ => return self.go_behind_log(id),
+            Ok(view) if view.continues && view.next != Next::End && is_current(slot, &record, cx) => view,
+            Err(error) if current_at.is_some() => return self.answer(id, answer::Kind::Refused(error), cx),
+            _ => return self.go_behind_log(id, cx),
         };
         let follow = self.follow_mut(id);
         if follow.lease.is_none() {
             follow.asked.start = Some(Start::After(view.after));
         }
-        let waits = matches!(view.next, Next::Nothing | Next::NoChannel | Next::Paused(_));
+        let waits = view.must_wait();
         // A renewal is never taken back, so it must not be counted from a clock that may just have jumped.
-        if view.cursor.is_some() && !self.cx.view.clock.is_settled(now) {
-            return self
-                .park(id, Spot { slot, concern: view.concern(), deadline: now + TICK, opens_at: None });
+        if view.cursor.is_some() && !cx.view.clock.is_settled(now) {
+            return self.park(
+                id,
+                Spot { slot, concern: view.concern(), deadline: now + TICK, opens_at: None },
+                cx,
+            );
         }
         if let Some(cursor) = view.cursor
-            && self.renew_lease(id, &cursor, if waits { deadline } else { now })
+            && self.renew_lease(id, &cursor, if waits { deadline } else { now }, cx)
         {
-            return self.go_behind_log(id);
+            return self.go_behind_log(id, cx);
         }
         let opens_at = if let Next::Paused(time) = view.next { Some(time) } else { record.abandons_at() };
         let messages = match view.next {
             // Only the log's time can close a channel, and the next entry will bring that up to date.
-            Next::Nothing if opens_at.is_some_and(|at| at <= time) => return self.go_behind_log(id),
+            Next::Nothing if waits && opens_at.is_some_and(|at| at <= time) => {
+                return self.go_behind_log(id, cx);
+            }
             _ if waits && now < deadline => {
-                return self.park(id, Spot { slot, concern: view.concern(), deadline, opens_at });
+                return self.park(id, Spot { slot, concern: view.concern(), deadline, opens_at }, cx);
             }
-            _ if waits && current_at < Some(deadline) => return self.go_behind_log(id),
-            Next::Messages if view.cursor.is_some() && !self.has_lease() => {
-                self.cx.local.counters.unleased_deliveries += 1;
-                return self.go_behind_log(id);
+            _ if waits && current_at < Some(deadline) => return self.go_behind_log(id, cx),
+            Next::Messages if view.cursor.is_some() && !cx.has_lease() => {
+                cx.local.counters.unleased_deliveries += 1;
+                return self.go_behind_log(id, cx);
             }
-            Next::Messages => match self.fetch(id, &record, view.after.seq + 1, occasion) {
+            Next::Messages => match self.fetch(id, &record, view.after.seq + 1, occasion, cx) {
                 Some(messages) => messages,
                 None => return,
             },
             _ => Vec::new(),
         };
-        if !messages.is_empty() && self.leader.follows.all[&id].asked.wait != 0 {
-            self.leader.follows.parking.linger(slot, &mut self.state.table, now);
+        if !messages.is_empty() && self.all[&id].asked.wait != 0 {
+            self.parking.linger(slot, &mut cx.state.table, now);
         }
-        let followed = view.answer(&record, messages, &self.state.summary);
-        self.end_follow(id, answer::Kind::Followed(Box::new(followed)));
-    }
-
-    /// Whether a record holds only messages that it would still hold after one more entry. A quiet shard's log is behind
-    /// the time, and a leader without its lease may have missed a deletion that its successor has answered.
-    fn is_current(&self, slot: SlotId, record: &Record) -> bool {
-        let Some(eras) = self.state.summary.eras(self.state.table.get(slot).0.topic) else { return false };
-        let mut present = record.clone();
-        present.settle(eras, self.cx.view.clock.latest(self.cx.now), |_| true);
-        self.has_lease() && (present.life, present.first()) == (record.life, record.first())
+        let followed = view.answer(&record, messages, &cx.state.summary);
+        self.answer(id, answer::Kind::Followed(Box::new(followed)), cx);
     }
 
     fn follow_mut(&mut self, id: FollowId) -> &mut Follow {
-        self.leader.follows.all.get_mut(&id).expect("it has just been looked at")
+        self.all.get_mut(&id).expect("it has just been looked at")
     }
 
-    fn park(&mut self, id: FollowId, spot: Spot) {
-        let Follows { all, parking, .. } = &self.leader.follows;
+    fn park(&mut self, id: FollowId, spot: Spot, cx: &mut LeaderContext) {
+        let Follows { all, parking, .. } = &*self;
         let group_of = |id: FollowId| all[&id].lease.map(|(group, _)| group);
         let is_of_group = |&other: &FollowId| group_of(other) == group_of(id);
         if spot.concern == Concern::Leases
@@ -226,26 +227,32 @@ impl Leading<'_> {
             let why = format!(
                 "{MAX_PARKED_FOR_LEASES} follows are waiting for this group's lease on the channel; await them"
             );
-            return self.end_follow(id, answer::Kind::Refused(Error::new(Code::Overloaded, why)));
+            return self.answer(id, answer::Kind::Refused(Error::new(Code::Overloaded, why)), cx);
         }
         self.follow_mut(id).wait = Wait::Parked(spot);
-        self.leader.follows.parking.park(id, spot, &mut self.state.table);
+        self.parking.park(id, spot, &mut cx.state.table);
     }
 
-    fn go_behind_log(&mut self, id: FollowId) {
-        let now = self.cx.now;
+    fn go_behind_log(&mut self, id: FollowId, cx: &mut LeaderContext) {
+        let now = cx.now;
         let follow = self.follow_mut(id);
         follow.current_at = Some(now);
         let (reply_to, slot) = (follow.reply_to, follow.slot);
-        self.state.table.pin_again(slot);
-        self.leader.batches.hurry(now);
-        self.wait(Query::Follow { reply_to, slot, id });
+        cx.state.table.pin_again(slot);
+        cx.proposals.hurry(now);
+        cx.wait(Query::Follow { reply_to, slot, id });
     }
 
     /// Proposes a renewal if the lease would not last for its span after an answer at `moment`, and says so.
-    fn renew_lease(&mut self, id: FollowId, cursor: &Cursor, moment: Instant) -> bool {
-        let now = self.cx.now;
-        let latest = self.cx.view.clock.latest(now).max(self.time());
+    fn renew_lease(
+        &mut self,
+        id: FollowId,
+        cursor: &Cursor,
+        moment: Instant,
+        cx: &mut LeaderContext,
+    ) -> bool {
+        let now = cx.now;
+        let latest = cx.view.clock.latest(now).max(cx.time());
         let ahead = moment.since(now).as_millis() as u64 + u64::from(cursor.lease_span);
         let needed = latest.saturating_add(ahead);
         if cursor.lapses_at > needed {
@@ -255,90 +262,164 @@ impl Leading<'_> {
         let follow = self.follow_mut(id);
         let (slot, slack) = (follow.slot, lease_slack(cursor.lease_span) * (1 + u64::from(follow.renewals)));
         follow.renewals = follow.renewals.saturating_add(1);
-        let key = self.state.table.get(slot).0;
+        let key = cx.state.table.get(slot).0;
         let renewal = Command::Renew(key, cursor.group, cursor.token, needed.saturating_add(slack));
-        self.leader.batches.push(renewal, now);
+        cx.proposals.push(renewal, now);
         true
     }
 
-    fn end_follow(&mut self, id: FollowId, answer: answer::Kind) {
-        let reply_to = self.drop_follow(id);
-        self.answer(reply_to.connection, reply_to.number, answer);
+    fn answer(&mut self, id: FollowId, answer: answer::Kind, cx: &mut LeaderContext) {
+        let reply_to = self.remove(id, cx);
+        cx.answer(reply_to.connection, reply_to.number, answer);
     }
 
-    pub(super) fn refuse_follow(&mut self, id: FollowId, why: Error) {
-        self.end_follow(id, answer::Kind::Refused(why));
+    pub fn refuse(&mut self, id: FollowId, why: Error, cx: &mut LeaderContext) {
+        self.answer(id, answer::Kind::Refused(why), cx);
     }
 
-    fn drop_follow(&mut self, id: FollowId) -> ReplyTo {
-        let (Follows { all, parking, .. }, table) = (&mut self.leader.follows, &mut self.state.table);
+    fn remove(&mut self, id: FollowId, cx: &mut LeaderContext) -> ReplyTo {
+        let (Follows { all, parking, .. }, table) = (self, &mut cx.state.table);
         let follow = all.remove(&id).expect("it has just been looked at");
         if let Wait::Parked(spot) = follow.wait {
-            parking.leave(id, spot, table, self.cx.now);
+            parking.leave(id, spot, table, cx.now);
         }
         table.unpin(follow.slot);
-        self.cx.local.clients.count_follows(id.0, -1);
+        cx.local.clients.count_follows(id.connection, -1);
         follow.reply_to
     }
 
     /// Drops a connection's follows. Its client makes them again wherever it opens the shard next.
-    pub(super) fn drop_follows(&mut self, of: ConnectionId) {
-        while let Some((&id, _)) = self.leader.follows.all.range((of, 0)..=(of, u32::MAX)).next() {
-            self.drop_follow(id);
+    pub fn end_all_of(&mut self, of: ConnectionId, cx: &mut LeaderContext) {
+        let [first, last] = [0, u32::MAX].map(|number| FollowId { connection: of, number });
+        while let Some((&id, _)) = self.all.range(first..=last).next() {
+            self.remove(id, cx);
         }
     }
 
     /// Call when there is no follow left, and will be none.
-    pub(super) fn release_followed(&mut self) {
-        self.leader.follows.parking.clear(&mut self.state.table);
+    pub fn release_channels(&mut self, cx: &mut LeaderContext) {
+        self.parking.clear(&mut cx.state.table);
     }
 
     /// A follow has come out from behind the log.
-    pub(super) fn resume_follow(&mut self, id: FollowId) {
-        self.advance(id, Occasion::News);
+    pub fn resume(&mut self, id: FollowId, cx: &mut LeaderContext) {
+        self.advance(id, Occasion::News, cx);
     }
 
     /// Call when a channel has been changed by something other than a send or a commit.
-    pub(super) fn notify_follows(&mut self, slot: SlotId, record: &Record) {
-        if self.state.table.is_followed(slot) {
+    pub fn changed(&mut self, slot: SlotId, record: &Record, cx: &LeaderContext) {
+        if cx.state.table.is_followed(slot) {
             let is_over = record.is_closed() || !record.exists();
-            self.leader
-                .follows
-                .parking
-                .notify(slot, if is_over { Concern::Readers } else { Concern::Leases });
+            self.parking.notify(slot, if is_over { Concern::Readers } else { Concern::Leases });
         }
     }
 
     /// Call when a channel's life has begun, with messages or without.
-    pub(super) fn notify_follows_at_birth(&mut self, slot: SlotId) {
-        if self.state.table.is_followed(slot) {
-            self.leader.follows.parking.notify(slot, Concern::All);
+    pub fn born(&mut self, slot: SlotId, cx: &LeaderContext) {
+        if cx.state.table.is_followed(slot) {
+            self.parking.notify(slot, Concern::All);
         }
     }
 
     /// Call when topics or groups may have gone.
-    pub(super) fn notify_all_follows(&mut self) {
-        self.leader.follows.parking.notify_all();
+    pub fn topics_changed(&mut self) {
+        self.parking.notify_all();
     }
 
     /// Call after applying, so that one answer has all that the entries brought.
     #[inline]
-    pub(super) fn wake_follows(&mut self) {
-        while let Some(ids) = self.leader.follows.parking.next_notified() {
-            ids.into_iter().for_each(|id| self.advance(id, Occasion::News));
+    pub fn wake_notified(&mut self, cx: &mut LeaderContext) {
+        while let Some(ids) = self.parking.next_notified() {
+            ids.into_iter().for_each(|id| self.advance(id, Occasion::News, cx));
         }
     }
 
-    pub(super) fn tick_follows(&mut self) {
-        let (time, now) = (self.time(), self.cx.now);
+    pub fn tick(&mut self, cx: &mut LeaderContext) {
+        let (time, now) = (cx.time(), cx.now);
         for _ in 0..DUE_PER_TICK {
-            let Some(id) = self.leader.follows.parking.next_due(time, now) else { break };
-            self.advance(id, Occasion::News);
+            let Some(id) = self.parking.next_due(time, now) else { break };
+            self.advance(id, Occasion::News, cx);
         }
-        let parking = &mut self.leader.follows.parking;
-        parking.tidy(&mut self.state.table, now);
+        let parking = &mut self.parking;
+        parking.tidy(&mut cx.state.table, now);
         if parking.is_empty() {
             *parking = Parking::default();
         }
     }
+
+    /// The messages from `first` on, if they can go out now. If not, the follow waits for its turn or for the disk.
+    fn fetch(
+        &mut self,
+        id: FollowId,
+        record: &Record,
+        first: u64,
+        occasion: Occasion,
+        cx: &mut LeaderContext,
+    ) -> Option<Vec<wire::Message>> {
+        let Follow { slot, asked, reply_to, lease, .. } = self.all[&id];
+        let (position, has_turn) = (record.position(first), matches!(occasion, Occasion::Turn));
+        if let Occasion::Read(mut messages) = occasion {
+            messages.retain(|message| message.position >= Some(position));
+            if messages.first().is_some_and(|message| message.position == Some(position)) {
+                return Some(messages);
+            }
+        }
+        let is_tailing = asked.goes_on && asked.wait != 0;
+        let wanted = Fetch {
+            reader: Reader::Follow { id, reply_to, is_lease: lease.is_some(), is_tailing },
+            channel: Subject { slot, record },
+            first,
+            limit: MAX_PAGE_ITEMS,
+            memory_budget: asked.max_bytes,
+            disk_budget: if asked.goes_on { asked.max_bytes.min(TURN_BYTES) } else { asked.max_bytes },
+            has_turn,
+        };
+        match fetch(wanted, cx) {
+            Fetched::Messages(messages) => return Some(messages),
+            Fetched::AwaitsTurn => self.follow_mut(id).wait = Wait::Turn,
+            Fetched::AwaitsDisk(_) => {}
+            Fetched::TooLate => self.refuse(id, too_late(), cx),
+        }
+        None
+    }
+
+    /// A follow's turn has come in its connection's ready set.
+    pub fn serve(&mut self, id: FollowId, cx: &mut LeaderContext) {
+        if self.all.get(&id).is_some_and(|follow| follow.wait == Wait::Turn) {
+            self.advance(id, Occasion::Turn, cx);
+        }
+    }
+
+    /// Takes what has been read for a follow. If messages that are held were not there, ends it and says whose it was.
+    pub fn read_done(
+        &mut self,
+        id: FollowId,
+        first: Position,
+        result: Result<Vec<wire::Message>, Missing>,
+        cx: &mut LeaderContext,
+    ) -> Option<ReplyTo> {
+        let slot = self.all.get(&id)?.slot;
+        let Ok(messages) = take_read(result, first, slot, id.connection, cx) else {
+            return Some(self.remove(id, cx));
+        };
+        self.advance(id, Occasion::Read(messages), cx);
+        None
+    }
+
+    /// Call when a channel has got a message.
+    #[inline]
+    pub fn appended(&mut self, slot: SlotId, cx: &LeaderContext) {
+        if cx.state.table.is_followed(slot) {
+            self.parking.notify(slot, Concern::Readers);
+        }
+    }
+}
+
+/// Whether a record holds only messages that it would still hold after one more entry. A quiet shard's log is behind
+/// the time, and a leader without its lease may have missed a deletion that its successor has answered.
+fn is_current(slot: SlotId, record: &Record, cx: &LeaderContext) -> bool {
+    let Some(eras) = cx.state.summary.eras(cx.state.table.get(slot).0.topic) else { return false };
+    let mut present = record.clone();
+    present.settle(eras, cx.view.clock.latest(cx.now), |_| true);
+    cx.has_lease() && (present.life, present.first()) == (record.life, record.first())
 }

@@ -3,34 +3,30 @@
 use runnel_model::channel::{Cursor, Record};
 use runnel_model::ids::{GroupId, LogTime};
 use runnel_model::summary::Summary;
-use runnel_proto::wire::{self, Followed, follow::Start};
-use runnel_proto::{Code, Error, Position, Token};
+use runnel_proto::wire::Followed;
+use runnel_proto::wire::follow::Start;
+use runnel_proto::{Code, Error, Position, Token, wire};
 
 use super::parking::Concern;
-use crate::leader::pages::not_held;
+use crate::leader::delivery::{Next, not_held};
 
 pub struct View {
     /// The position before the next message.
     pub after: Position,
     pub next: Next,
+    creation: Option<Creation>,
     /// A lease's cursor.
     pub cursor: Option<Cursor>,
     /// Whether it goes on from where the caller says that it has got to.
     pub continues: bool,
 }
 
+/// Where a reader stands that waits for its channel to be created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Next {
-    Messages,
-    /// There are some, but the group is paused until then.
-    Paused(LogTime),
-    Nothing,
-    /// The channel does not exist, and the reader waits for it.
-    NoChannel,
-    /// The channel exists and has no messages for the reader, which waited only for that.
-    Created,
-    /// The channel is closed, and there are no more.
-    End,
+enum Creation {
+    Awaited,
+    /// The reader is answered even if there are no messages for it.
+    Done,
 }
 
 impl View {
@@ -44,7 +40,8 @@ impl View {
             // Every message of the coming life is new, also to a reader that asked for the end.
             return Ok(View {
                 after: Position::START,
-                next: Next::NoChannel,
+                next: Next::Nothing,
+                creation: Some(Creation::Awaited),
                 cursor: None,
                 continues: false,
             });
@@ -68,11 +65,9 @@ impl View {
             return Err(not_held(oldest, end));
         }
         let continues = asked.start == Some(Start::After(after));
-        let next = match next(record, after, 0) {
-            Next::Nothing if awaits_creation => Next::Created,
-            next => next,
-        };
-        Ok(View { after, next, cursor: None, continues })
+        let (next, creation) =
+            (Next::after(after.seq, record, None), awaits_creation.then_some(Creation::Done));
+        Ok(View { after, next, creation, cursor: None, continues })
     }
 
     pub fn of_lease(
@@ -92,15 +87,20 @@ impl View {
         if record.exists() && after > record.position(record.last) {
             return Err(Code::BeyondEnd.into());
         }
-        let next = next(record, after, cursor.open_at());
-        Ok(View { after, next, cursor: Some(cursor), continues: taken == Some(after) })
+        let next = Next::after(after.seq, record, Some(&cursor));
+        Ok(View { after, next, creation: None, cursor: Some(cursor), continues: taken == Some(after) })
+    }
+
+    /// Whether there is nothing to say yet.
+    pub fn must_wait(&self) -> bool {
+        matches!(self.next, Next::Nothing | Next::Paused(_)) && self.creation != Some(Creation::Done)
     }
 
     /// The narrowest change that can move a follow which has to wait.
     pub fn concern(&self) -> Concern {
-        match self.next {
+        match self.creation {
             _ if self.cursor.is_some() => Concern::Leases,
-            Next::NoChannel => Concern::All,
+            Some(Creation::Awaited) => Concern::All,
             _ => Concern::Readers,
         }
     }
@@ -114,14 +114,5 @@ impl View {
             form: record.form().cloned(),
             held: self.cursor.map(|cursor| record.to_held(&cursor)),
         }
-    }
-}
-
-fn next(record: &Record, after: Position, open_at: LogTime) -> Next {
-    match after.seq < record.last {
-        true if open_at != 0 => Next::Paused(open_at),
-        true => Next::Messages,
-        false if record.is_closed() => Next::End,
-        false => Next::Nothing,
     }
 }

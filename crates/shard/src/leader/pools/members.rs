@@ -14,8 +14,13 @@ use super::waiting::Isolation;
 /// The most offers that one member can have unanswered in one shard.
 const MAX_OFFERS: u32 = 8;
 
-/// A connection, and the number that its client has given to the member.
-pub type MemberId = (ConnectionId, u64);
+/// Names a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MemberId {
+    pub connection: ConnectionId,
+    /// The number that the client has given it.
+    pub number: u64,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Member {
@@ -116,13 +121,13 @@ mod tests {
     fn new_members_are_served_in_their_random_order_and_then_in_rotation() {
         let mut members = Members::default();
         for (number, random) in [(1, 30), (2, 10), (3, 20), (4, 20)] {
-            members.join((ConnectionId(number), 0), 8, false, random);
+            members.join(MemberId { connection: ConnectionId(number), number: 0 }, 8, false, random);
         }
         let mut lend = || {
             let id = members.in_turn().next().unwrap();
             members.offered(id);
             members.answered(id, false);
-            id.0.0
+            id.connection.0
         };
         assert_eq!([(); 8].map(|()| lend()), [2, 3, 4, 1, 2, 3, 4, 1]);
     }

@@ -1,0 +1,114 @@
+//! One leader's term of office: its lease, its fence and its reading of the log's clock.
+//!
+//! Two timers keep a deposed leader from delivering what its successor has suspended or given to
+//! someone else. A leader delivers only within its **lease**, which a majority has granted it. And a new
+//! leader answers nothing that stops deliveries until its **fence** has passed: until the leases that its
+//! voters knew of have ended, or every member is known to be in its term. `shard/lease.rs` has the argument.
+
+use std::time::Duration;
+
+use runnel_cluster::clock::{Clock, drift};
+use runnel_model::ids::LogTime;
+use runnel_model::time::Instant;
+
+use super::evidence::Evidence;
+
+/// If the log's time is more than so many milliseconds ahead of a leader's bounds, it runs slowly. Otherwise it waits.
+const FAR_AHEAD: LogTime = 400;
+
+pub struct Term {
+    number: u64,
+    /// Once this entry is applied, so is everything that any earlier leader acknowledged.
+    first_index: u64,
+    is_announced: bool,
+    lease_until: Instant,
+    fenced_until: Option<Instant>,
+    /// The highest time that the leader has known to be reached.
+    reached: LogTime,
+    reached_at: Instant,
+    /// Whether `reached` came from the log, and was far ahead of this node's bounds.
+    is_log_ahead: bool,
+    pub evidence: Evidence,
+}
+
+impl Term {
+    pub fn new(number: u64, first_index: u64, fence: Instant, now: Instant) -> Term {
+        Term {
+            number,
+            first_index,
+            is_announced: false,
+            lease_until: Instant::ZERO,
+            fenced_until: Some(fence),
+            reached: 0,
+            reached_at: now,
+            is_log_ahead: false,
+            evidence: Evidence::default(),
+        }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// Whether a state that has applied this entry has all that earlier leaders acknowledged.
+    pub fn has_caught_up(&self, applied: u64) -> bool {
+        applied >= self.first_index
+    }
+
+    /// Whether the leader has caught up, and has told the clients that it leads.
+    #[inline]
+    pub fn is_announced(&self) -> bool {
+        self.is_announced
+    }
+
+    pub fn announce(&mut self) {
+        self.is_announced = true;
+    }
+
+    /// Whether the leader has caught up, and no earlier leader can be delivering.
+    pub fn is_established(&self) -> bool {
+        self.is_announced && self.fenced_until.is_none()
+    }
+
+    #[inline]
+    pub fn lease_until(&self) -> Instant {
+        self.lease_until
+    }
+
+    #[inline]
+    pub fn extend_lease(&mut self, until: Instant) {
+        self.lease_until = self.lease_until.max(until);
+    }
+
+    /// When the fence ends, unless it has been lifted.
+    pub fn fenced_until(&self) -> Option<Instant> {
+        self.fenced_until
+    }
+
+    /// Says whether the fence has ended just now. `unanimous` says whether every member has confirmed an entry of this term.
+    pub fn lift_fence(&mut self, now: Instant, unanimous: impl FnOnce() -> bool) -> bool {
+        assert!(self.is_announced, "a leader catches up before it answers anything");
+        self.fenced_until.take_if(|until| *until <= now || unanimous()).is_some()
+    }
+
+    /// The present on the log's clock, which is never ahead of the true time. It goes on even if the log
+    /// was once stamped too far ahead, but slowly, so that the true time catches up.
+    pub fn time(&mut self, logged: LogTime, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
+        let (reached, at) = (self.reached, self.reached_at);
+        // Otherwise the monotonic clock has no say, since it may be the one clock that is wrong.
+        let passed = if self.is_log_ahead { now - at - drift(now - at) } else { Duration::ZERO };
+        let (carried, confirmed) = (reached + passed.as_millis() as u64, clock.confirmed_by(wall, now));
+        let known = confirmed.max(logged);
+        if known > carried {
+            self.reached = known;
+            self.reached_at = now;
+            self.is_log_ahead = known > confirmed && known > clock.latest(now) + FAR_AHEAD;
+        }
+        known.max(carried)
+    }
+
+    /// The latest that [`Self::time`] can be at a moment that has yet to come.
+    pub fn latest_time(&self, clock: &Clock, at: Instant) -> LogTime {
+        clock.latest(at).max(self.reached + (at - self.reached_at).as_millis() as u64)
+    }
+}
