@@ -21,6 +21,7 @@ use crate::erasure::ErasureState;
 use crate::error::Error;
 use crate::index::{Snapshot, Verdict};
 use crate::keys::{self, IndexKey, Writes};
+use crate::scrub::ScrubPlace;
 use crate::segments::SegmentId;
 use crate::summaries;
 
@@ -41,6 +42,8 @@ pub struct Standing {
     pub kept_segments: u32,
     #[prost(message, required, tag = "20")]
     pub erasure: ErasureState,
+    #[prost(message, required, tag = "21")]
+    pub scrub: ScrubPlace,
 }
 
 /// See the module.

@@ -18,12 +18,14 @@ use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
 use crate::error::Error;
-use crate::index::Snapshot;
+use crate::index::{Snapshot, Value};
 use crate::keys::{self, IndexKey, Writes};
 use crate::segments::{SegmentId, offset_of};
 
 /// A piece ends at about this size, to keep the index's blocks small.
 const PIECE_BYTES: usize = 16 << 10;
+/// Few items take less.
+const USUAL_ITEM_BYTES: usize = 7;
 
 /// What the messages of a piece have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,17 +69,23 @@ pub struct Piece {
     pub items: Vec<Item>,
 }
 
-impl Piece {
-    fn decode(first: Address, bytes: &[u8]) -> Result<Piece, Malformed> {
-        let reader = &mut Reader(bytes);
-        let label = Label {
+impl Label {
+    fn decode(reader: &mut Reader) -> Result<Label, Malformed> {
+        Ok(Label {
             space: SpaceId(reader.number()?),
             topic: TopicId(reader.number()?),
             unread: reader.number::<u8>()? != 0,
             earliest: reader.number()?,
             latest: reader.number()?,
-        };
-        let (mut items, mut offset) = (Vec::new(), offset_of(first));
+        })
+    }
+}
+
+impl Piece {
+    fn decode(first: Address, bytes: &[u8]) -> Result<Piece, Malformed> {
+        let reader = &mut Reader(bytes);
+        let label = Label::decode(reader)?;
+        let (mut items, mut offset) = (Vec::with_capacity(bytes.len() / USUAL_ITEM_BYTES), offset_of(first));
         while items.is_empty() || !reader.is_empty() {
             offset = offset.wrapping_add(reader.number()?);
             let location = Location { address: SegmentId::of(first).at(offset), length: reader.number()? };
@@ -89,13 +97,38 @@ impl Piece {
 
 /// The pieces of one segment whose first message lies at or after an address.
 pub fn pieces(index: &dyn Snapshot, from: Address) -> impl Iterator<Item = Result<Piece, Error>> + use<> {
+    encoded_pieces(index, from).map(|piece| piece?.decode())
+}
+
+/// A piece of which only the label has been decoded.
+pub struct EncodedPiece {
+    pub label: Label,
+    first: Address,
+    bytes: Value,
+}
+
+impl EncodedPiece {
+    pub fn decode(&self) -> Result<Piece, Error> {
+        Piece::decode(self.first, &self.bytes).map_err(malformed)
+    }
+}
+
+/// Like [`pieces`], for a caller that can judge many of them by their labels.
+pub fn encoded_pieces(
+    index: &dyn Snapshot,
+    from: Address,
+) -> impl Iterator<Item = Result<EncodedPiece, Error>> + use<> {
     index.range(keys::contents_from(from)).map(|entry| {
-        let (key, value) = entry?;
+        let (key, bytes) = entry?;
         let Ok(IndexKey::Contents(first)) = IndexKey::decode(&key) else {
             return Err(Error::malformed("key"));
         };
-        Piece::decode(first, &value).map_err(|_| Error::malformed("table of contents"))
+        Ok(EncodedPiece { label: Label::decode(&mut Reader(&bytes)).map_err(malformed)?, first, bytes })
     })
+}
+
+fn malformed(_: Malformed) -> Error {
+    Error::malformed("table of contents")
 }
 
 /// Sorts messages into pieces.

@@ -121,8 +121,8 @@ impl Ledger {
     }
 
     /// See [`Index::scrub`].
-    pub fn scrub(&self, bytes: usize) -> Result<(), Error> {
-        self.index.scrub(bytes)
+    pub fn scrub(&self, bytes: usize, place: &mut Option<u64>) -> Result<(), Error> {
+        self.index.scrub(bytes, place)
     }
 
     fn count(&self, (key, value): Write) {
@@ -173,8 +173,8 @@ mod tests {
             self.0.compact(reach, filter)
         }
 
-        fn scrub(&self, bytes: usize) -> Result<(), Error> {
-            self.0.scrub(bytes)
+        fn scrub(&self, bytes: usize, place: &mut Option<u64>) -> Result<(), Error> {
+            self.0.scrub(bytes, place)
         }
     }
 

@@ -18,6 +18,7 @@ mod index;
 mod kept;
 mod keys;
 mod ledger;
+mod listing;
 mod log;
 pub mod memory;
 mod options;

@@ -46,11 +46,30 @@ pub struct Retained {
     bounds: HashMap<u64, Bounds, FixedState>,
 }
 
+/// How far one life's messages had gone, and how far every group had read them.
 #[derive(Clone, Copy, Default, PartialEq)]
-struct Bounds {
+pub struct Bounds {
     gone_through: u64,
-    /// 0 unless something is unread.
     read_through: u64,
+}
+
+impl Bounds {
+    pub const ENDED: Bounds = Bounds { gone_through: u64::MAX, read_through: u64::MAX };
+
+    pub fn of(record: &Record) -> Bounds {
+        Bounds { gone_through: record.first() - 1, read_through: record.read_by_all() }
+    }
+
+    /// See [`goes_if_read`].
+    pub fn has_gone(&self, seq: u64, goes_if_read: bool) -> bool {
+        seq <= self.gone_through || goes_if_read && seq <= self.read_through
+    }
+}
+
+/// Whether those of a piece's messages have gone that every group had read at some time since they were sent. They are
+/// then like the ones that were read by their first checkpoint.
+pub fn goes_if_read(label: &Label, summary: &Summary) -> bool {
+    summary.fate(label.topic, label.earliest, label.latest, false) == Fate::Gone
 }
 
 impl Retained {
@@ -79,7 +98,7 @@ impl Retained {
     }
 
     fn add(&mut self, record: &Record) {
-        let (gone_through, read_through) = (record.first() - 1, record.read_by_all());
+        let Bounds { gone_through, read_through } = Bounds::of(record);
         let (state, bounds) = if gone_through == record.last {
             (EMPTY, Bounds::default())
         } else if read_through == record.last {
@@ -96,9 +115,7 @@ impl Retained {
     /// Gives the judge of one piece's messages. `summary` is the space's, and no older than the scan.
     pub fn judge(&self, label: &Label, summary: &Summary) -> impl Fn(Position) -> Retention + use<'_> {
         let precedes_scan = label.latest < self.time;
-        // A message that had been read by the scan is like one that was read by its first checkpoint.
-        let goes_if_read =
-            precedes_scan && summary.fate(label.topic, label.earliest, label.latest, false) == Fate::Gone;
+        let goes_if_read = precedes_scan && goes_if_read(label, summary);
         move |Position { life, seq }| {
             let word = self.states.get(&(life / LIVES_PER_WORD)).copied().unwrap_or(0);
             let is_gone = match word >> shift(life) & 3 {
@@ -106,10 +123,7 @@ impl Retained {
                 EMPTY if precedes_scan => true,
                 EMPTY => return Retention::Unknown,
                 READ if goes_if_read => true,
-                _ => self
-                    .bounds
-                    .get(&life)
-                    .is_some_and(|it| seq <= it.gone_through || goes_if_read && seq <= it.read_through),
+                _ => self.bounds.get(&life).is_some_and(|it| it.has_gone(seq, goes_if_read)),
             };
             if is_gone { Retention::Gone } else { Retention::Retained }
         }

@@ -3,24 +3,30 @@
 //! It makes three rounds side by side: the messages that may be held, the index's files, and the
 //! index's entries. The last is for garbage, which stays wherever no new keys bring a compaction.
 
-use runnel_model::message::Address;
+use std::time::Duration;
+
 use runnel_model::storage::Done;
 use runnel_model::summary::Fate;
 
-use crate::contents::{self, Piece};
+use crate::contents;
 use crate::error::Error;
 use crate::index::Verdict;
-use crate::keys;
+use crate::keys::{self, Writes};
 use crate::ledger::View;
+use crate::listing::Listing;
 use crate::parts::Parts;
 use crate::repair::{self, Listed};
+use crate::segments::SegmentId;
 
-/// Each step checks about this much of the segments,
-const MESSAGE_BYTES: usize = 768 << 10;
-/// counting this much for each read beside its bytes,
-const READ_OVERHEAD_BYTES: usize = 1 << 10;
-/// and this much of the index's files.
-const INDEX_BYTES: usize = 256 << 10;
+/// A round over the messages, or over the index's files, takes no longer than this, however much is stored.
+const ROUND: Duration = Duration::from_hours(5 * 24);
+/// Each step checks at least this much of the segments, and as much of the index's files.
+const MIN_STEP_BYTES: u64 = 256 << 10;
+/// A read, or a look at a segment's contents, counts as so many bytes beside its own.
+const READ_OVERHEAD_BYTES: u64 = 1 << 10;
+/// A round saves its place so many times, but at most once in so many segments.
+const SAVES_PER_ROUND: u64 = 256;
+const MIN_SEGMENTS_PER_SAVE: u64 = 8;
 /// Each step judges so many entries, and more on a busy node, so that the round always ends.
 const MIN_SURVEYED: u64 = 4 << 10;
 const MAX_SURVEYED: u64 = 64 << 10;
@@ -31,73 +37,95 @@ const WRITING_BYTES: u64 = 64 << 10;
 /// The whole index is rewritten when one part in so many is garbage.
 const SWEEP_AT_ONE_IN: u64 = 4;
 
-/// How far the round over the messages has got.
-#[derive(Default)]
+/// Where the rounds go on after a restart. Both go from the highest id to the lowest, so new data never prolongs them.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct ScrubPlace {
+    /// The segment that is being checked.
+    #[prost(uint32, optional, tag = "1")]
+    segment: Option<u32>,
+    /// See [`crate::Index::scrub`].
+    #[prost(uint64, optional, tag = "2")]
+    table: Option<u64>,
+}
+
+/// How far the rounds over the messages and the index's files have got.
 pub struct Scrubber {
-    /// The rest of the round, the present segment last: the address of the next piece in each.
-    round: Vec<Address>,
-    /// How many messages of the present piece are done.
-    checked: usize,
+    place: ScrubPlace,
+    /// What is left of the present segment, once its contents have been read.
+    listing: Option<Listing>,
+    unsaved_bytes: u64,
 }
 
 impl Scrubber {
-    /// Says whether the round over the messages goes on.
-    pub fn step(&mut self, parts: &Parts, done: &mut Vec<Done>) -> Result<bool, Error> {
-        parts.ledger.scrub(INDEX_BYTES)?;
+    pub fn new(place: ScrubPlace) -> Scrubber {
+        Scrubber { place, listing: None, unsaved_bytes: 0 }
+    }
+
+    /// Does the share of a round that falls into `span`. Says whether the round over the messages goes on.
+    pub fn step(&mut self, parts: &Parts, span: Duration, done: &mut Vec<Done>) -> Result<bool, Error> {
         let view = parts.ledger.view();
-        if self.round.is_empty() {
-            self.round = view.catalog.segments.keys().map(|segment| segment.at(0)).collect();
-        }
-        // To seek is to look into every table of the index, and a kept segment may have a piece for each message.
-        let (mut spent, mut open) = (0, None);
-        while spent < MESSAGE_BYTES
-            && let Some(from) = self.round.pop()
+        let share = |bytes: u64| MIN_STEP_BYTES.max((bytes as f64 * span.div_duration_f64(ROUND)) as u64);
+        parts.ledger.scrub(share(view.index.bytes()) as usize, &mut self.place.table)?;
+
+        let (segments, segment_bytes) = (&view.catalog.segments, u64::from(parts.options.segment_bytes));
+        let stored = segments.len() as u64 * segment_bytes;
+        let (mut spent, mut spoilt) = (0, Vec::new());
+        self.place.segment = self.place.segment.or(segments.keys().next_back().map(|newest| newest.0));
+        while spent < share(stored)
+            && let Some(segment) = self.place.segment.map(SegmentId)
         {
-            spent += READ_OVERHEAD_BYTES;
-            let mut pieces = open.take().unwrap_or_else(|| contents::pieces(&*view.index, from));
-            let Some(piece) = pieces.next().transpose()? else { continue };
-            let first = piece.items[0].location.address;
-            // A checkpoint may have put another piece before the one that was begun.
-            let checked = if first == from { self.checked } else { 0 };
-            let stopped = check(parts, &view, &piece, checked, &mut spent, done)?;
-            self.checked = stopped.unwrap_or(0);
-            self.round.push(Address(first.0 + u64::from(stopped.is_none())));
-            open = stopped.is_none().then_some(pieces);
+            match &mut self.listing {
+                None => {
+                    self.listing = Some(list(&view, segment)?);
+                    spent += READ_OVERHEAD_BYTES;
+                }
+                Some(listing) if listing.is_empty() || !segments.contains_key(&segment) => {
+                    self.listing = None;
+                    self.place.segment = segments.range(..segment).next_back().map(|(next, _)| next.0);
+                }
+                Some(listing) => {
+                    let read = listing.read_some(parts, |_, _, listed| {
+                        match listed {
+                            Listed::Intact(message) => parts.counters.scrubbed_bytes.add(message.0.len()),
+                            Listed::Spoilt(message) => spoilt.push(message),
+                            Listed::Gone => {}
+                        }
+                        Ok::<_, Error>(())
+                    })?;
+                    spent += READ_OVERHEAD_BYTES + u64::from(read.length);
+                }
+            }
         }
-        Ok(!self.round.is_empty())
+        if let Err(fault) = repair::suspect_those_held(parts, spoilt) {
+            fault.report(done)?;
+        }
+        self.unsaved_bytes += spent;
+        if self.unsaved_bytes >= (stored / SAVES_PER_ROUND).max(MIN_SEGMENTS_PER_SAVE * segment_bytes) {
+            self.save(parts)?;
+        }
+        Ok(self.place.segment.is_some())
+    }
+
+    fn save(&mut self, parts: &Parts) -> Result<(), Error> {
+        self.unsaved_bytes = 0;
+        // On a full disk the commit would wait for room, and hold up the reclaiming that shares this thread.
+        if parts.disk.free_bytes()? <= parts.options.min_free_bytes {
+            return Ok(());
+        }
+        parts.ledger.commit(Writes::default(), |catalog| catalog.standing.scrub = self.place)
     }
 }
 
-/// Checks a piece's messages from one on. Says where it stopped, unless it is done with the piece.
-fn check(
-    parts: &Parts,
-    view: &View,
-    Piece { label, items }: &Piece,
-    from: usize,
-    spent: &mut usize,
-    done: &mut Vec<Done>,
-) -> Result<Option<usize>, Error> {
-    *spent += items.len();
-    if view.catalog.fate(label) == Some(Fate::Gone) {
-        return Ok(None);
-    }
-    let (mut spoilt, mut stopped) = (Vec::new(), None);
-    for (at, &item) in items.iter().enumerate().skip(from) {
-        if *spent >= MESSAGE_BYTES {
-            stopped = Some(at);
-            break;
-        }
-        *spent += READ_OVERHEAD_BYTES + item.location.length as usize;
-        match Listed::read(parts, *label, item)? {
-            Listed::Intact(message) => parts.counters.scrubbed_bytes.add(message.0.len()),
-            Listed::Spoilt(message) => spoilt.push(message),
-            Listed::Gone => break,
+/// The messages of a segment that may be held.
+fn list(view: &View, segment: SegmentId) -> Result<Listing, Error> {
+    let mut listing = Listing::default();
+    for piece in contents::encoded_pieces(&*view.index, segment.at(0)) {
+        let piece = piece?;
+        if view.catalog.fate(&piece.label) != Some(Fate::Gone) {
+            listing.add(piece.label, piece.decode()?.items);
         }
     }
-    if let Err(fault) = repair::suspect_those_held(parts, spoilt) {
-        fault.report(done)?;
-    }
-    Ok(stopped)
+    Ok(listing)
 }
 
 /// How far the round over the index's entries has got, and what it has seen.
@@ -105,8 +133,8 @@ fn check(
 pub struct Survey {
     /// The next key, during a round.
     from: Option<Vec<u8>>,
-    /// Of the catalog when the last round began. Garbage arises only with a new one.
-    version: Option<u64>,
+    /// How many checkpoints and reclaimed segments there had been when the last round began. Only those make garbage.
+    causes: Option<u64>,
     /// The count of entries written, at the last step.
     written: u64,
     /// The log's bytes at the last step, if that met little garbage.
@@ -120,7 +148,8 @@ impl Survey {
     /// A step that `is_urgent` is as long as any, and settles for half as much garbage.
     pub fn step(&mut self, parts: &Parts, is_urgent: bool) -> Result<Option<u64>, Error> {
         let View { catalog, index } = parts.ledger.view();
-        if self.from.is_none() && self.version.replace(catalog.version) == Some(catalog.version) {
+        let causes = parts.counters.checkpoints.get() + parts.counters.segments_reclaimed.get();
+        if self.from.is_none() && self.causes.replace(causes) == Some(causes) {
             return Ok(None);
         }
         let written = parts.counters.index_entries.get();

@@ -83,6 +83,7 @@ impl Store {
         let spaces = spaces.collect::<Result<_, _>>()?;
         let replay = log::recover(&disk, &catalog, secret)?;
 
+        let scrubber = Scrubber::new(catalog.standing.scrub);
         let counters = Arc::new(Counters::default());
         counters.torn_tails.add(replay.torn.into());
         let view = View { catalog: Arc::new(catalog), index: snapshot };
@@ -117,7 +118,7 @@ impl Store {
                 eraser: Mutex::default(),
                 erasure_pace: Mutex::default(),
                 gauge: Gauge::default(),
-                scrubber: Mutex::default(),
+                scrubber: Mutex::new(scrubber),
                 survey: Mutex::default(),
                 sweep_wanted: Mutex::default(),
                 room_wanted: Mutex::default(),
@@ -262,11 +263,16 @@ impl Store {
         self.gauge.report(&self.parts, done)
     }
 
-    /// Checks about 1 MiB more of the disk, and looks for garbage in the index. It is never done,
-    /// so the caller sets the pace. Gives false each time that it has been over all the messages.
+    /// [`Store::scrub_for`] with the shortest step.
     pub fn scrub(&self, done: &mut Vec<Done>) -> Result<bool, Error> {
+        self.scrub_for(std::time::Duration::ZERO, done)
+    }
+
+    /// Checks more of the disk, and looks for garbage in the index. If `span` is the time since the last call, a round
+    /// takes five days at most. Gives false each time that it has been over all the messages.
+    pub fn scrub_for(&self, span: std::time::Duration, done: &mut Vec<Done>) -> Result<bool, Error> {
         self.survey(false)?;
-        let goes_on = self.scrubber.lock().step(&self.parts, done)?;
+        let goes_on = self.scrubber.lock().step(&self.parts, span, done)?;
         self.parts.suspects.announce(done);
         Ok(goes_on)
     }

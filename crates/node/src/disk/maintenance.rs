@@ -13,12 +13,14 @@ use super::{Worker, spawn};
 /// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
 /// Then it is mostly there to notice that something else has filled the disk.
 const RESTS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
-/// The scrub checks about 1 MiB at a time. It also looks for garbage, so it must keep up with a node
+/// The scrub also looks for garbage, so it must keep up with a node
 /// that writes; on one that does not, it would be most of what the node costs.
 const SCRUB_PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
 /// The scrub takes its shorter pause only once the log has grown by this much. A step looks at over 4,000 entries of
 /// the index, which is about as many as this much log can have changed.
 const SCRUB_AFTER_BYTES: u64 = 512 << 10;
+/// A step of the scrub makes up for no longer a delay than this, so that it stays short.
+const LONGEST_SCRUB_SPAN: Duration = Duration::from_secs(10);
 /// A scheduled erasure rests so many times as long as each step took, but for no longer than the limit.
 const ERASURE_REST_FACTOR: u32 = 3;
 const LONGEST_ERASURE_REST: Duration = Duration::from_secs(1);
@@ -74,8 +76,9 @@ impl Maintenance {
         let tidy = move || {
             let is_writing = worker.store.log_bytes() >= logged + SCRUB_AFTER_BYTES;
             if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {
-                worker.step(Store::scrub);
+                let span = scrubbed_at.elapsed().min(LONGEST_SCRUB_SPAN);
                 (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());
+                worker.step(|store, done| store.scrub_for(span, done));
             }
             let has_work = worker.step(Store::reclaim);
             if has_work {

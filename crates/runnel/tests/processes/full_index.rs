@@ -78,7 +78,7 @@ impl Rig {
         for (key, value) in rounds.flat_map(|round| (0..keys).map(move |number| entry(round, number))) {
             assert_eq!(snapshot.get(&key).unwrap().as_deref(), Some(&value[..]));
         }
-        self.index.scrub(usize::MAX).unwrap();
+        self.index.scrub(usize::MAX, &mut None).unwrap();
     }
 }
 

@@ -248,8 +248,8 @@ impl Index for Lsm {
         Ok(lsm_files::has_table(&self.path, |id| id < first && !listed.contains(&id))?)
     }
 
-    fn scrub(&self, bytes: usize) -> Result<(), Error> {
-        self.scrubber.lock().step(&self.tables()?.runs.concat(), bytes)
+    fn scrub(&self, bytes: usize, place: &mut Option<u64>) -> Result<(), Error> {
+        self.scrubber.lock().step(&self.tables()?.runs.concat(), bytes, place)
     }
 }
 

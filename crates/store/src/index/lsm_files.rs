@@ -139,9 +139,16 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
-    pub fn step(&mut self, tables: &[Table], mut budget: usize) -> Result<(), Error> {
+    /// `place` is the present table. A round goes by falling id, so a new scrubber can go on from there.
+    pub fn step(
+        &mut self,
+        tables: &[Table],
+        mut budget: usize,
+        place: &mut Option<TableId>,
+    ) -> Result<(), Error> {
         if self.round.is_empty() {
-            self.round = tables.iter().map(Table::id).collect();
+            self.round = tables.iter().map(Table::id).filter(|&id| place.is_none_or(|it| id <= it)).collect();
+            self.round.sort_unstable();
         }
         while let Some(&id) = self.round.last() {
             if let Some(table) = tables.iter().find(|table| table.id() == id) {
@@ -159,6 +166,7 @@ impl Scrubber {
             self.offset = 0;
             self.hasher.reset();
         }
+        *place = self.round.last().copied();
         Ok(())
     }
 

@@ -70,7 +70,8 @@ pub trait Index: Send + Sync {
         Ok(false)
     }
     /// Checks about so many more bytes against their checksums, past any cache, round and round.
-    fn scrub(&self, bytes: usize) -> Result<(), Error>;
+    /// It keeps its `place` in a form that is still good after a restart.
+    fn scrub(&self, bytes: usize, place: &mut Option<u64>) -> Result<(), Error>;
 }
 
 /// The map at one moment. Reading it never waits for an ingestion or a compaction.

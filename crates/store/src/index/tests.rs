@@ -104,7 +104,7 @@ proptest! {
                     index = open(folder.path()).unwrap();
                 }
             }
-            index.scrub(usize::MAX).unwrap();
+            index.scrub(usize::MAX, &mut None).unwrap();
             compare(&*index.snapshot().unwrap(), &model, KEYS).unwrap();
             if let Some((snapshot, model)) = &pinned {
                 compare(&**snapshot, model, KEYS).unwrap();
@@ -163,7 +163,7 @@ fn damage_to_any_file_is_never_a_wrong_answer_and_a_tables_is_always_found() {
             fs::write(file, &harmed).unwrap();
             let result = open(folder.path()).and_then(|index| {
                 compare(&*index.snapshot()?, &model, KEYS)?;
-                index.scrub(usize::MAX)
+                index.scrub(usize::MAX, &mut None)
             });
             // The last byte of `current` is never used.
             let is_harmless = file.ends_with("current") && harmed.starts_with(&bytes[..bytes.len() - 1]);

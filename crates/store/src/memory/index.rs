@@ -164,7 +164,7 @@ impl Index for MemoryIndex {
         Ok(true)
     }
 
-    fn scrub(&self, _: usize) -> Result<(), Error> {
+    fn scrub(&self, _: usize, _: &mut Option<u64>) -> Result<(), Error> {
         self.runs.lock().check()
     }
 }

@@ -1,12 +1,13 @@
 //! Decides whether a segment is worth emptying now, and if not, when to look again.
 //!
-//! These are only guesses about cost. What is dropped is decided by [`is_survivor`], by [`Fate::Gone`] and, for
+//! These are only guesses about cost. What is dropped is decided by [`is_survivor`], by [`Fate::Gone`], by [`Lives`] and, for
 //! damaged bytes, by [`crate::repair::suspect_those_held`].
 
 use runnel_model::ids::LogTime;
 use runnel_model::summary::Fate;
 
-use crate::contents::{self, Item, Label, Piece};
+use super::lives::Lives;
+use crate::contents::{self, EncodedPiece, Item, Label, Piece};
 use crate::error::Fault;
 use crate::ledger::View;
 use crate::parts::Parts;
@@ -21,7 +22,8 @@ const SAMPLES: u64 = 32;
 /// A message that is within its history is presumed to be held until it is this old, or as old as
 /// its topic's `idle`. After that its channel may well have died or been deleted.
 const PRESUMED_HELD_MS: u64 = 3_600_000;
-/// A segment that had to stay is left alone for an eighth of its age, within these bounds.
+/// A segment that had to stay is left alone for an eighth of its age. If that is more than the upper bound, it is
+/// left until a part of it is due to go.
 const MIN_WAIT_MS: u64 = 100;
 pub const MAX_WAIT_MS: u64 = 900_000;
 
@@ -52,14 +54,16 @@ pub struct Pressure {
 pub fn assess(
     parts: &Parts,
     view: &View,
+    lives: &Lives,
     segment: SegmentId,
     pressure: Pressure,
 ) -> Result<Assessment, Fault> {
     let urgent = pressure.is_urgent;
     let now = view.catalog.now();
-    let (mut presumed, mut doubtful, mut is_dying) = (0, Vec::new(), false);
+    let (mut presumed, mut doubtful, mut is_dying) = (Vec::new(), Vec::new(), false);
     let (mut newest, mut next_change, mut last_leaving) = (0, LogTime::MAX, None);
-    for piece in contents::pieces(&*view.index, segment.at(0)) {
+    let mut next_end = LogTime::MAX;
+    for piece in contents::encoded_pieces(&*view.index, segment.at(0)) {
         let piece = piece?;
         let label = piece.label;
         newest = newest.max(label.latest);
@@ -78,8 +82,11 @@ pub fn assess(
                 if urgent || now > doubted_at {
                     is_dying |= !urgent && now <= doubted_at.saturating_add(idle.min(PRESUMED_HELD_MS));
                     doubtful.push(piece);
+                    let ends =
+                        [until, label.latest.saturating_add(idle)].into_iter().filter(|&end| end >= now);
+                    next_end = ends.fold(next_end, LogTime::min);
                 } else {
-                    presumed += piece.items.iter().map(cost).sum::<u64>();
+                    presumed.push(piece);
                     next_change = next_change.min(until).min(doubted_at);
                 }
             }
@@ -96,6 +103,11 @@ pub fn assess(
         (false, true) => file_bytes / 8,
         (false, false) => file_bytes / 2,
     };
+    let total =
+        |sum, piece: &EncodedPiece| piece.decode().map(|it| sum + it.items.iter().map(cost).sum::<u64>());
+    let presumed = presumed.iter().try_fold(0, total)?;
+    let mut doubtful = doubtful.iter().map(EncodedPiece::decode).collect::<Result<Vec<_>, _>>()?;
+    doubtful.iter_mut().for_each(|piece| lives.drop_gone(view, piece));
     let in_doubt: u64 = doubtful.iter().flat_map(|piece| &piece.items).map(cost).sum();
     let mut held = presumed + in_doubt;
     if presumed <= limit && held > limit {
@@ -104,7 +116,10 @@ pub fn assess(
     if held <= limit {
         return Ok(Assessment::Empty);
     }
-    let rested = now.saturating_add((now.saturating_sub(newest) / 8).clamp(MIN_WAIT_MS, MAX_WAIT_MS));
+    let rested = match now.saturating_sub(newest) / 8 {
+        wait @ ..=MAX_WAIT_MS => now.saturating_add(wait.max(MIN_WAIT_MS)),
+        _ => next_end.saturating_add(MAX_WAIT_MS),
+    };
     Ok(Assessment::Later(if presumed > limit { rested.max(next_change) } else { rested }))
 }
 

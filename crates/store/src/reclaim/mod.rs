@@ -5,25 +5,30 @@
 //! the segment is not needed; only after that does its file go. A damaged message keeps its segment until it has been
 //! repaired or is no longer held.
 
+mod agenda;
 mod assess;
 mod gauge;
+mod lives;
 mod sizes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use runnel_model::ids::{LogTime, SpaceId, TopicId};
+use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::storage::{Done, Room, RoomWanted};
 use runnel_model::summary::Fate;
 
+use self::agenda::Agenda;
 use self::assess::{Assessment, MAX_WAIT_MS, Pressure, assess};
 pub use self::assess::{cost, is_survivor};
 pub use self::gauge::Gauge;
+use self::lives::Lives;
 use self::sizes::Sizes;
 use crate::catalog::Catalog;
-use crate::contents::{self, Piece};
+use crate::contents;
 use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::Writes;
+use crate::listing::Listing;
 use crate::parts::Parts;
 use crate::repair::{self, Listed};
 use crate::segments::SegmentId;
@@ -31,8 +36,6 @@ use crate::transfer::Exports;
 
 /// The most segments that one step looks at. Those that it empties share one commit.
 const SEGMENTS_PER_STEP: usize = 8;
-/// Time stands still on a quiet node, so every so many steps one segment is looked at out of turn.
-const STEPS_PER_EXTRA_LOOK: u64 = 16;
 /// A merge needs room for its output before its input goes, but seldom more than this, unless compaction is behind.
 const USUAL_COMPACTION_BYTES: u64 = 512 << 20;
 /// The disk is short of room while less than so many times the threshold for a nearly full disk is free. The log is
@@ -48,25 +51,12 @@ pub struct Reclaimer {
     sizes: Sizes,
     has_room_for_transfers: bool,
     has_had_spaces: bool,
-    /// Of the segments that had to stay.
-    reviews: BTreeMap<SegmentId, Review>,
-    /// Each space with the version of its topics. When that changes, the reviews are void.
-    premises: Vec<(SpaceId, u64)>,
-    due: VecDeque<SegmentId>,
-    /// The version of the catalog that `due` was made from.
-    planned: Option<u64>,
-    steps: u64,
+    agenda: Agenda,
+    lives: Lives,
     /// How many messages had been repaired when `evacuating` was last filled.
     repairs: u64,
     /// The damaged segments that are emptied at their next look, however much of them is held.
     evacuating: BTreeSet<SegmentId>,
-}
-
-#[derive(Clone, Copy)]
-struct Review {
-    /// Of the catalog that it was made by.
-    version: u64,
-    next_at: LogTime,
 }
 
 impl Reclaimer {
@@ -84,19 +74,21 @@ impl Reclaimer {
         let is_measuring = self.sizes.step(&parts.ledger.view())?;
         gauge.set_sizes(self.sizes.totals());
         self.watch_repairs(parts);
-        if self.due.is_empty() {
-            self.plan(&parts.ledger.view().catalog);
-        }
-
         let catalog = parts.ledger.view().catalog;
+        self.agenda.plan(&catalog, &self.sizes, self.is_impatient);
+        self.lives.expire(&catalog);
+
         let wanted =
             exports.log_wanted_from(&catalog).filter(|_| self.has_room_for_transfers).map(SegmentId::of);
         let (mut emptied, mut haul) = (Vec::new(), Haul::default());
         for _ in 0..SEGMENTS_PER_STEP {
-            let Some(segment) = self.due.pop_front() else { break };
+            let Some(segment) = self.agenda.pop() else { break };
+            if !catalog.segments.contains_key(&segment) {
+                continue;
+            }
             self.sizes.invalidate(segment);
             if !segment.is_kept() && wanted.is_some_and(|first| segment >= first) {
-                self.reviews.insert(segment, Review { version: catalog.version, next_at: catalog.now() });
+                self.agenda.defer(segment, catalog.version, catalog.now());
             } else if let Some(survivors) = self.consider(parts, kept, segment, haul.bytes(), done)? {
                 emptied.push(segment);
                 haul.append(survivors);
@@ -106,7 +98,7 @@ impl Reclaimer {
             }
         }
         if emptied.is_empty() {
-            return Ok(!self.due.is_empty() || is_measuring);
+            return Ok(self.agenda.has_work() || is_measuring);
         }
         self.remove(parts, kept, &emptied, haul).map(|()| true)
     }
@@ -121,7 +113,6 @@ impl Reclaimer {
     ) -> Result<bool, Error> {
         self.evacuating.insert(segment);
         let Some(haul) = self.consider(parts, kept, segment, 0, done)? else { return Ok(false) };
-        self.due.retain(|&due| due != segment);
         self.sizes.invalidate(segment);
         self.remove(parts, kept, &[segment], haul).map(|()| true)
     }
@@ -129,13 +120,12 @@ impl Reclaimer {
     /// Has a segment measured and assessed again, because its contents have changed.
     pub fn look_again(&mut self, segment: SegmentId) {
         self.sizes.invalidate(segment);
-        self.reviews.remove(&segment);
+        self.agenda.look_again(segment);
     }
 
     /// Gives false only if a segment certainly has no message of these topics.
     pub fn may_have_topics(&self, catalog: &Catalog, segment: SegmentId, topics: &BTreeSet<TopicId>) -> bool {
-        let own = catalog.segments.get(&segment).and_then(|&length| self.sizes.topics_in(segment, length));
-        own.is_none_or(|own| own.iter().any(|topic| topics.contains(topic)))
+        self.sizes.may_have_topics(catalog, segment, topics)
     }
 
     /// Stores the survivors of some segments, and then removes those.
@@ -148,7 +138,7 @@ impl Reclaimer {
         parts.counters.relocated_bytes.add(bytes);
         parts.counters.segments_reclaimed.add(emptied.len());
         for &segment in emptied {
-            self.reviews.remove(&segment);
+            self.agenda.remove(segment);
             parts.spares.take_back(segment, parts.segments.forget(segment))?;
         }
         Ok(())
@@ -169,7 +159,7 @@ impl Reclaimer {
             is_short: self.is_impatient || free < threshold.saturating_mul(THRESHOLDS_WHEN_SHORT),
         };
         if std::mem::replace(&mut self.pressure, pressure) != pressure {
-            (self.reviews, self.planned) = Default::default();
+            self.agenda.look_at_all_again();
         }
         // A node that has been drained writes too little to need a spare or a reserve.
         let has_spaces = !parts.ledger.view().catalog.summaries.is_empty();
@@ -189,28 +179,7 @@ impl Reclaimer {
         let repairs = parts.counters.repaired_messages.get();
         if std::mem::replace(&mut self.repairs, repairs) != repairs {
             self.evacuating = parts.segments.damaged();
-            self.reviews.retain(|segment, _| !self.evacuating.contains(segment));
-            self.planned = None;
-        }
-    }
-
-    fn plan(&mut self, catalog: &Catalog) {
-        if self.planned.replace(catalog.version) != Some(catalog.version) {
-            let premises = catalog.summaries.iter().map(|(&space, summary)| (space, summary.topics_version));
-            if !premises.clone().eq(self.premises.iter().copied()) {
-                self.premises = premises.collect();
-                self.reviews.clear();
-            }
-            let (now, replayed) = (catalog.now(), SegmentId::of(catalog.replay_from()));
-            let is_due = |review: &Review| self.is_impatient || review.next_at <= now;
-            let candidates =
-                catalog.segments.keys().filter(|&&segment| segment < replayed || segment.is_kept());
-            self.due.extend(candidates.filter(|segment| self.reviews.get(segment).is_none_or(is_due)));
-        }
-        self.steps += 1;
-        if self.due.is_empty() && self.steps.is_multiple_of(STEPS_PER_EXTRA_LOOK) {
-            let stale = self.reviews.iter().filter(|(_, review)| review.version != catalog.version);
-            self.due.extend(stale.min_by_key(|(_, review)| review.version).map(|(&segment, _)| segment));
+            self.evacuating.iter().for_each(|&segment| self.agenda.look_again(segment));
         }
     }
 
@@ -228,12 +197,12 @@ impl Reclaimer {
         let mut next_at = view.catalog.now();
         let assessment = match self.evacuating.remove(&segment) {
             true => Ok(Assessment::Empty),
-            false => assess(parts, &view, segment, self.pressure),
+            false => assess(parts, &view, &self.lives, segment, self.pressure),
         };
         let survivors = assessment.and_then(|assessment| match assessment {
             Assessment::Empty => {
                 kept.close(segment);
-                gather(parts, segment, &mut next_at)
+                gather(parts, &mut self.lives, segment, &mut next_at)
             }
             Assessment::Later(time) => {
                 next_at = time;
@@ -253,7 +222,7 @@ impl Reclaimer {
                 next_at = next_at.saturating_add(MAX_WAIT_MS);
             }
         }
-        self.reviews.insert(segment, Review { version: view.catalog.version, next_at });
+        self.agenda.defer(segment, view.catalog.version, next_at);
         Ok(None)
     }
 }
@@ -275,25 +244,37 @@ pub fn measure_room(parts: &Parts) -> Result<Room, Error> {
 
 /// Reads all that is still held in a segment. `None` if some of it cannot be judged yet, or awaits a repair. In that case
 /// `next_look` is put off.
-fn gather(parts: &Parts, segment: SegmentId, next_look: &mut LogTime) -> Result<Option<Haul>, Fault> {
-    let (view, mut haul, mut spoilt) = (parts.ledger.view(), Haul::default(), Vec::new());
-    for piece in contents::pieces(&*view.index, segment.at(0)) {
-        let Piece { label, items } = piece?;
-        match view.catalog.fate(&label) {
+fn gather(
+    parts: &Parts,
+    lives: &mut Lives,
+    segment: SegmentId,
+    next_look: &mut LogTime,
+) -> Result<Option<Haul>, Fault> {
+    let (view, mut listing) = (parts.ledger.view(), Listing::default());
+    for piece in contents::encoded_pieces(&*view.index, segment.at(0)) {
+        let piece = piece?;
+        match view.catalog.fate(&piece.label) {
             None => return Ok(None),
             Some(Fate::Gone) => continue,
             Some(Fate::Ask | Fate::RecentUntil(_)) => {}
         }
-        for item in items {
-            match Listed::read(parts, label, item)? {
-                Listed::Intact(message) if is_survivor(&view, &label, &item, &message)? => {
+        let mut piece = piece.decode()?;
+        lives.sift(parts, &view, &mut piece)?;
+        listing.add(piece.label, piece.items);
+    }
+    let (mut haul, mut spoilt) = (Haul::default(), Vec::new());
+    while !listing.is_empty() {
+        listing.read_some(parts, |label, item, listed| {
+            match listed {
+                Listed::Intact(message) if lives.is_survivor(&view, &label, item.position, &message)? => {
                     haul.push(label, item.position, &message.0);
                 }
                 Listed::Intact(_) => {}
                 Listed::Spoilt(message) => spoilt.push(message),
-                Listed::Gone => unreachable!("only reclaiming removes segments"),
+                Listed::Gone => unreachable!("nothing is removed or erased during a step of reclaiming"),
             }
-        }
+            Ok::<_, Fault>(())
+        })?;
     }
     if repair::suspect_those_held(parts, spoilt)? {
         *next_look = next_look.saturating_add(MAX_WAIT_MS);

@@ -9,7 +9,8 @@ use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::summary::Fate;
 
 use super::assess::cost;
-use crate::contents::{self, Piece};
+use crate::catalog::Catalog;
+use crate::contents;
 use crate::error::Error;
 use crate::ledger::View;
 use crate::segments::SegmentId;
@@ -73,12 +74,13 @@ impl Sizes {
         length: u32,
     ) -> Result<(), Error> {
         let (mut spaces, mut topics) = (BTreeMap::<SpaceId, u32>::new(), BTreeSet::new());
-        for piece in contents::pieces(&**index, segment.at(0)) {
-            let Piece { label, items } = piece?;
+        for piece in contents::encoded_pieces(&**index, segment.at(0)) {
+            let piece = piece?;
+            let label = piece.label;
             topics.insert(label.topic);
             if catalog.fate(&label) != Some(Fate::Gone) {
                 let bytes = spaces.entry(label.space).or_default();
-                *bytes = bytes.saturating_add(items.iter().map(cost).sum::<u64>() as u32);
+                *bytes = bytes.saturating_add(piece.decode()?.items.iter().map(cost).sum::<u64>() as u32);
             }
         }
         for (&space, &bytes) in &spaces {
@@ -94,9 +96,11 @@ impl Sizes {
         Ok(())
     }
 
-    /// The topics that have messages in a segment, if it has been measured at this `length`.
-    pub fn topics_in(&self, segment: SegmentId, length: u32) -> Option<&[TopicId]> {
-        Some(&self.segments.get(&segment).filter(|measured| measured.length == Some(length))?.topics)
+    /// Gives false only if a segment certainly has no message of these topics.
+    pub fn may_have_topics(&self, catalog: &Catalog, segment: SegmentId, topics: &BTreeSet<TopicId>) -> bool {
+        let measured =
+            self.segments.get(&segment).filter(|it| it.length.as_ref() == catalog.segments.get(&segment));
+        measured.is_none_or(|measured| measured.topics.iter().any(|topic| topics.contains(topic)))
     }
 
     /// The bytes of each space's messages.

@@ -1,5 +1,6 @@
 //! The whole store, driven as a broker drives it, through crashes, damage and a full disk.
 
+mod background;
 mod erasure;
 mod folder;
 mod formats;

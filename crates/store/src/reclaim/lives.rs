@@ -1,0 +1,114 @@
+//! What reclaiming has learnt about channels, by which it drops most dead messages without reading them.
+//!
+//! To judge one message takes a read, for its channel's name, and a lookup of that record. Two things avoid that:
+//!
+//! - A lookup is remembered, and settles the channel's other messages. That suits streams.
+//! - Where lookups stay frequent, all of the topic's records are [scanned](crate::retained), as soon as the lookups
+//!   have cost about as much. That suits many channels with a few messages each.
+
+use std::collections::{BTreeMap, HashMap};
+
+use foldhash::fast::FixedState;
+use runnel_model::ids::{LogTime, SpaceId, TopicId};
+use runnel_proto::Position;
+
+use crate::catalog::Catalog;
+use crate::contents::{Label, Piece};
+use crate::error::Fault;
+use crate::ledger::View;
+use crate::parts::Parts;
+use crate::read::{self, Verified};
+use crate::retained::{Bounds, Retained, Retention, goes_if_read};
+
+/// About so many records can be scanned in the time of one read and lookup.
+const RECORDS_PER_LOOKUP: u64 = 8;
+/// One lookup for so many messages is too cheap to count towards a scan.
+const MESSAGES_PER_FREE_LOOKUP: u64 = 32;
+/// The most lookups that are remembered for one topic in one space. They take 132 KiB.
+const MAX_REMEMBERED: usize = 3_500;
+/// What has not been used for this long gives its memory back.
+const UNUSED_LIFETIME_MS: u64 = 600_000;
+
+/// See the module.
+#[derive(Default)]
+pub struct Lives(BTreeMap<(SpaceId, TopicId), Known>);
+
+/// Of one topic in one space.
+#[derive(Default)]
+struct Known {
+    /// By life, each with the version of the catalog that it was looked up by.
+    looked_up: HashMap<u64, (Bounds, u64), FixedState>,
+    /// The lookups that count towards the next scan.
+    costly_lookups: u64,
+    scan: Option<Retained>,
+    scanned_records: u64,
+    used_at: LogTime,
+}
+
+impl Lives {
+    /// Takes the messages out of a piece that are known to have gone. The view must have its space.
+    pub fn drop_gone(&self, view: &View, Piece { label, items }: &mut Piece) {
+        let Some(known) = self.0.get(&(label.space, label.topic)) else { return };
+        let summary = &view.catalog.summaries[&label.space];
+        if let Some(scan) = &known.scan {
+            let judge = scan.judge(label, summary);
+            items.retain(|item| judge(item.position) != Retention::Gone);
+        }
+        let goes_if_read = goes_if_read(label, summary);
+        items.retain(|item| {
+            let Position { life, seq } = item.position;
+            !known.looked_up.get(&life).is_some_and(|(bounds, _)| bounds.has_gone(seq, goes_if_read))
+        });
+    }
+
+    /// The same for a piece whose other messages will be read. It first scans the topic if that has become cheaper.
+    pub fn sift(&mut self, parts: &Parts, view: &View, piece: &mut Piece) -> Result<(), Fault> {
+        let Label { space, topic, .. } = piece.label;
+        let (known, summary) = (self.0.entry((space, topic)).or_default(), &view.catalog.summaries[&space]);
+        let pays = |records| known.costly_lookups * RECORDS_PER_LOOKUP > records;
+        let channels = || summary.eras(topic).map_or(0, |eras| eras.stats.channels(summary.time));
+        if pays(known.scanned_records) && pays(channels()) {
+            let mut scanned_records = 0;
+            let scan = Some(Retained::scan(view, space, topic, |_| scanned_records += 1)?);
+            *known = Known { scan, scanned_records, ..Known::default() };
+            parts.counters.records_scanned.add(scanned_records as usize);
+        }
+        let free = piece.items.len() as u64 / MESSAGES_PER_FREE_LOOKUP;
+        (known.costly_lookups, known.used_at) = (known.costly_lookups.saturating_sub(free), summary.time);
+        self.drop_gone(view, piece);
+        Ok(())
+    }
+
+    /// Whether a message's record still holds it. The view must have its space.
+    pub fn is_survivor(
+        &mut self,
+        view: &View,
+        label: &Label,
+        at: Position,
+        message: &Verified,
+    ) -> Result<bool, Fault> {
+        let known = self.0.entry((label.space, label.topic)).or_default();
+        if let Some((bounds, _)) = known.looked_up.get(&at.life).filter(|it| it.1 == view.catalog.version) {
+            return Ok(!bounds.has_gone(at.seq, false));
+        }
+        let record =
+            read::record(view, label.space, message.key())?.expect("a piece's fate needs its summary");
+        if known.looked_up.len() >= MAX_REMEMBERED {
+            known.looked_up.clear();
+        }
+        let bounds = if record.life == at.life { Bounds::of(&record) } else { Bounds::ENDED };
+        known.looked_up.insert(at.life, (bounds, view.catalog.version));
+        known.costly_lookups += 1;
+        Ok(!bounds.has_gone(at.seq, false))
+    }
+
+    /// Forgets what has not been used for long. A quiet space's time lags, so each goes by its own.
+    pub fn expire(&mut self, catalog: &Catalog) {
+        self.0.retain(|(space, _), known| {
+            catalog
+                .summaries
+                .get(space)
+                .is_some_and(|it| it.time < known.used_at.saturating_add(UNUSED_LIFETIME_MS))
+        });
+    }
+}
