@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 
 use super::lsm_files::{self, Scrubber};
 use super::lsm_room::{self, Gauge};
+use super::lsm_sweep::{self, Gatherer};
 use super::lsm_writeback::Writeback;
 use super::{Entries, Filter, Index, Reach, Snapshot, Value, Verdict, Write};
 use crate::disk::files_to_keep_open;
@@ -30,6 +31,8 @@ use crate::reserve::is_out_of_room;
 /// Level 1 holds [`LEVEL_ONE_TABLES`] of these, and each further level ten times more.
 const TABLE_BYTES: u64 = 16 << 20;
 const LEVEL_ONE_TABLES: u8 = 12;
+/// Only a merge into this level drops tombstones.
+const LAST_LEVEL: u8 = 6;
 const LEVEL_ONE_BYTES: u64 = TABLE_BYTES * LEVEL_ONE_TABLES as u64;
 /// Every ingestion spans nearly all keys, so merging them down rewrites all of level 1. That waits
 /// until there are this many, or until they are as large as level 1 themselves.
@@ -51,7 +54,7 @@ const MAX_OPEN_TABLES: usize = 256;
 /// See the module.
 pub struct Lsm {
     path: PathBuf,
-    tree: AnyTree,
+    pub(super) tree: AnyTree,
     next_filter: Arc<NextFilter>,
     merging: Mutex<Merging>,
     /// While this is held, every table that the tree does not list is a merge's. Taken after `merging`.
@@ -149,7 +152,7 @@ impl Lsm {
 
     /// Merges the newest tables with nothing but each other, which takes only their own room and lets ingestion go on.
     fn gather(&self) -> Result<bool, Error> {
-        let gathered = self.merge(Box::new(|_, _| Verdict::Keep), || {
+        let gathered = self.merge(keep_all(), || {
             // The result counts as the newest run. And any other filter might wait for an ingestion.
             let _ingesting = self.ingesting.lock();
             self.tree.compact(Arc::new(PullDown(0, 0)), SeqNo::MAX)
@@ -157,11 +160,42 @@ impl Lsm {
         Ok(matches!(gathered, Merge::Done))
     }
 
+    /// See [`lsm_sweep`]. A snapshot may keep every level's old tables to the end, so that takes more room.
+    fn sweep(&self, filter: Filter) -> Result<Merge, Error> {
+        let levels = guarded(|| Ok(lsm_sweep::occupied_levels(&self.tree)))?;
+        let is_large = levels.len() > 1 && levels.last() == Some(&LAST_LEVEL);
+        if !is_large || lsm_room::allowance(&self.path)? / 3 < self.tables()?.bytes() {
+            return self.merge(filter, || self.tree.major_compact(TABLE_BYTES, SeqNo::MAX));
+        }
+        let filters = levels.iter().skip(1).map(|_| keep_all()).chain([filter]);
+        let mut upper = 0;
+        for (&lower, filter) in levels.iter().zip(filters) {
+            let (path, tree, next_filter) = (self.path.clone(), self.tree.clone(), self.next_filter.clone());
+            let prepare = move || next_filter.prepare(&path, &tree, keep_all(), None);
+            let merged = self.merge_with(filter, Gatherer::new(&self.tree, upper, prepare), || {
+                self.tree.compact(Arc::new(PullDown(upper, lower)), SeqNo::MAX)?;
+                lsm_sweep::lower(&self.tree, lower).map(|level| upper = level)
+            })?;
+            if let Merge::GivenUp(_) = merged {
+                return Ok(merged);
+            }
+        }
+        Ok(Merge::Done)
+    }
+
     /// Runs one of the tree's merges, and takes back what it wrote if the room ran out.
     fn merge(&self, filter: Filter, run: impl FnOnce() -> lsm_tree::Result<()>) -> Result<Merge, Error> {
+        self.merge_with(filter, None, run)
+    }
+
+    fn merge_with(
+        &self,
+        filter: Filter,
+        gatherer: Option<Gatherer>,
+        run: impl FnOnce() -> lsm_tree::Result<()>,
+    ) -> Result<Merge, Error> {
         let first = self.tree.next_table_id();
-        let (gauge, writeback) = (Gauge::new(&self.path)?, Writeback::new(&self.path, &self.tree));
-        self.next_filter.replace(Some(RunningFilter { filter, gauge, writeback }));
+        self.next_filter.prepare(&self.path, &self.tree, filter, gatherer)?;
         let result = guarded(run);
         self.next_filter.replace(None);
         let error = match result {
@@ -232,7 +266,8 @@ impl Index for Lsm {
             Reach::Step => self.merge_if_due(merging, filter),
             Reach::Sweep => {
                 merging.swept_before = self.tree.next_table_id();
-                let swept = self.merge(filter, || self.tree.major_compact(TABLE_BYTES, SeqNo::MAX))?;
+                let swept = self.sweep(filter)?;
+                self.merge(keep_all(), || lsm_sweep::finish(&self.tree))?;
                 Ok(matches!(swept, Merge::Done))
             }
         }
@@ -273,11 +308,27 @@ fn guarded_with<T>(
     }
 }
 
+fn keep_all() -> Filter {
+    Box::new(|_, _| Verdict::Keep)
+}
+
 /// The tree asks for each compaction's filter through this.
 #[derive(Default)]
 struct NextFilter(std::sync::Mutex<Option<RunningFilter>>);
 
 impl NextFilter {
+    fn prepare(
+        &self,
+        path: &Path,
+        tree: &AnyTree,
+        filter: Filter,
+        gatherer: Option<Gatherer>,
+    ) -> io::Result<()> {
+        let (gauge, writeback) = (Gauge::new(path)?, Writeback::new(path, tree));
+        self.replace(Some(RunningFilter { filter, gauge, writeback, gatherer }));
+        Ok(())
+    }
+
     fn replace(&self, filter: Option<RunningFilter>) -> Option<RunningFilter> {
         std::mem::replace(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner), filter)
     }
@@ -297,6 +348,7 @@ struct RunningFilter {
     filter: Filter,
     gauge: Gauge,
     writeback: Writeback,
+    gatherer: Option<Gatherer>,
 }
 
 impl CompactionFilter for RunningFilter {
@@ -304,6 +356,9 @@ impl CompactionFilter for RunningFilter {
         let (key, value) = (item.key(), item.value()?);
         self.gauge.pass(key.len() + value.len())?;
         self.writeback.pass(key.len() + value.len());
+        if let Some(gatherer) = &mut self.gatherer {
+            gatherer.pass(key.len() + value.len())?;
+        }
         Ok(match (self.filter)(key, &value) {
             Verdict::Keep => filter::Verdict::Keep,
             Verdict::Remove => filter::Verdict::Remove,

@@ -6,6 +6,7 @@
 mod lsm;
 mod lsm_files;
 mod lsm_room;
+mod lsm_sweep;
 mod lsm_writeback;
 #[cfg(test)]
 mod tests;

@@ -232,3 +232,39 @@ fn an_intact_entry_that_cannot_be_read_is_not_damage() {
     let loaded = crate::catalog::Catalog::load(&*index.snapshot().unwrap());
     assert!(matches!(loaded, Err(Error::Unreadable(_))));
 }
+
+#[test]
+fn a_sweep_of_several_levels_drops_all_garbage_and_lets_any_number_of_ingestions_pass() {
+    use lsm_tree::AbstractTree;
+    const KEYS: u32 = 3_000;
+    let folder = tempfile::tempdir().unwrap();
+    let (index, mut model) = (Arc::new(open(folder.path()).unwrap()), Model::new());
+    for (level, step) in [(6, 1), (4, 3), (1, 5)] {
+        let write = |at| (key(at), (at % 7 != level).then(|| vec![((at + level) % 4) as u8; 4_000]));
+        ingest(&index, &mut model, (0..KEYS).step_by(step).map(write).collect());
+        index.tree.compact(Arc::new(lsm_tree::compaction::MoveDown(0, level as u8)), u64::MAX).unwrap();
+    }
+    let model = Arc::new(parking_lot::Mutex::new(model));
+    let (busy_index, busy_model, mut judge, mut calls) = (index.clone(), model.clone(), filter(), 0);
+    let ingesting_filter = move |at: &[u8], value: &[u8]| {
+        calls += 1;
+        if calls % 16 == 0 {
+            let writes = [0, calls, 999].map(|at| (key(at), Some(format!("new {calls}").into_bytes())));
+            ingest(&busy_index, &mut busy_model.lock(), writes.into());
+            assert!(!busy_index.snapshot().unwrap().is_crowded());
+        }
+        judge(at, value)
+    };
+    let before = index.snapshot().unwrap();
+    assert!(index.compact(Reach::Sweep, Box::new(ingesting_filter)).unwrap());
+    assert!(index.has_swept_files().unwrap());
+    drop(before);
+    assert!(!index.has_swept_files().unwrap());
+    assert_eq!(index.tree.tombstone_count(), 0);
+
+    drop(index);
+    let index = open(folder.path()).unwrap();
+    assert!(index.snapshot().unwrap().range(key(0)..b"l".to_vec()).all(|entry| is_live(&entry.unwrap().1)));
+    while index.compact(Reach::Step, filter()).unwrap() {}
+    compare(&*index.snapshot().unwrap(), &model.lock(), KEYS).unwrap();
+}
