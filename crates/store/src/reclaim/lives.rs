@@ -3,8 +3,8 @@
 //! To judge one message takes a read, for its channel's name, and a lookup of that record. Two things avoid that:
 //!
 //! - A lookup is remembered, and settles the channel's other messages. That suits streams.
-//! - Where lookups stay frequent, all of the topic's records are [scanned](crate::retained), as soon as the lookups
-//!   have cost about as much. That suits many channels with a few messages each.
+//! - All of the topic's records are [scanned](crate::retained) once recent lookups have cost about as much. That suits
+//!   many channels with a few messages each, and old segments, which are no longer in the page cache.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -22,8 +22,6 @@ use crate::retained::{Bounds, Retained, Retention, goes_if_read};
 
 /// About so many records can be scanned in the time of one read and lookup.
 const RECORDS_PER_LOOKUP: u64 = 8;
-/// One lookup for so many messages is too cheap to count towards a scan.
-const MESSAGES_PER_FREE_LOOKUP: u64 = 32;
 /// The most lookups that are remembered for one topic in one space. They take 132 KiB.
 const MAX_REMEMBERED: usize = 3_500;
 /// What has not been used for this long gives its memory back.
@@ -38,8 +36,9 @@ pub struct Lives(BTreeMap<(SpaceId, TopicId), Known>);
 struct Known {
     /// By life, each with the version of the catalog that it was looked up by.
     looked_up: HashMap<u64, (Bounds, u64), FixedState>,
-    /// The lookups that count towards the next scan.
-    costly_lookups: u64,
+    /// The lookups that count towards the next scan, and since when.
+    lookups: u64,
+    counted_from: LogTime,
     scan: Option<Retained>,
     scanned_records: u64,
     used_at: LogTime,
@@ -65,7 +64,11 @@ impl Lives {
     pub fn sift(&mut self, parts: &Parts, view: &View, piece: &mut Piece) -> Result<(), Fault> {
         let Label { space, topic, .. } = piece.label;
         let (known, summary) = (self.0.entry((space, topic)).or_default(), &view.catalog.summaries[&space]);
-        let pays = |records| known.costly_lookups * RECORDS_PER_LOOKUP > records;
+        // A scan settles only what was sent before it, so it is of use for about as long as these messages are old.
+        if known.counted_from < piece.label.latest {
+            (known.lookups, known.counted_from) = (0, summary.time);
+        }
+        let pays = |records| known.lookups * RECORDS_PER_LOOKUP > records;
         let channels = || summary.eras(topic).map_or(0, |eras| eras.stats.channels(summary.time));
         if pays(known.scanned_records) && pays(channels()) {
             let mut scanned_records = 0;
@@ -73,8 +76,7 @@ impl Lives {
             *known = Known { scan, scanned_records, ..Known::default() };
             parts.counters.records_scanned.add(scanned_records as usize);
         }
-        let free = piece.items.len() as u64 / MESSAGES_PER_FREE_LOOKUP;
-        (known.costly_lookups, known.used_at) = (known.costly_lookups.saturating_sub(free), summary.time);
+        known.used_at = summary.time;
         self.drop_gone(view, piece);
         Ok(())
     }
@@ -98,7 +100,7 @@ impl Lives {
         }
         let bounds = if record.life == at.life { Bounds::of(&record) } else { Bounds::ENDED };
         known.looked_up.insert(at.life, (bounds, view.catalog.version));
-        known.costly_lookups += 1;
+        known.lookups += 1;
         Ok(!bounds.has_gone(at.seq, false))
     }
 
