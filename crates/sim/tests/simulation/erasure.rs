@@ -158,3 +158,20 @@ fn a_follower_that_has_missed_a_deletion_says_that_it_is_overdue_and_erases_when
         assert_eq!(disks_with_name(world), 0);
     });
 }
+
+#[test]
+fn a_follower_that_is_cut_off_claims_nothing_and_says_why() {
+    play_briefly(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(20))), Ok(()));
+        send(world, client, &secret());
+        world.isolate(C);
+        delete(world, client);
+        world.run_for(seconds(30));
+        let erasure = world.erasure(C).unwrap();
+        assert_eq!((erasure.is_overdue, erasure.obstacle()), (true, Obstacle::ReplicaBehind));
+        assert_eq!(disks_with_name(world), 1);
+        world.rejoin(C);
+        world.run_for(seconds(20));
+        assert_eq!((disks_with_name(world), world.erasure(C).unwrap().is_overdue), (0, false));
+    });
+}
