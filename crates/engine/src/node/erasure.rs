@@ -73,8 +73,9 @@ impl Node {
         erasure.retry_at = self.now + erasure.retry_pause;
     }
 
+    /// The confirmed time stands still on a node that is cut off, which would then never call itself overdue.
     fn erasure_cutoff(&self) -> LogTime {
-        self.view.cluster.erasure_cutoff(self.view.clock.confirmed(self.now))
+        self.view.cluster.erasure_cutoff(self.view.clock.earliest(self.now))
     }
 
     /// A shard whose replica here may not know of every death before `cutoff`. The control group has no channels.
@@ -84,7 +85,7 @@ impl Node {
     }
 
     fn erasure_order(&self) -> ErasureOrder {
-        let (cluster, now) = (&self.view.cluster, self.view.clock.confirmed(self.now));
+        let (cluster, now) = (&self.view.cluster, self.view.clock.earliest(self.now));
         let (cutoff, limit) = (self.erasure_cutoff(), cluster.erasure_limit());
         let pace = match self.erasure.report.map(|it| it.erased_before) {
             Some(erased) if erased < cluster.erase_before && cluster.erase_before <= now => ErasurePace::Full,
@@ -108,7 +109,7 @@ impl Node {
             Obstacle::None if behind.is_some() => Obstacle::ReplicaBehind,
             obstacle => obstacle,
         };
-        let age = self.view.clock.confirmed(self.now).saturating_sub(report.erased_before);
+        let age = self.view.clock.earliest(self.now).saturating_sub(report.erased_before);
         Some(ErasureStatus {
             erased_before: report.erased_before,
             is_overdue: limit != NEVER && age > limit,
