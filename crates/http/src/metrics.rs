@@ -17,6 +17,7 @@ use prometheus_client::registry::Registry;
 use runnel_auth::KeyFile;
 use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::{Cluster, NodeStatus, ReplicaRole, ReplicaStatus};
+use runnel_node::WorkerTimes;
 use runnel_proto::timing::BOUNDS;
 use runnel_proto::wire::{Timing, TopicCensus};
 
@@ -61,6 +62,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("loads", "Channels looked up in the index, for not being in memory."),
     ("checkpoints", "Checkpoints made durable."),
     ("log_bytes", "Bytes written to the log."),
+    ("worker_pauses", "Times that several workers were paused for a control step."),
 ];
 
 /// Each with its name in the status.
@@ -71,6 +73,7 @@ const SIZES: &[(&str, &str, &str)] = &[
         "relayed_connections",
         "Clients' connections that it is relaying to other nodes.",
     ),
+    ("workers", "workers", "Threads that run its shards and sockets."),
     ("holds", "holds", "Channels that have a holder, for each group."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("waiting_reads", "waiting_reads", "Clients' reads that are queued for the disk, or running."),
@@ -128,6 +131,7 @@ struct Scrape {
     http: Figures,
     key_file: KeyFile,
     has_refused_tls_files: bool,
+    worker_times: WorkerTimes,
 }
 
 pub async fn scrape(
@@ -141,6 +145,7 @@ pub async fn scrape(
     let cluster = config.vitals.cluster();
     let key_file = config.token_keys.as_ref().map(|keys| keys.key_file()).unwrap_or_default();
     let has_refused_tls_files = config.tls.as_ref().is_some_and(|tls| tls.has_refused_files());
+    let worker_times = config.vitals.worker_times();
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
     registry.register_collector(Box::new(Scrape {
@@ -152,6 +157,7 @@ pub async fn scrape(
         http: connection_table.figures(),
         key_file,
         has_refused_tls_files,
+        worker_times,
     }));
     text::encode(&mut page, &registry).expect("a string takes anything");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
@@ -201,6 +207,7 @@ impl Collector for Scrape {
         page.stream_requests(&self.stream_requests)?;
         let Some(status) = &self.status else { return Ok(()) };
         page.status(status)?;
+        page.worker_times(&self.worker_times)?;
         page.diagnosis(&Diagnosis::from_one_node(&self.cluster, status))
     }
 }
@@ -250,6 +257,19 @@ impl Page<'_> {
         self.gauges("stopped_shards", help, "cause", stopped)?;
         let joiners = diagnosis.problems.iter().filter(|problem| problem.main_cause() == Cause::Joining);
         self.gauge("waiting_joiners", "Nodes that ask this one to let them join.", joiners.count() as f64)
+    }
+
+    fn worker_times(&mut self, times: &WorkerTimes) -> fmt::Result {
+        let (name, help) = ("runnel_worker_paused_seconds", "Time for which several workers were paused.");
+        let mut paused = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        paused.encode_counter::<NoLabelSet, _, f64>(&times.paused.as_secs_f64(), None)?;
+        let (name, help) = ("runnel_worker_busy_seconds", "Time that each worker has spent working.");
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        times.busy.iter().enumerate().try_for_each(|(worker, busy)| {
+            family
+                .encode_family(&[("worker", worker)])?
+                .encode_counter::<NoLabelSet, _, f64>(&busy.as_secs_f64(), None)
+        })
     }
 
     fn stream_requests(&mut self, by_status: &BTreeMap<u16, u64>) -> fmt::Result {

@@ -1,6 +1,7 @@
 //! How a node is set up, and the settings that it refuses to start with.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -45,6 +46,10 @@ pub struct Config {
     pub session_bytes: Option<u64>,
     /// How many bytes a second it takes of shards that are moved to it.
     pub move_rate: Option<u64>,
+    /// The most workers that it may have. It never has more than its load needs, and its cores can carry.
+    pub most_workers: Option<NonZeroUsize>,
+    /// For tests: ten times a second it draws a number of workers, and a worker for each shard and connection.
+    pub shuffles_workers: bool,
     /// Where it shows how it is.
     pub vitals: Arc<crate::Vitals>,
     /// With these it speaks only TLS, and takes only those who have the like for nodes.

@@ -1,88 +1,88 @@
-//! The engine's event loop. Each iteration reads all input that has arrived, and then calls [`Node::step`], which
-//! decides the order of the rest.
+//! The engine's event loop, which runs the control step: it takes all input that concerns the node as a whole, and then
+//! calls [`Node::step`], which decides the order of the rest.
+//!
+//! While the node has one worker, every iteration is a control step, and includes that worker's work. With
+//! [several](crate::threads), the loop runs the first of them, and pauses them all when a control step is due.
 //!
 //! Input that arrives during one iteration is handled together in the next, and appends that are made during
 //! one sync share the next. So the busier the node is, the more each sync and each packet carries, and a
 //! lone message waits for nothing.
 
-use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender};
-use mio::{Events, Poll, Token, Waker};
-use runnel_engine::Distrusted;
-use runnel_engine::Driver;
-use runnel_engine::Node;
-use runnel_engine::Start;
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use runnel_engine::{Distrusted, Driver, Node, Start};
 use runnel_model::read_queue::Ticket;
-use runnel_model::storage::{Done, Job, Mark};
-use runnel_model::time;
+use runnel_model::storage::{Job, Mark};
 use runnel_proto::wire::Cluster;
 use runnel_shard::StartError;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::acceptor::{Acceptor, Admitted};
-use crate::disk::{Disk, Synced};
+use crate::disk::Disk;
 use crate::membership::Membership;
-use crate::network::{Dialled, Network};
+use crate::network::{Dialled, Network, Poller};
 use crate::pace::Pace;
+use crate::threads::{
+    Alarm, ControlBudget, Mailbox, Pausable, Paused, Scaling, Shared, Sleeper, Syncs, Urgency, WorkerThread,
+};
 use crate::token_checker::{Finding, TokenChecker};
-use crate::untaken::{Counted, Untaken};
-use crate::uptime::MonotonicClock;
-use crate::{Config, Error, Vitals};
+use crate::untaken::Untaken;
+use crate::uptime::StepClock;
+use crate::{Config, Error, WorkerTimes};
 
-const WAKER: Token = Token(usize::MAX);
 /// How often the things are done that are in no hurry.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
 
-#[allow(clippy::large_enum_variant, reason = "nearly all are the large one")]
+/// What other threads have for the control step.
 enum News {
-    Disk(Result<Done, runnel_store::Error>, Option<Counted>),
-    Synced(Result<Synced, runnel_store::Error>),
+    /// After a failed write or sync nobody knows what the disk holds, so this ends the node.
+    DiskFailed(runnel_store::Error),
     Dialled(Dialled),
     Admitted(Admitted),
     Found(Finding),
 }
 
-/// How other threads reach the engine.
-#[derive(Clone)]
-struct Mailbox(Sender<News>, Arc<Waker>);
-
-impl Mailbox {
-    fn post(&self, news: News) {
+/// Sends to the engine's thread, and wakes it.
+fn reporter<T>(sender: &Sender<T>, mailbox: &Arc<Mailbox>) -> impl Fn(T) + Clone + use<T> {
+    let (sender, mailbox) = (sender.clone(), mailbox.clone());
+    move |news| {
         // If the engine has gone, nobody wants to know.
-        if self.0.send(news).is_ok() {
-            self.1.wake().expect("an event counter can be written");
-        }
+        _ = sender.send(news);
+        mailbox.alert();
     }
 }
 
-struct Engine<'a> {
-    broker: Node,
-    network: Network,
-    disk: Disk,
-    token_checker: Option<TokenChecker>,
+struct Engine<'scope, 'env> {
+    config: &'env Config,
     store: Arc<Store>,
-    folder: &'a Folder,
-    poll: Poll,
-    mailbox: Mailbox,
+    folder: &'env Folder,
+    stop: &'env AtomicBool,
+    token_checker: Option<TokenChecker>,
     news: Receiver<News>,
+    sleeper: Sleeper,
+    pace: Pace,
+    scaling: Scaling<'scope, 'env>,
+    budget: ControlBudget,
+    syncs_seen: u64,
+    housekeeping_due: Instant,
+    /// How often several workers have been paused, and for how long in all.
+    pauses: u64,
+    time_paused: Duration,
     may_have_set_aside: bool,
     has_set_aside: bool,
 }
 
-/// What the broker may use during one step.
-struct Server<'a, R> {
+/// What the broker may use during a control step.
+struct ControlDriver<'a> {
     network: &'a mut Network,
-    disk: &'a mut Disk,
-    report_dial: &'a R,
-    has_spare_cores: bool,
+    disk: &'a Disk,
 }
 
-impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
+impl Driver for ControlDriver<'_> {
     type Log = LogBuffer;
 
     fn append(
@@ -92,16 +92,16 @@ impl<R: Fn(Dialled) + Clone + Send + 'static> Driver for Server<'_, R> {
         self.disk.log().append(append)
     }
 
+    fn start_sync(&mut self) {
+        self.disk.log().wake();
+    }
+
     fn write_to_nodes(&mut self, broker: &mut Node) {
-        self.network.write_to_nodes(broker, self.report_dial);
+        self.network.write_to_nodes(broker);
     }
 
     fn write_to_clients(&mut self, broker: &mut Node) {
-        self.network.write_to_clients(broker, self.has_spare_cores);
-    }
-
-    fn start_sync(&mut self) {
-        self.disk.log().wake();
+        self.network.write_to_clients(broker);
     }
 
     fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {
@@ -124,7 +124,7 @@ pub fn run(
     membership: &mut Membership,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
-    let clock = MonotonicClock::start();
+    let clock = StepClock::start();
     let node = membership.node;
     let options = Options { clock: process_age, ..Options::default() };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
@@ -142,7 +142,7 @@ pub fn run(
         node,
         disk: disk_id,
         seed: rand::random(),
-        now: time::Instant::ZERO + clock.elapsed(),
+        now: clock.at(Instant::now()),
         boot: clock.boot(),
     };
     let mut broker = Node::start(start, recovered).map_err(|error| match error {
@@ -152,170 +152,240 @@ pub fn run(
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }
-    tracing::info!(node = node.0, address = config.address(), took = ?clock.elapsed(), "recovered");
+    tracing::info!(node = node.0, address = config.address(), took = ?clock.now().elapsed(), "recovered");
 
-    let poll = Poll::new()?;
-    let (sender, news) = crossbeam_channel::unbounded();
-    let mailbox = Mailbox(sender, Arc::new(Waker::new(poll.registry(), WAKER)?));
-    let porter = mailbox.clone();
-    let admit = move |admitted| porter.post(News::Admitted(admitted));
+    let sleeper = Sleeper::new()?;
+    let ((news_sender, news), (result_sender, results)) = (unbounded(), unbounded());
+    let (report, report_result) =
+        (reporter(&news_sender, &sleeper.mailbox), reporter(&result_sender, &sleeper.mailbox));
+    let [for_acceptor, for_token_checker, for_dials, for_jobs, for_log] = std::array::repeat(report);
+    let admit = move |admitted| for_acceptor(News::Admitted(admitted));
     let sockets = config.vitals.sockets();
     let open =
         |credentials| Acceptor::open(listener.try_clone()?, credentials, config.limits, sockets, admit);
     let _acceptor = config.tls.clone().map(open).transpose()?;
-    let runner = mailbox.clone();
-    let post = |keys| TokenChecker::post(keys, move |finding| runner.post(News::Found(finding)));
+    let post = |keys| TokenChecker::post(keys, move |finding| for_token_checker(News::Found(finding)));
     let token_checker = config.token_keys.clone().map(post).transpose()?;
-    let network = Network::new(poll.registry().try_clone()?, listener, node, config, clock)?;
-    std::thread::scope(|scope| {
-        let (reporter, syncer) = (mailbox.clone(), mailbox.clone());
-        let untaken = Arc::new(Untaken::default());
-        let disk = Disk::start(
-            scope,
-            &store,
-            buffer,
-            writer,
-            move |result| {
-                let counted = result.as_ref().ok().and_then(|done| untaken.admit(done));
-                reporter.post(News::Disk(result, counted))
-            },
-            move |result| syncer.post(News::Synced(result)),
-        )?;
-        let may_have_set_aside = true;
-        let mut engine = Engine {
-            broker,
-            network,
-            disk,
-            token_checker,
-            store,
-            folder,
-            poll,
-            mailbox,
-            news,
-            may_have_set_aside,
-            has_set_aside: true,
-        };
-        let ended = folder.waiting_for_room(|| engine.run(membership, &config.vitals, stop));
-        membership.broker_ended(&engine.broker);
+    let report_dial = move |dialled| for_dials(News::Dialled(dialled));
+    let network = Network::new(sleeper.registry().try_clone()?, listener, node, config, clock, report_dial)?;
+    let first_worker = WorkerThread::new(0, Poller::new(0, sleeper.registry(), clock)?);
+
+    let (untaken, syncs) = (Arc::new(Untaken::default()), Arc::new(Syncs::default()));
+    let report_job = move |result| match result {
+        Ok(done) => {
+            let counted = untaken.admit(&done);
+            report_result((done, counted));
+        }
+        Err(error) => for_jobs(News::DiskFailed(error)),
+    };
+    let report_sync = |result| match result {
+        Ok(synced) => syncs.publish(synced),
+        Err(error) => for_log(News::DiskFailed(error)),
+    };
+    std::thread::scope(|disk_threads| {
+        let disk = Disk::start(disk_threads, &store, buffer, writer, report_job, report_sync)?;
+        let (syncs, mailboxes) = (syncs.clone(), vec![sleeper.mailbox.clone()]);
+        let shared =
+            Shared { broker, network, results, disk, syncs, mailboxes, control_requests: Default::default() };
+        let all = Pausable::new(shared, first_worker);
+        let ended = std::thread::scope(|worker_threads| {
+            let mut engine = Engine {
+                config,
+                store,
+                folder,
+                stop,
+                token_checker,
+                news,
+                sleeper,
+                pace: Pace::new(),
+                scaling: Scaling::new(worker_threads, &all, config),
+                budget: ControlBudget::new(Instant::now()),
+                syncs_seen: 0,
+                housekeeping_due: Instant::now(),
+                pauses: 0,
+                time_paused: Duration::ZERO,
+                may_have_set_aside: true,
+                has_set_aside: true,
+            };
+            folder.waiting_for_room(|| engine.run(&all, membership))
+        });
+        all.pause(|paused| membership.broker_ended(&paused.shared.broker));
         ended
     })
 }
 
-impl Engine<'_> {
-    fn run(&mut self, membership: &mut Membership, vitals: &Vitals, stop: &AtomicBool) -> Result<(), Error> {
-        let mut events = Events::with_capacity(1_024);
-        let mut housekeeping_due = Instant::now();
-        let (mailbox, mut pace) = (self.mailbox.clone(), Pace::new());
-        let report_dial = move |dialled| mailbox.post(News::Dialled(dialled));
-        loop {
-            let idle = if self.network.has_input() {
-                Duration::ZERO
-            } else {
-                let until_turn =
-                    self.broker.next_turn_at().since(time::Instant::ZERO + self.network.elapsed());
-                until_turn.min(self.network.until_postponed())
-            };
-            if !idle.is_zero() {
-                pace.gather();
-            }
-            let idle =
-                idle.min(self.broker.next_turn_at().since(time::Instant::ZERO + self.network.elapsed()));
-            match self.poll.poll(&mut events, Some(idle)) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                result => result?,
-            }
-            let now = self.network.tell_time(&mut self.broker);
-            pace.turn_begins(now);
-
-            self.take_input(&events)?;
-            // After a pause within the turn, connections would seem silent that have only not been looked at.
-            if now >= housekeeping_due && now.elapsed() < 4 * HOUSEKEEPING {
-                housekeeping_due = now + HOUSEKEEPING;
-                membership.keep(&mut self.broker, self.network.has_links(), now)?;
-                self.keep_house()?;
-                vitals.heartbeat(now, stop.load(Ordering::Relaxed), &mut self.broker);
-            }
-            let (network, disk, has_spare_cores) =
-                (&mut self.network, &mut self.disk, pace.has_spare_cores());
-            let mut server = Server { network, disk, report_dial: &report_dial, has_spare_cores };
-            self.broker.step(&mut server).map_err(|Distrusted| self.why_distrusted())?;
-            self.disk.wake(self.broker.is_busy());
-
-            if stop.load(Ordering::Relaxed) && self.continue_stop(vitals) {
-                return Ok(());
+impl Engine<'_, '_> {
+    fn run(&mut self, all: &Pausable, membership: &mut Membership) -> Result<(), Error> {
+        let mut next = Some(Alarm::now());
+        while let Some(alarm) = next {
+            self.sleeper.sleep(alarm, &mut self.pace);
+            next = all.step(0, |shared, first| self.step_first_worker(shared, first)).flatten();
+            if next.is_none() {
+                let began = Instant::now();
+                next = all.pause(|paused| {
+                    let next = self.control_step(paused, began, membership);
+                    if !matches!(next, Ok(Some(_))) {
+                        // The node keeps its workers, so no thread may take another step.
+                        self.scaling.end_threads(1, paused);
+                    }
+                    next
+                })?;
             }
         }
-    }
-
-    fn why_distrusted(&self) -> Error {
-        let why = self.broker.distrust().unwrap_or_default().to_owned();
-        match self.broker.unreadable() {
-            Some(what) => runnel_store::Error::Unreadable(what).into(),
-            None if self.broker.superseded().is_some() => Error::Superseded(why),
-            None => Error::Distrusted(why),
-        }
-    }
-
-    /// Takes the next step of a stop, and says whether the node may go.
-    fn continue_stop(&mut self, vitals: &Vitals) -> bool {
-        // The HTTP requests under way usually end through the other nodes, after this one has stopped.
-        let has_last_requests = self.broker.must_end_requests_first() && !vitals.drain();
-        self.broker.announce_stop(has_last_requests);
-        if has_last_requests {
-            return false;
-        }
-        self.broker.prepare_to_stop();
-        self.broker.may_stop()
-    }
-
-    fn take_input(&mut self, events: &Events) -> Result<(), Error> {
-        for event in events.iter().filter(|event| event.token() != WAKER) {
-            self.network.handle_event(event, &mut self.broker);
-        }
-        self.network.read(&mut self.broker);
-        // No more than are there now, since the TLS acceptor can keep up with this loop.
-        for news in self.news.try_iter().take(self.news.len()) {
-            match news {
-                News::Dialled(dialled) => self.network.handle_dialled(dialled, &mut self.broker),
-                News::Admitted(admitted) => self.network.handle_admitted(admitted, &mut self.broker),
-                News::Found(Finding::Verdict(id, verdict)) => {
-                    self.network.handle_verdict(id, verdict, &mut self.broker)
-                }
-                News::Found(Finding::Keys(keys)) => self.broker.handle_keys(&keys),
-                News::Disk(result, _counted) => self.broker.handle_done(result?),
-                News::Synced(result) => {
-                    // After a failed sync nobody knows what the disk holds, so that ends the node.
-                    let Synced { end, mark, began_at, ended_at } = result?;
-                    self.broker.handle_done(Done::Synced(end, mark));
-                    self.broker.record_sync(ended_at - began_at);
-                }
-            }
-        }
-        self.token_checker.iter().for_each(|token_checker| token_checker.take(&mut self.broker));
         Ok(())
     }
 
-    fn keep_house(&mut self) -> Result<(), Error> {
-        self.network.sweep(&mut self.broker);
-        self.broker.set_longest_read(self.disk.longest_read());
+    /// Runs a step of the first worker, if there are several. Gives no alarm if a control step is due.
+    fn step_first_worker(&self, shared: &Shared, first: &mut WorkerThread) -> Option<Alarm> {
+        if shared.mailboxes.len() == 1 {
+            return None;
+        }
+        let alarm = first.step(&self.sleeper.events, &self.pace, shared);
+        let (now, is_wanted_here) = (Instant::now(), !self.news.is_empty() || shared.network.has_input());
+        let urgency = shared.control_requests.urgency().or(is_wanted_here.then_some(Urgency::WithinBudget));
+        let until_wanted = urgency.map_or(Duration::MAX, |urgency| self.budget.wait(urgency, now));
+        let wait = until_wanted.min(shared.broker.next_turn_at().since(first.poller.clock.at(now)));
+        if wait.is_zero() {
+            shared.control_requests.grant();
+            return None;
+        }
+        Some(Alarm { at: alarm.at.min(now + wait), ..alarm })
+    }
+
+    /// Gives no alarm once the node has stopped.
+    fn control_step(
+        &mut self,
+        paused: &mut Paused,
+        began: Instant,
+        membership: &mut Membership,
+    ) -> Result<Option<Alarm>, Error> {
+        let had_several = paused.workers.len() > 1;
+        paused.collect_workers();
+        let now = self.take_input(paused)?;
+        // After a pause of the process, connections would seem silent that have only not been looked at.
+        if had_several && now >= self.housekeeping_due + 3 * HOUSEKEEPING {
+            self.housekeeping_due = now + HOUSEKEEPING;
+        }
+        if now >= self.housekeeping_due && now.elapsed() < 4 * HOUSEKEEPING {
+            self.housekeeping_due = now + HOUSEKEEPING;
+            membership.keep(&mut paused.shared.broker, paused.shared.network.has_links(), now)?;
+            self.keep_house(&mut paused.shared)?;
+            self.show_life(&mut paused.shared.broker, now);
+        }
+        self.scaling.review(paused, now);
+
+        let Shared { broker, network, disk, .. } = &mut paused.shared;
+        loop {
+            broker.step(&mut ControlDriver { network, disk }).map_err(|Distrusted| why_distrusted(broker))?;
+            if !network.close_outdated_links(broker) {
+                break;
+            }
+        }
+        disk.wake(broker.is_busy());
+        if self.stop.load(Ordering::Relaxed) && self.continue_stop(broker) {
+            network.write_staged(broker);
+            return Ok(None);
+        }
+        self.scaling.follow_node(paused);
+        paused.release_workers();
+
+        let ended = Instant::now();
+        if had_several {
+            self.budget.spend(ended);
+            self.pauses += 1;
+            self.time_paused += ended - began;
+        } else {
+            paused.workers.at(0).count_step(ended - began, &self.pace);
+        }
+        Ok(Some(self.alarm_after_control_step(paused, ended)))
+    }
+
+    fn alarm_after_control_step(&self, paused: &mut Paused, now: Instant) -> Alarm {
+        let Shared { broker, network, syncs, results, .. } = &paused.shared;
+        if paused.workers.len() > 1 || network.has_input() || !results.is_empty() {
+            return Alarm::now();
+        }
+        syncs.alert_after(self.syncs_seen, &self.sleeper.mailbox);
+        let poller = &paused.workers.at(0).poller;
+        let idle = broker.next_turn_at().since(poller.clock.at(now)).min(poller.idle_for(true));
+        Alarm { at: now + idle, is_exact: poller.has_client_interval() }
+    }
+
+    /// Takes the next step of a stop, and says whether the node may go.
+    fn continue_stop(&self, broker: &mut Node) -> bool {
+        // The HTTP requests under way usually end through the other nodes, after this one has stopped.
+        let has_last_requests = broker.must_end_requests_first() && !self.config.vitals.drain();
+        broker.announce_stop(has_last_requests);
+        if has_last_requests {
+            return false;
+        }
+        broker.prepare_to_stop();
+        broker.may_stop()
+    }
+
+    /// Tells the broker the time, which it returns, and all that has happened.
+    fn take_input(&mut self, paused: &mut Paused) -> Result<Instant, Error> {
+        let Shared { broker, network, results, syncs, .. } = &mut paused.shared;
+        let now = network.tell_time(broker);
+        if paused.workers.len() == 1 {
+            paused.workers.at(0).poller.serve_alone(&self.sleeper.events, network, broker);
+        }
+        paused.workers.iter_mut().for_each(|thread| network.settle(&mut thread.poller, broker));
+        network.read(broker);
+
+        // No more than are there now, since other threads can keep up with these loops.
+        let (result_count, news_count) = (results.len(), self.news.len());
+        for synced in syncs.take_for_node(&mut self.syncs_seen) {
+            if synced.ended_at > network.clock.now() {
+                network.tell_time(broker);
+            }
+            broker.handle_synced(synced.end, synced.mark, network.clock.at(synced.ended_at));
+            broker.record_sync(synced.ended_at - synced.began_at);
+        }
+        for (done, _counted) in results.try_iter().take(result_count) {
+            broker.handle_done(done);
+        }
+        for news in self.news.try_iter().take(news_count) {
+            match news {
+                News::DiskFailed(error) => return Err(error.into()),
+                News::Dialled(dialled) => network.handle_dialled(dialled, broker),
+                News::Admitted(admitted) => network.handle_admitted(admitted, broker),
+                News::Found(Finding::Verdict(id, verdict)) => network.handle_verdict(id, verdict, broker),
+                News::Found(Finding::Keys(keys)) => broker.handle_keys(&keys),
+            }
+        }
+        self.token_checker.iter().for_each(|token_checker| token_checker.take(broker));
+        Ok(now)
+    }
+
+    /// A control step waits for every worker, so a node with one that hangs shows no life.
+    fn show_life(&self, broker: &mut Node, now: Instant) {
+        let times = WorkerTimes { busy: self.scaling.busy_totals().to_vec(), paused: self.time_paused };
+        self.config.vitals.heartbeat(now, self.stop.load(Ordering::Relaxed), times, broker);
+    }
+
+    fn keep_house(&mut self, Shared { broker, network, disk, .. }: &mut Shared) -> Result<(), Error> {
+        network.sweep(broker);
+        broker.set_longest_read(disk.longest_read());
         let (messages, took) = self.store.read_totals();
-        self.broker.set_read_totals(messages, took);
-        if let Some(entry) = self.broker.unreadable() {
+        broker.set_read_totals(messages, took);
+        if let Some(entry) = broker.unreadable() {
             return Err(runnel_store::Error::Unreadable(entry).into());
         }
-        self.broker.set_driver_counters([&self.store.counters()[..], &self.network.counters()].concat());
-        if self.network.is_among_strangers() {
-            return Err(match self.broker.cluster().last_node {
+        let workers = [("workers", broker.worker_count() as u64), ("worker_pauses", self.pauses)];
+        broker.set_driver_counters([&self.store.counters()[..], &network.counters(), &workers].concat());
+        if network.is_among_strangers() {
+            return Err(match broker.cluster().last_node {
                 1 => Error::Claimed,
                 _ => Error::Foreign("the other nodes are of a different cluster".into()),
             });
         }
         if self.may_have_set_aside
-            && (self.broker.is_whole() || self.broker.needs_room_to_rebuild())
-            && !self.broker.misses_messages()
+            && (broker.is_whole() || broker.needs_room_to_rebuild())
+            && !broker.misses_messages()
         {
             self.may_have_set_aside = false;
-            for kept in self.folder.discard_set_aside(self.broker.cluster())? {
+            for kept in self.folder.discard_set_aside(broker.cluster())? {
                 tracing::warn!(
                     "{} was set aside before a salvage, or has served although it was old or alone, or is not known to be this cluster's, and \
                      may hold the only copy of some messages. It is never deleted automatically",
@@ -325,7 +395,16 @@ impl Engine<'_> {
         }
         // Only a start sets data aside, so the engine stops asking the disk once there is none.
         self.has_set_aside = self.has_set_aside && self.folder.has_set_aside();
-        self.broker.set_has_set_aside(self.has_set_aside);
+        broker.set_has_set_aside(self.has_set_aside);
         Ok(())
+    }
+}
+
+fn why_distrusted(broker: &Node) -> Error {
+    let why = broker.distrust().unwrap_or_default().to_owned();
+    match broker.unreadable() {
+        Some(what) => runnel_store::Error::Unreadable(what).into(),
+        None if broker.superseded().is_some() => Error::Superseded(why),
+        None => Error::Distrusted(why),
     }
 }

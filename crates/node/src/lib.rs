@@ -1,7 +1,7 @@
 //! One Runnel node: threads and sockets around the core and the store.
 //!
-//! One thread, the engine, owns the broker and every socket, so a message crosses no thread but to be
-//! synced. The disk's threads do everything that can block. No decision is made here that the
+//! On a quiet node one thread, the engine, owns the broker and every socket. A busy node shares them out among more
+//! workers. The disk's threads do everything that can block. No decision is made here that the
 //! simulator would have to repeat, other than how a node comes to its cluster.
 
 mod acceptor;
@@ -23,7 +23,7 @@ mod overload;
 mod pace;
 mod queue;
 mod relay;
-mod scribes;
+mod threads;
 mod token_checker;
 mod untaken;
 mod uptime;
@@ -50,7 +50,7 @@ pub use lobby::{Lobby, Ticket};
 use membership::Membership;
 pub use runnel_model::ids::SubjectId;
 pub use runnel_model::shares::{self, Shares};
-pub use vitals::{Phase, Vitals};
+pub use vitals::{Phase, Vitals, WorkerTimes};
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]

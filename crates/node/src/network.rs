@@ -1,12 +1,17 @@
-//! The engine's sockets: accepting, dialling, framing, and passing frames to and from the broker.
+//! The node's sockets as the control step sees them: accepting, dialling, greeting and closing.
 //!
-//! A turn reads from every other node, but only so much from clients and strangers, who take turns.
-//! So a flood of calls makes its senders wait in their own sockets, and never starves replication or heartbeats.
+//! The control step reads a connection until it has proved who it is, and then gives it to a worker's [`Poller`].
+//! Between control steps, workers share the [`Network`] and change only their own connections.
 
 mod admission;
+mod assignment;
+mod broker;
 mod buffered;
+mod connection;
 mod frames;
 mod nodes;
+mod output;
+mod poller;
 mod relaying;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +19,7 @@ use std::io;
 use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use mio::event::Event;
@@ -25,106 +30,36 @@ use runnel_auth::Verifier;
 use runnel_cluster::peer::Lane;
 use runnel_engine::Node;
 use runnel_model::ids::ConnectionId;
-use runnel_model::time;
 use runnel_proto::frame::{self, Caller, PREAMBLE_BYTES};
-use runnel_proto::{Code, Error, NodeId, wire};
+use runnel_proto::{Code, Error, NodeId};
 use runnel_tls::Credentials;
-use slab::Slab;
 
-use crate::limits::{KEY_BITS, Room, Share};
+use crate::limits::{KEY_BITS, Room};
 use crate::link::{Line, Link};
-use crate::lobby::{Lobby, Ticket};
-use crate::overload::Overload;
+use crate::lobby::Lobby;
 use crate::relay::Relays;
-use crate::scribes::Scribes;
-use crate::uptime::MonotonicClock;
+use crate::uptime::StepClock;
 use crate::versions::Complaints;
 use crate::{Config, Limits};
-use frames::{Postponed, Rest};
-
-pub const LISTENER: Token = Token(usize::MAX - 1);
+pub use broker::{Broker, Lent};
+use connection::{Connection, Connections, Party, Totals, key_of};
+use nodes::Peer;
+pub use output::ClientOutput;
+use poller::{LISTENER, STEP_NODE_BYTES};
+pub use poller::{Poller, WAKER, poll};
 
 const READ_BYTES: usize = 128 << 10;
 /// A turn reads once from so many strangers, and so much. Each may ask for a signature to be checked.
 const TURN_STRANGERS: usize = 128;
 const STRANGER_READ_BYTES: usize = 2 << 10;
-/// How much a turn reads from all clients together, and from each other node.
-const TURN_BYTES: (usize, usize) = (512 << 10, 4 << 20);
-/// A client is not read from while it leaves this much unread. Deliveries stop long before.
-const CLIENT_BACKLOG_BYTES: usize = 32 << 20;
-/// A connection that leaves this much unread is closed.
-const MAX_BACKLOG_BYTES: usize = 128 << 20;
-/// Less than this may be left to another thread to write.
-const SMALL_WRITE_BYTES: usize = 64 << 10;
 /// Nodes send heartbeats at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, PartialEq)]
-enum Party {
-    /// Its preamble has not come.
-    Unknown,
-    /// Its id is a count, and then its key.
-    Client(ConnectionId),
-    /// A node that has not greeted yet.
-    Greeting,
-    Node(NodeId),
-    /// It has been told why, and goes when it has closed its end or had its time.
-    Leaving,
-}
-
-struct Connection {
-    link: Link,
-    /// What the socket had not taken when the engine last looked.
-    unsent: usize,
-    /// The memory that a client's unsent answers took then.
-    buffered: usize,
-    party: Party,
-    /// The node that this end dialled, if it did.
-    dialled: Option<NodeId>,
-    /// What a connection between nodes is for. The end that dials decides.
-    lane: Lane,
-    heard_at: Instant,
-    /// Until it has proved who it is.
-    ticket: Option<Ticket>,
-    is_welcomed: bool,
-    /// Once its access token has been verified.
-    share: Option<Share>,
-    /// What has come of its next frame, and since when.
-    half_sent: usize,
-    half_sent_at: Instant,
-    /// When the client was last told that an unfinished frame of its own is still arriving.
-    progress_told_at: Instant,
-    /// Of a frame that has been postponed.
-    rest: Option<Box<Rest>>,
-    /// The socket may have bytes, and whether it is in the queue of those.
-    readable: bool,
-    queued: bool,
-}
-
-impl Connection {
-    fn is_stranger(&self) -> bool {
-        self.ticket.is_some() && !self.link.is_node
-    }
-}
-
-/// The connections of one lane to one node.
-#[derive(Default)]
-struct Peer {
-    /// If both ends dial at once there are two. The first is written to.
-    links: Vec<usize>,
-    /// This end is dialling, or has a link that it dialled.
-    dialling: bool,
-    failed_at: Option<Instant>,
-    /// The id of the other cluster that it has said it is in.
-    foreign: Option<u64>,
-}
 
 /// A dial's result, which comes from a thread of its own since names may take long to resolve.
 pub type Dialled = (NodeId, Lane, io::Result<Line>);
 
 pub struct Network {
+    /// Of the first worker's poll, since that worker's thread runs the control step.
     registry: Registry,
     /// With TLS it is the TLS acceptor's.
     listener: Option<TcpListener>,
@@ -135,10 +70,11 @@ pub struct Network {
     room: Room,
     sockets: Arc<crate::Sockets>,
     lobby: Lobby<usize>,
-    /// The sums over all connections.
+    /// How many clients have been welcomed.
     welcomed: usize,
-    half_sent: usize,
-    buffered: usize,
+    totals: Totals,
+    /// What the broker was last told.
+    was_short_of_buffers: bool,
     own_ip: IpAddr,
     node: NodeId,
     /// It has been started with `--join`.
@@ -148,29 +84,28 @@ pub struct Network {
     knows_cluster: bool,
     /// The [`Node::link_epoch`] under which the present links to other nodes were made.
     link_epoch: Option<u64>,
-    connections: Slab<Connection>,
-    /// Connections that may have bytes to read: those yet to prove who they are, clients, and nodes.
+    connections: Connections,
+    /// Connections that have yet to prove who they are, and may have bytes to read. The others have shown a node's
+    /// certificate, or were dialled.
     strangers_to_read: VecDeque<usize>,
-    clients_to_read: VecDeque<(usize, Instant)>,
     others_to_read: Vec<usize>,
-    postponed: Postponed,
-    /// The bytes of clients' frames that this part of the turn has passed to the broker.
-    parsed: usize,
+    /// Connections that have proved who they are, and have no worker yet.
+    unassigned: Vec<usize>,
+    /// Clients whose output the control step leaves for their workers to write.
+    left_staged: Vec<usize>,
+    /// Gets the result of each dial, on another thread.
+    report_dial: Arc<dyn Fn(Dialled) + Send + Sync>,
     peers: BTreeMap<(NodeId, Lane), Peer>,
     clients_so_far: u64,
     refusals: Complaints,
     complaints: Complaints,
-    overload: Overload,
     relays: Relays,
-    scribes: Scribes,
     scratch: Vec<u8>,
-    clock: MonotonicClock,
+    pub clock: StepClock,
     /// Other threads judge access tokens with this, so it is told the broker's time.
     token_keys: Option<Arc<Verifier>>,
     /// When the broker was last told the time.
     now: Instant,
-    /// When the wall clock will show a later millisecond than the broker was told.
-    wall_moves_at: Instant,
 }
 
 impl Network {
@@ -179,7 +114,8 @@ impl Network {
         listener: std::net::TcpListener,
         node: NodeId,
         config: &Config,
-        clock: MonotonicClock,
+        clock: StepClock,
+        report_dial: impl Fn(Dialled) + Send + Sync + 'static,
     ) -> io::Result<Network> {
         let own_ip = listener.local_addr()?.ip();
         let mut listener = config.tls.is_none().then(|| TcpListener::from_std(listener));
@@ -196,146 +132,99 @@ impl Network {
             sockets: config.vitals.sockets(),
             lobby: Lobby::new(),
             welcomed: 0,
-            half_sent: 0,
-            buffered: 0,
+            totals: Totals::default(),
+            was_short_of_buffers: false,
             own_ip,
             node,
             never_founds: !config.join.is_empty(),
             runs_alone: config.runs_alone(),
             knows_cluster: config.cluster_id.is_some(),
             link_epoch: None,
-            connections: Slab::new(),
+            connections: Connections::default(),
             strangers_to_read: VecDeque::new(),
-            clients_to_read: VecDeque::new(),
             others_to_read: Vec::new(),
-            postponed: Postponed::default(),
-            parsed: 0,
+            unassigned: Vec::new(),
+            left_staged: Vec::new(),
+            report_dial: Arc::new(report_dial),
             peers: BTreeMap::new(),
             clients_so_far: 0,
             refusals: Complaints::default(),
             complaints: Complaints::default(),
-            overload: Overload::default(),
             relays: Relays::new(own_ip, config.tls.clone(), config.vitals.sockets()),
-            scribes: Scribes::start()?,
             scratch: vec![0; READ_BYTES],
             clock,
             token_keys: config.token_keys.clone(),
             now: Instant::now(),
-            wall_moves_at: Instant::now(),
         })
     }
 
     /// Reads both clocks, for the broker too.
     pub fn tell_time(&mut self, broker: &mut Node) -> Instant {
-        self.now = Instant::now();
-        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        self.wall_moves_at =
-            self.now + Duration::from_nanos((1_000_000 - wall.subsec_nanos() % 1_000_000).into());
-        broker.set_time(time::Instant::ZERO + self.clock.read(self.now), wall.as_millis() as u64);
+        self.now = self.clock.tell(broker);
         if let Some(keys) = &self.token_keys {
             keys.set_time(broker.time_for_tokens(), self.now);
         }
         self.now
     }
 
-    /// The present on the broker's monotonic clock.
-    pub fn elapsed(&self) -> Duration {
-        self.clock.elapsed()
-    }
-
-    /// Whether some socket has been left with bytes in it.
+    /// Whether some socket has been left with bytes that only the control step reads.
     pub fn has_input(&self) -> bool {
-        !self.clients_to_read.is_empty()
-            || !self.others_to_read.is_empty()
-            || !self.strangers_to_read.is_empty()
-            || self.is_knocked_at
+        !self.others_to_read.is_empty() || !self.strangers_to_read.is_empty() || self.is_knocked_at
     }
 
-    pub fn handle_event(&mut self, event: &Event, broker: &mut Node) {
+    /// Whether connections together hold so much that the control step must act.
+    pub fn is_over_limit(&self) -> bool {
+        self.totals.half_sent.get() > self.limits.half_sent_bytes
+            || self.totals.buffered.get() > self.limits.buffered_bytes
+            || self.is_short_of_buffers() && !self.was_short_of_buffers
+    }
+
+    fn handle_event(&mut self, event: &Event, broker: &mut Node) {
         if event.token() == LISTENER {
             self.is_knocked_at = true;
             return;
         }
         let key = event.token().0;
-        let Some(connection) = self.connections.get_mut(key) else { return };
-        connection.link.hung_up |= event.is_read_closed() || event.is_error();
-        connection.readable |= event.is_readable() || connection.link.hung_up;
-        if event.is_writable() && connection.link.outlet.has_room() {
+        if self.connections.get_mut(key).is_some_and(|connection| connection.note_event(event)) {
             self.flush(key, broker);
         }
         self.queue(key);
     }
 
     fn add(&mut self, link: Link, party: Party, dialled: Option<NodeId>) -> io::Result<usize> {
-        let entry = self.connections.vacant_entry();
-        let (key, socket) = (entry.key(), link.outlet.stream.as_raw_fd());
+        let (key, socket) = (self.connections.next_key(), link.outlet.stream.as_raw_fd());
         self.registry.register(
             &mut SourceFd(&socket),
             Token(key),
             Interest::READABLE | Interest::WRITABLE,
         )?;
-        // Bytes may have come with the end of a handshake.
-        let readable = !link.received.is_empty();
-        entry.insert(Connection {
-            link,
-            unsent: 0,
-            buffered: 0,
-            party,
-            dialled,
-            lane: Lane::Main,
-            heard_at: self.now,
-            ticket: None,
-            is_welcomed: false,
-            share: None,
-            half_sent: 0,
-            half_sent_at: self.now,
-            progress_told_at: self.now,
-            rest: None,
-            readable,
-            queued: false,
-        });
+        self.connections.insert(Connection::new(link, party, dialled, self.now));
         self.queue(key);
         Ok(key)
     }
 
     fn queue(&mut self, key: usize) {
-        let Some(connection) =
-            self.connections.get_mut(key).filter(|connection| connection.readable && !connection.queued)
-        else {
-            return;
-        };
-        match connection.party {
-            Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.rest.is_some() => {
-                return;
-            }
-            _ if connection.is_stranger() => self.strangers_to_read.push_back(key),
-            Party::Client(_) | Party::Leaving => self.clients_to_read.push_back((key, self.now)),
-            _ => self.others_to_read.push(key),
+        let is_due = |it: &&mut Connection| it.readable && !it.queued && !it.is_established();
+        let Some(connection) = self.connections.get_mut(key).filter(is_due) else { return };
+        match connection.is_stranger() {
+            true => self.strangers_to_read.push_back(key),
+            false => self.others_to_read.push(key),
         }
         connection.queued = true;
     }
 
-    /// Passes to the broker what has arrived.
+    /// Accepts connections, and reads those that have yet to prove who they are.
     pub fn read(&mut self, broker: &mut Node) {
-        self.close_outdated_links(broker);
         for key in std::mem::take(&mut self.others_to_read) {
-            self.read_from(key, TURN_BYTES.1, broker);
+            self.read_from(key, STEP_NODE_BYTES, broker);
         }
         for _ in 0..TURN_STRANGERS {
             let Some(key) = self.strangers_to_read.pop_front() else { break };
             self.read_from(key, 1, broker);
         }
-        let mut total = 0;
-        self.parsed = 0;
-        while let Some((key, since)) =
-            self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < TURN_BYTES.0)
-        {
-            broker.handle_behind(self.overload.after_wait(since, self.now));
-            total += self.read_from(key, READ_BYTES, broker).max(1);
-        }
-        self.take_postponed(broker);
+        self.shed_half_sent(broker);
         broker.check_probes(|id, span| {
-            let connection = self.connections.get((id.0 & ((1 << KEY_BITS) - 1)) as usize);
+            let connection = self.connections.get_mut(key_of(id));
             connection.is_none_or(|connection| connection.link.outlet.is_acknowledged(span))
         });
         if self.is_knocked_at {
@@ -344,57 +233,31 @@ impl Network {
         self.close_outdated_links(broker);
     }
 
-    fn read_from(&mut self, key: usize, budget: usize, broker: &mut Node) -> usize {
+    fn read_from(&mut self, key: usize, budget: usize, broker: &mut Node) {
         let mut total = 0;
-        while let Some(connection) = self.connections.get_mut(key) {
+        while let Some(connection) = self.connections.get_mut(key).filter(|it| !it.is_established()) {
             connection.queued = false;
-            if !connection.readable || total >= budget || connection.rest.is_some() {
-                self.queue(key);
-                break;
+            if !connection.readable || total >= budget {
+                return self.queue(key);
             }
             let most = if connection.is_stranger() { STRANGER_READ_BYTES } else { READ_BYTES };
-            let Ok((count, more)) = connection.link.read(&mut self.scratch[..most]) else {
-                self.close(key, broker);
-                break;
+            let Ok(count) = connection.read(&mut self.scratch[..most]) else {
+                return self.close(key, broker);
             };
-            (connection.readable, total) = (more, total + count);
-            if matches!(connection.party, Party::Node(_)) {
-                connection.heard_at = self.now;
-            }
+            total += count;
             let unparsed = connection.link.received.len();
-            // These bytes may have been sent since the turn began. By its time, a peer's clock would seem to be ahead,
-            // and a client's message or suspension would be dated before it was sent.
-            if Instant::now() >= self.wall_moves_at {
-                self.tell_time(broker);
-            }
+            self.now = self.clock.keep_up(broker);
             if let Err(error) = self.parse(key, broker) {
                 self.reject(key, error, broker);
             }
-            self.count_half_sent(key, unparsed, broker);
-            if count > 0 {
-                self.tell_progress(key, broker);
+            if let Some(connection) = self.connections.get_mut(key) {
+                connection.count_half_sent(unparsed, self.now, &self.totals);
             }
-        }
-        total
-    }
-
-    /// Answers the bytes of a frame that is slow to arrive as if they were a ping. The client's own ping waits behind
-    /// that frame, and it cannot see how much has left its buffers, so it would take the node for dead.
-    fn tell_progress(&mut self, key: usize, broker: &mut Node) {
-        if let Some(connection) = self.connections.get_mut(key)
-            && let Party::Client(id) = connection.party
-            && connection.is_welcomed
-            && connection.half_sent > 0
-            && self.now >= connection.half_sent_at.max(connection.progress_told_at) + PROGRESS_INTERVAL
-        {
-            connection.progress_told_at = self.now;
-            broker
-                .handle_request(id, wire::Request { kind: Some(wire::request::Kind::Ping(wire::Empty {})) });
         }
     }
 
     fn parse(&mut self, key: usize, broker: &mut Node) -> Result<(), Error> {
-        while let Some(connection) = self.connections.get_mut(key) {
+        while let Some(connection) = self.connections.get_mut(key).filter(|it| !it.is_established()) {
             let received = &mut connection.link.received;
             match connection.party {
                 Party::Unknown => {
@@ -422,28 +285,18 @@ impl Network {
                     *received = Default::default();
                     break;
                 }
-                Party::Client(id) if !connection.is_welcomed => {
+                Party::Client(id) => {
                     if !self.parse_hello(key, id, broker)? {
                         break;
                     }
                 }
-                Party::Client(_) if connection.rest.is_some() => break,
-                Party::Client(id) => {
-                    let Some(frame) = frame::split_within(received, self.limits.frame_bytes)? else {
+                Party::Greeting | Party::Node(_) => {
+                    let Some(frame) = frame::split(received)? else {
                         connection.link.release_buffer();
                         break;
                     };
-                    self.take_frame(key, id, frame, broker)?
+                    self.greeted(key, frame, broker)?
                 }
-                party => match (frame::split(received)?, party) {
-                    (None, _) => {
-                        connection.link.release_buffer();
-                        break;
-                    }
-                    (Some(frame), Party::Node(node)) => frame::items(frame)
-                        .try_for_each(|item| item.map(|item| broker.handle_peer(node, item)))?,
-                    (Some(frame), _) => self.greeted(key, frame, broker)?,
-                },
             }
         }
         Ok(())
@@ -465,57 +318,65 @@ impl Network {
 
     /// The other end's host, for people to read.
     fn remote(&self, key: usize) -> String {
-        let address = self.connections.get(key).map(|connection| connection.link.outlet.stream.peer_addr());
+        let address = self.connections.lock(key).map(|connection| connection.link.outlet.stream.peer_addr());
         address.and_then(Result::ok).map_or("?".into(), |address| address.ip().to_string())
     }
 
-    pub fn write_to_clients(&mut self, broker: &mut Node, has_spare_cores: bool) {
-        let mut outlets = Vec::new();
+    /// Writes what the control step, or the only worker, has for clients.
+    pub fn write_to_clients(&mut self, broker: &mut Node) {
         while let Some((id, bytes, is_last)) = broker.poll_client() {
-            let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
-            let connection = &mut self.connections[key];
-            connection.unsent = connection.link.outlet.push(bytes);
-            // Nobody reports back on these, so the broker goes on counting them. They are too few to matter.
-            if connection.unsent < SMALL_WRITE_BYTES && !is_last {
-                broker.handle_backlog(id, connection.unsent);
-                outlets.push(connection.link.outlet.clone());
-                self.count_buffered(key, broker);
+            let key = key_of(id);
+            let Some(connection) = self.connections.get_mut(key).filter(|it| it.party == Party::Client(id))
+            else {
                 continue;
-            }
-            self.flush(key, broker);
-            if let Some(connection) = self.connections.get_mut(key).filter(|_| is_last) {
-                (connection.party, connection.heard_at, connection.rest) = (Party::Leaving, self.now, None);
-                connection.link.outlet.finish();
+            };
+            if is_last {
+                connection.leave(&bytes, self.now, &self.totals);
                 broker.handle_disconnected(id);
+            } else if connection.is_welcomed && broker.worker_count() > 1 {
+                // All workers would wait for this write.
+                connection.staged.extend_from_slice(&bytes);
+                self.left_staged.push(key);
+            } else {
+                self.send(key, bytes, broker);
             }
         }
-        self.scribes.flush(outlets, has_spare_cores);
         self.shed_buffered(broker);
     }
 
+    /// Writes what was waiting for the clients' interval. Call it before the node stops.
+    pub fn write_staged(&mut self, broker: &mut Node) {
+        for key in self.connections.keys_where(|connection| !connection.staged.is_empty()) {
+            self.flush(key, broker);
+        }
+    }
+
     fn send(&mut self, key: usize, bytes: Vec<u8>, broker: &mut Node) {
-        self.connections[key].link.outlet.push(bytes);
+        match &mut self.connections.at(key).staged {
+            staged if staged.is_empty() => *staged = bytes,
+            staged => staged.extend_from_slice(&bytes),
+        }
         self.flush(key, broker);
     }
 
     fn flush(&mut self, key: usize, broker: &mut Node) {
-        let connection = &mut self.connections[key];
-        let Ok(unsent @ ..MAX_BACKLOG_BYTES) = connection.link.outlet.flush() else {
-            return self.close(key, broker);
-        };
-        connection.unsent = unsent;
-        if let Party::Client(id) = connection.party {
-            broker.handle_backlog(id, unsent);
-            self.count_buffered(key, broker);
+        if let Err(ending) = self.connections.at(key).flush(broker, &self.totals) {
+            self.end(key, ending, broker);
         }
     }
 
+    fn remove(&mut self, key: usize) -> Option<Connection> {
+        let mut connection = self.connections.remove(key)?;
+        self.totals.half_sent.set(&mut connection.half_sent, 0);
+        self.totals.buffered.set(&mut connection.buffered, 0);
+        self.unassigned.retain(|&other| other != key);
+        Some(connection)
+    }
+
     fn close(&mut self, key: usize, broker: &mut Node) {
-        let Some(connection) = self.connections.try_remove(key) else { return };
+        let Some(connection) = self.remove(key) else { return };
         connection.ticket.and_then(|ticket| self.lobby.leave(ticket));
         self.welcomed -= usize::from(connection.is_welcomed);
-        self.half_sent -= connection.half_sent;
-        self.buffered -= connection.buffered;
         if connection.is_welcomed {
             connection.link.limit_last_words();
         }
@@ -524,7 +385,7 @@ impl Network {
             Party::Client(id) => broker.handle_hung_up(id),
             Party::Node(node) => {
                 let peer = self.peers.entry((node, connection.lane)).or_default();
-                peer.links.retain(|&link| link != key);
+                peer.links.retain(|link| link.key != key);
                 if peer.links.is_empty() && connection.lane == Lane::Main {
                     broker.handle_peer_lost(node);
                 }
@@ -537,16 +398,12 @@ impl Network {
     pub fn sweep(&mut self, broker: &mut Node) {
         self.hurry(broker);
         self.tell_postponed(broker);
+        self.recount_buffered(broker);
         let is_silent = |connection: &Connection| {
             !matches!(connection.party, Party::Client(_) | Party::Unknown)
                 && self.now >= connection.heard_at + SILENCE
         };
-        let silent: Vec<usize> = self
-            .connections
-            .iter()
-            .filter(|(_, connection)| is_silent(connection))
-            .map(|(key, _)| key)
-            .collect();
+        let silent = self.connections.keys_where(is_silent);
         silent.into_iter().for_each(|key| self.close(key, broker));
         let is_needed = |node, peer: &Peer| {
             peer.dialling || !peer.links.is_empty() || !broker.cluster().has_removed(node)

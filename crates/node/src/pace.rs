@@ -21,6 +21,7 @@ pub struct Pace {
     statistics: Option<File>,
     adjusted_at: Instant,
     waited_at_adjustment: Duration,
+    wait_share: f64,
 }
 
 impl Pace {
@@ -31,6 +32,7 @@ impl Pace {
             statistics: File::open("/proc/thread-self/schedstat").ok(),
             adjusted_at: Instant::now(),
             waited_at_adjustment: Duration::ZERO,
+            wait_share: 0.0,
         }
     }
 
@@ -40,8 +42,8 @@ impl Pace {
         if period >= ADJUSTMENT_PERIOD
             && let Some(waited) = self.time_waited_for_a_core()
         {
-            let share = (waited - self.waited_at_adjustment).as_secs_f64() / period.as_secs_f64();
-            self.interval = if share > TOLERATED_WAIT_SHARE {
+            self.wait_share = (waited - self.waited_at_adjustment).as_secs_f64() / period.as_secs_f64();
+            self.interval = if self.wait_share > TOLERATED_WAIT_SHARE {
                 (self.interval + ADJUSTMENT_STEP).min(LONGEST_INTERVAL)
             } else {
                 self.interval.saturating_sub(ADJUSTMENT_STEP)
@@ -58,9 +60,9 @@ impl Pace {
         Some(Duration::from_nanos(nanoseconds))
     }
 
-    /// Whether the engine has lately got a core about as soon as it wanted one.
-    pub fn has_spare_cores(&self) -> bool {
-        self.interval < LONGEST_INTERVAL / 2
+    /// The share of the last period for which this thread has waited for a core.
+    pub fn wait_share(&self) -> f64 {
+        self.wait_share
     }
 
     /// Sleeps for what is left of the interval. Sockets that fill meanwhile wake nobody.

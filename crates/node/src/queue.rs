@@ -49,11 +49,6 @@ impl<T> Queue<T> {
         state.new += 1;
     }
 
-    /// How many jobs no thread has taken yet.
-    pub fn waiting(&self) -> usize {
-        self.state.lock().jobs.len()
-    }
-
     /// Ends a turn. Jobs share a thread only if another turn will come `soon`.
     pub fn wake(&self, soon: bool) {
         let (waiting, new) = {

@@ -3,24 +3,48 @@
 //! The broker distrusts a wall clock that its monotonic clock contradicts. So that clock must count the time for which
 //! the machine was asleep, which [`Instant`] does not do on Linux.
 
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant, SystemTime};
 
 use runnel_model::config::Boot;
+use runnel_model::time;
 
-/// Measures the time since the engine started, including any for which the machine was asleep.
-#[derive(Clone, Copy)]
-pub struct MonotonicClock {
-    started: Instant,
-    boot: Option<Boot>,
-    /// How long the machine had slept since it booted: when this clock started, and at the last [`Self::read`].
-    slept_before: Duration,
-    slept: Duration,
+use crate::network::Broker;
+
+/// How long the machine has slept since it booted. All threads share it, so that their clocks agree.
+static SLEPT_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+
+fn time_slept() -> Duration {
+    Duration::from_nanos(SLEPT_NANOSECONDS.load(Relaxed))
 }
 
-impl MonotonicClock {
-    pub fn start() -> MonotonicClock {
-        let slept = system::time_asleep();
-        MonotonicClock { boot: system::boot(), started: Instant::now(), slept_before: slept, slept }
+fn measure_sleep() {
+    // A measurement of sleep can come out too low but never too high, so the highest is the best.
+    let slept = system::time_asleep();
+    if slept > time_slept() {
+        SLEPT_NANOSECONDS.fetch_max(slept.as_nanos() as u64, Relaxed);
+    }
+}
+
+/// Measures the time since the engine started, including any for which the machine was asleep, and tells it to the broker.
+/// Each thread has a copy.
+#[derive(Clone, Copy)]
+pub struct StepClock {
+    started: Instant,
+    boot: Option<Boot>,
+    /// How long the machine had slept when this clock started.
+    slept_before: Duration,
+    /// When the broker was last told the time.
+    told_at: Instant,
+    /// When the wall clock will show a later millisecond than the broker was told.
+    wall_moves_at: Instant,
+}
+
+impl StepClock {
+    pub fn start() -> StepClock {
+        measure_sleep();
+        let (boot, started) = (system::boot(), Instant::now());
+        StepClock { boot, started, slept_before: time_slept(), told_at: started, wall_moves_at: started }
     }
 
     /// The machine's present boot, if the operating system identifies it.
@@ -28,16 +52,40 @@ impl MonotonicClock {
         self.boot
     }
 
-    /// The broker's time at `now`, after looking whether the machine has slept.
-    pub fn read(&mut self, now: Instant) -> Duration {
-        // A measurement of sleep can come out too low but never too high, so the highest is the best.
-        self.slept = self.slept.max(system::time_asleep());
-        now - self.started + (self.slept - self.slept_before)
+    /// Reads both clocks for the broker, after looking whether the machine has slept.
+    pub fn tell(&mut self, broker: &mut impl Broker) -> Instant {
+        self.told_at = Instant::now();
+        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        self.wall_moves_at =
+            self.told_at + Duration::from_nanos((1_000_000 - wall.subsec_nanos() % 1_000_000).into());
+        measure_sleep();
+        broker.set_time(self.at(self.told_at), wall.as_millis() as u64);
+        self.told_at
     }
 
-    /// The broker's time, leaving out any sleep since the last [`Self::read`].
-    pub fn elapsed(&self) -> Duration {
-        self.started.elapsed() + (self.slept - self.slept_before)
+    /// Call after taking input, which may have been sent since the step began. By the step's time, a peer's clock would seem
+    /// to be ahead, and a client's message or suspension would be dated before it was sent.
+    pub fn keep_up(&mut self, broker: &mut impl Broker) -> Instant {
+        if Instant::now() >= self.wall_moves_at {
+            self.tell(broker);
+        }
+        self.told_at
+    }
+
+    /// When the broker was last told the time.
+    pub fn now(&self) -> Instant {
+        self.told_at
+    }
+
+    /// A recent moment on the broker's clock.
+    pub fn at(&self, moment: Instant) -> time::Instant {
+        time::Instant::ZERO + (moment - self.started) + (time_slept() - self.slept_before)
+    }
+
+    /// The next moment at which an `interval` ends. All threads get the same moments.
+    pub fn next_multiple_of(&self, interval: Duration) -> Instant {
+        let begun = (self.told_at - self.started).as_nanos() % interval.as_nanos();
+        self.told_at + interval - Duration::from_nanos(begun as u64)
     }
 }
 

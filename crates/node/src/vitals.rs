@@ -23,6 +23,15 @@ pub enum Phase {
     Stopping,
 }
 
+/// What a node's workers have done with their time since it started.
+#[derive(Clone, Debug, Default)]
+pub struct WorkerTimes {
+    /// The time that each has spent in its steps. Workers that have been removed keep their places.
+    pub busy: Vec<Duration>,
+    /// The time for which several have been paused together.
+    pub paused: Duration,
+}
+
 /// Shared between a node and whoever watches it.
 #[derive(Debug, Default)]
 pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>, Mutex<Option<u64>>);
@@ -43,6 +52,7 @@ struct Signs {
     is_probe_wanted: bool,
     status: Option<(Instant, Arc<NodeStatus>)>,
     cluster: Arc<Cluster>,
+    worker_times: WorkerTimes,
 }
 
 impl Vitals {
@@ -67,6 +77,11 @@ impl Vitals {
     /// The cluster's description, as of the last status.
     pub fn cluster(&self) -> Arc<Cluster> {
         self.0.lock().cluster.clone()
+    }
+
+    /// As of the last sign of life.
+    pub fn worker_times(&self) -> WorkerTimes {
+        self.0.lock().worker_times.clone()
     }
 
     /// The id of its cluster, once the node has been given it or has found it.
@@ -102,10 +117,17 @@ impl Vitals {
         *self.0.lock() = Signs::default();
     }
 
-    pub(crate) fn heartbeat(&self, now: Instant, is_stopping: bool, broker: &mut Node) {
+    pub(crate) fn heartbeat(
+        &self,
+        now: Instant,
+        is_stopping: bool,
+        worker_times: WorkerTimes,
+        broker: &mut Node,
+    ) {
         let mut signs = self.0.lock();
         signs.phase = if is_stopping { Phase::Stopping } else { Phase::Running };
         signs.turned_at = Some(now);
+        signs.worker_times = worker_times;
         if std::mem::take(&mut signs.is_probe_wanted) {
             broker.probe_shards();
         }

@@ -182,9 +182,27 @@ impl<T> Items<T> {
 
     /// The next item as it is encoded, unless there is none or it is malformed.
     pub fn peek(&self) -> Option<&[u8]> {
+        self.split_next().map(|(item, _)| item)
+    }
+
+    fn split_next(&self) -> Option<(&[u8], &[u8])> {
         let mut rest = self.rest.strip_prefix(&[ITEM_TAG])?;
         let length = prost::decode_length_delimiter(&mut rest).ok()?;
-        rest.get(..length)
+        rest.split_at_checked(length)
+    }
+
+    /// Passes on the next item without decoding it.
+    pub fn pass_encoded(&mut self, take: impl FnOnce(&[u8])) -> Result<(), Error> {
+        let Some((item, rest)) = self.split_next() else {
+            self.rest.clear();
+            return Err(Error::new(
+                Code::BadFrame,
+                "the frame is malformed: an item has a wrong tag or length",
+            ));
+        };
+        take(item);
+        self.rest.advance(self.rest.len() - rest.len());
+        Ok(())
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::io::{self, IsTerminal};
 use std::net::TcpListener;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -84,6 +85,15 @@ pub struct Settings {
     /// How much a second the node takes of shards that are moved to it [default: 64MiB]
     #[arg(long, env = "RUNNEL_MOVE_RATE", value_name = "SIZE")]
     pub move_rate: Option<ByteSize>,
+    /// The most threads for shards and sockets. The load decides how many run [default: three for every four cores]
+    #[arg(long, env = "RUNNEL_WORKERS", value_name = "N")]
+    pub workers: Option<NonZeroUsize>,
+    // This lets a test with little load run several workers, and move everything between them. It is off because it only
+    // costs time (journal 1441). Turn it on to test a change to the workers.
+    /// For tests: change the number of workers and their shares at random, ten times a second
+    #[arg(long, env = "RUNNEL_SHUFFLE_WORKERS", hide = true)]
+    #[serde(skip)]
+    pub shuffle_workers: bool,
     // This gains HTTP for browsers, probes and Prometheus. The gain was not measured, and an idle reader
     // costs 5.5 KiB (journal 156). It is off because it opens a second port to attack (journals 127 and 160).
     // Turn it on if browsers read from the nodes, or if you monitor them.
@@ -306,6 +316,8 @@ impl Settings {
             cluster: self.cluster.or(fallback.cluster),
             zone: self.zone.or(fallback.zone),
             move_rate: self.move_rate.or(fallback.move_rate),
+            workers: self.workers.or(fallback.workers),
+            shuffle_workers: self.shuffle_workers,
             http: self.http.or(fallback.http),
             http_hosts: if self.http_hosts.is_empty() { fallback.http_hosts } else { self.http_hosts },
             http_origins: if self.http_origins.is_empty() {
@@ -448,6 +460,8 @@ fn configure(settings: Settings) -> Result<runnel_node::Config> {
         http_address: settings.http.unwrap_or_default(),
         zone: settings.zone.unwrap_or_default(),
         move_rate: settings.move_rate.map(|size| size.as_u64()),
+        most_workers: settings.workers,
+        shuffles_workers: settings.shuffle_workers,
         shards: settings.shards,
         vitals: Arc::default(),
         cache_bytes: Some(settings.cache_bytes.map_or(memory::fit(usual.cache_bytes), |size| size.as_u64())),

@@ -73,7 +73,8 @@ impl Disk {
     }
 }
 
-fn spawn<'scope>(
+/// Starts a thread whose panic ends the process.
+pub fn spawn<'scope>(
     scope: &'scope Scope<'scope, '_>,
     name: &str,
     work: impl FnOnce() + Send + 'scope,

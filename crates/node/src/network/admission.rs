@@ -13,10 +13,10 @@ use runnel_model::ids::{ConnectionId, SubjectId};
 use runnel_model::shares::is_short;
 use runnel_proto::{Code, Error, frame};
 
-use super::{Network, Party};
+use super::{Network, Party, key_of};
 use crate::acceptor::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
-use crate::limits::{KEY_BITS, Share};
+use crate::limits::Share;
 use crate::link::Link;
 
 /// So that a flood of connections can't make a turn long: how many one accepts, and how many a sweep refuses.
@@ -63,7 +63,7 @@ impl Network {
             return;
         };
         let Ok(key) = self.add(link, Party::Unknown, None) else { return };
-        self.connections[key].ticket = Some(self.lobby.enter(from.ip(), |_| key));
+        self.connections.at(key).ticket = Some(self.lobby.enter(from.ip(), |_| key));
         self.share_files();
         // If it is a node that goes, it is dialled from this end.
         if (self.lobby.len() > self.room.unauthenticated || self.open_sockets() > self.room.sockets)
@@ -83,7 +83,7 @@ impl Network {
         id: ConnectionId,
         broker: &mut Node,
     ) -> Result<bool, Error> {
-        let (link, most) = (&mut self.connections[key].link, self.limits.hello_bytes);
+        let (link, most) = (&mut self.connections.at(key).link, self.limits.hello_bytes);
         let frame = frame::split_within(&mut link.received, most).map_err(|error| {
             Error::new(error.code(), format!("before `Welcome`, {}; see --max-hello-bytes", error.message))
         })?;
@@ -99,8 +99,9 @@ impl Network {
 
     /// Passes on what the token checker has made of an access token.
     pub fn handle_verdict(&mut self, id: ConnectionId, verdict: Result<Verified, Error>, broker: &mut Node) {
-        let key = (id.0 & ((1 << KEY_BITS) - 1)) as usize;
-        let Some(connection) = self.connections.get(key).filter(|it| it.party == Party::Client(id)) else {
+        let key = key_of(id);
+        let Some(connection) = self.connections.get_mut(key).filter(|it| it.party == Party::Client(id))
+        else {
             return;
         };
         let is_renewal = connection.is_welcomed;
@@ -125,9 +126,9 @@ impl Network {
     /// Counts a client for its subject, unless the subject has many and the node is short of room.
     fn take_share(&mut self, key: usize, subject: SubjectId) -> bool {
         let has_room = !is_short(self.clients() + 1, self.room.clients)
-            || self.connections[key].link.is_node
+            || self.connections.at(key).link.is_node
             || self.sockets.subjects.lock().is_modest(subject, 1, MODEST_CLIENTS);
-        self.connections[key].share = has_room.then(|| Share::take(self.sockets.clone(), subject));
+        self.connections.at(key).share = has_room.then(|| Share::take(self.sockets.clone(), subject));
         has_room
     }
 
@@ -138,7 +139,7 @@ impl Network {
 
     fn refuse_if_full(&mut self, key: usize, broker: &mut Node) -> bool {
         // So that an operator with a node's certificate can always get in.
-        let is_full = self.clients() >= self.room.clients && !self.connections[key].link.is_node;
+        let is_full = self.clients() >= self.room.clients && !self.connections.at(key).link.is_node;
         if is_full {
             let most = self.room.clients;
             let remedy =
@@ -150,12 +151,12 @@ impl Network {
     }
 
     fn note_welcome(&mut self, key: usize, id: ConnectionId, broker: &mut Node) {
-        self.connections[key].link.limit_system_buffer();
+        self.connections.at(key).link.limit_system_buffer();
         if let Some(relay) = broker.take_relay(id) {
             self.hand_to_relay(key, relay, broker);
         } else if broker.is_welcomed(id) {
-            (self.connections[key].is_welcomed, self.welcomed) = (true, self.welcomed + 1);
-            self.leave_lobby(key);
+            (self.connections.at(key).is_welcomed, self.welcomed) = (true, self.welcomed + 1);
+            self.establish(key);
         }
     }
 
@@ -164,43 +165,26 @@ impl Network {
         if self.refusals.is_due(NOT_A_NODE, self.now) {
             tracing::warn!(from = self.remote(key), "refused a connection as a node: {NOT_A_NODE}");
         }
-        self.connections[key].party = Party::Leaving;
+        self.connections.at(key).party = Party::Leaving;
         self.send(key, Greeting::refusing(NOT_A_NODE), broker);
     }
 
     pub(super) fn leave_lobby(&mut self, key: usize) {
-        if let Some(ticket) = self.connections[key].ticket.take() {
+        if let Some(ticket) = self.connections.at(key).ticket.take() {
             self.lobby.leave(ticket);
         }
     }
 
-    /// Counts what is left of a connection's bytes when its whole frames have been taken from `unparsed` of them.
-    pub(super) fn count_half_sent(&mut self, key: usize, unparsed: usize, broker: &mut Node) {
-        let Some(connection) = self.connections.get_mut(key) else { return };
-        let is_exempt = matches!(connection.party, Party::Node(_));
-        let bytes = if is_exempt { 0 } else { connection.link.received.len() };
-        let has_progressed = bytes < unparsed;
-        if bytes > 0 && has_progressed {
-            // One byte could keep the memory of the largest frame before it.
-            connection.link.received = connection.link.received[..].into();
+    /// Closes connections if there is too much. The slowest go first, and enough of them that this is seldom needed.
+    pub(super) fn shed_half_sent(&mut self, broker: &mut Node) {
+        if self.totals.half_sent.get() <= self.limits.half_sent_bytes {
+            return;
         }
-        let bytes = bytes + connection.rest.as_ref().map_or(0, |rest| rest.bytes);
-        if has_progressed || connection.half_sent == 0 {
-            connection.half_sent_at = self.now;
-        }
-        self.half_sent = self.half_sent - std::mem::replace(&mut connection.half_sent, bytes) + bytes;
-        if self.half_sent > self.limits.half_sent_bytes {
-            self.shed_half_sent(broker);
-        }
-    }
-
-    /// The slowest go first, and enough of them that this is seldom needed.
-    fn shed_half_sent(&mut self, broker: &mut Node) {
-        let holders = self.connections.iter().filter(|(_, connection)| connection.half_sent > 0);
+        let holders = self.connections.iter_mut().filter(|(_, connection)| connection.half_sent > 0);
         let mut holders: Vec<_> = holders.map(|(key, connection)| (connection.half_sent_at, key)).collect();
         holders.sort_unstable();
         for (_, key) in holders {
-            if self.half_sent <= self.limits.half_sent_bytes / 8 * 7 {
+            if self.totals.half_sent.get() <= self.limits.half_sent_bytes / 8 * 7 {
                 break;
             }
             let why = "half-sent frames have filled --max-half-sent-bytes, and this connection's was among the oldest";
@@ -210,7 +194,7 @@ impl Network {
 
     /// Refuses the clients and strangers that have had their time.
     pub(super) fn hurry(&mut self, broker: &mut Node) {
-        let late = self.connections.iter().filter(|(_, connection)| {
+        let late = self.connections.iter_mut().filter(|(_, connection)| {
             connection.ticket.is_some()
                 && matches!(connection.party, Party::Unknown | Party::Client(_))
                 && self.now.duration_since(connection.heard_at) >= self.limits.handshake_time
@@ -226,17 +210,14 @@ impl Network {
         if self.refusals.is_due(&why.message, self.now) {
             tracing::warn!(from = self.remote(key), "refused a connection: {}", why.message);
         }
-        let connection = &mut self.connections[key];
-        self.half_sent -= std::mem::take(&mut connection.half_sent);
-        (connection.link.received, connection.rest) = Default::default();
+        let connection = self.connections.at(key);
+        connection.drop_input(&self.totals);
         match std::mem::replace(&mut connection.party, Party::Leaving) {
             Party::Leaving => return,
             Party::Client(id) => broker.handle_disconnected(id),
             Party::Greeting | Party::Node(_) => return self.close(key, broker),
             Party::Unknown => {}
         }
-        connection.heard_at = self.now;
-        connection.link.outlet.push(greeting::fatal(why));
-        connection.link.outlet.finish();
+        connection.leave(&greeting::fatal(why), self.now, &self.totals);
     }
 }

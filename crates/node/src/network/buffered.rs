@@ -15,32 +15,32 @@ use super::{Network, Party};
 const SHORT_DIVISOR: usize = 8;
 
 impl Network {
-    pub(super) fn count_buffered(&mut self, key: usize, broker: &Node) {
-        let connection = &mut self.connections[key];
-        let stale = if let Party::Client(id) = connection.party { broker.stale_bytes(id) } else { 0 };
-        let memory = connection.link.outlet.memory() + stale;
-        self.buffered = self.buffered - std::mem::replace(&mut connection.buffered, memory) + memory;
+    pub(super) fn is_short_of_buffers(&self) -> bool {
+        self.totals.buffered.get() > self.limits.buffered_bytes / SHORT_DIVISOR
+    }
+
+    /// Counts again for the clients that are behind, since one of several workers cannot count what the broker keeps.
+    pub(super) fn recount_buffered(&mut self, broker: &Node) {
+        for (_, connection) in self.connections.iter_mut().filter(|(_, it)| it.buffered > 0) {
+            connection.count_buffered(broker, &self.totals);
+        }
     }
 
     /// Closes connections if there is too much, and enough of them that this is seldom needed.
     pub(super) fn shed_buffered(&mut self, broker: &mut Node) {
-        broker.handle_short_of_buffers(self.buffered > self.limits.buffered_bytes / SHORT_DIVISOR);
-        if self.buffered <= self.limits.buffered_bytes {
+        self.was_short_of_buffers = self.is_short_of_buffers();
+        broker.handle_short_of_buffers(self.was_short_of_buffers);
+        if self.totals.buffered.get() <= self.limits.buffered_bytes {
             return;
         }
-        let counted = self.connections.iter().filter(|(_, connection)| connection.buffered > 0);
-        let mut holders = Vec::new();
-        for key in counted.map(|(key, _)| key).collect::<Vec<_>>() {
-            // Small writes are counted before they are made, and most have long been taken.
-            self.count_buffered(key, broker);
-            let subject = match self.connections[key].party {
-                Party::Client(id) => Some(broker.subject_of(id)),
-                _ => None,
-            };
-            holders.push((self.connections[key].buffered, subject, key));
-        }
-        for key in order_of_closing(holders) {
-            if self.buffered <= self.limits.buffered_bytes / 8 * 7 {
+        self.recount_buffered(broker);
+        let counted = self.connections.iter_mut().filter(|(_, connection)| connection.buffered > 0);
+        let holders = counted.map(|(key, connection)| match connection.party {
+            Party::Client(id) => (connection.buffered, Some(broker.subject_of(id)), key),
+            _ => (connection.buffered, None, key),
+        });
+        for key in order_of_closing(holders.collect()) {
+            if self.totals.buffered.get() <= self.limits.buffered_bytes / 8 * 7 {
                 break;
             }
             let why = "clients have left --max-buffered-bytes of answers unread, and its subject the most";
@@ -48,7 +48,8 @@ impl Network {
                 tracing::warn!(from = self.remote(key), "closed a connection: {why}");
             }
             // The client has not hung up, so this must not count as the death of a pool worker.
-            if let Party::Client(id) = std::mem::replace(&mut self.connections[key].party, Party::Leaving) {
+            if let Party::Client(id) = std::mem::replace(&mut self.connections.at(key).party, Party::Leaving)
+            {
                 broker.handle_disconnected(id);
             }
             self.close(key, broker);

@@ -16,7 +16,9 @@ use runnel_proto::limits::{MAX_APPENDED, MAX_HEADERS};
 use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error};
 
-use super::{Network, Party};
+use super::connection::{Connection, Ending, Party};
+use super::poller::tell_progress;
+use super::{Broker, Network, Poller};
 
 /// The most of one frame that is passed to the broker at once, unless a single item is larger.
 /// One append can have as many messages, and cannot be sliced.
@@ -47,16 +49,36 @@ pub(super) struct Postponed {
     resting_until: Option<Instant>,
 }
 
+impl Postponed {
+    pub fn push(&mut self, key: usize) {
+        self.keys.push_back(key);
+    }
+
+    /// How long the worker may sleep before it must go on with postponed frames.
+    pub fn idle_for(&self) -> Duration {
+        match self.resting_until {
+            _ if self.keys.is_empty() => Duration::MAX,
+            Some(until) => until.saturating_duration_since(Instant::now()),
+            None => Duration::ZERO,
+        }
+    }
+}
+
 impl Rest {
-    /// Passes on the next slice, and says how many bytes that was.
-    fn slice(&mut self, mut handle: impl FnMut(Request)) -> Result<usize, Error> {
+    /// Has `take_one` take each request of the next slice, and says how many bytes that was.
+    fn slice(
+        &mut self,
+        mut take_one: impl FnMut(&mut Items<Request>) -> Result<(), Error>,
+    ) -> Result<usize, Error> {
         let before = self.items.bytes_left();
         for _ in 0..SLICE_ITEMS {
             if let Some(item) = self.items.peek().filter(|item| item.len() > COUNTED_BYTES) {
                 check_parts(item)?;
             }
-            let Some(request) = self.items.next() else { break };
-            handle(request?);
+            if self.items.bytes_left() == 0 {
+                break;
+            }
+            take_one(&mut self.items)?;
             if before - self.items.bytes_left() >= SLICE_BYTES {
                 break;
             }
@@ -95,73 +117,64 @@ fn count_down(mut message: &[u8], path: &[u32], left: &mut usize) -> Option<()> 
 }
 
 impl Network {
+    /// Keeps the clients whose frames wait for long from taking the node for dead, since their pings wait too.
+    pub(super) fn tell_postponed(&mut self, broker: &mut Node) {
+        for (_, connection) in self.connections.iter_mut().filter(|(_, it)| it.rest.is_some()) {
+            tell_progress(connection, self.now, broker);
+        }
+    }
+}
+
+impl Poller {
     /// Takes a whole frame from a client that has been welcomed.
     pub(super) fn take_frame(
         &mut self,
         key: usize,
+        connection: &mut Connection,
         id: ConnectionId,
         frame: Bytes,
-        broker: &mut Node,
+        broker: &mut impl Broker,
     ) -> Result<(), Error> {
         let mut rest = Rest { bytes: frame.len(), items: frame::items(frame) };
         if rest.bytes <= SLICE_BYTES {
-            self.parsed += rest.slice(|request| broker.handle_request(id, request))?;
+            self.parsed += rest.slice(|requests| broker.handle_request(id, requests))?;
         }
-        self.postpone(key, rest);
+        self.postpone(key, connection, rest);
         Ok(())
     }
 
-    fn postpone(&mut self, key: usize, rest: Rest) {
+    fn postpone(&mut self, key: usize, connection: &mut Connection, rest: Rest) {
         if rest.items.bytes_left() > 0 {
-            self.connections[key].rest = Some(Box::new(rest));
-            self.postponed.keys.push_back(key);
+            connection.rest = Some(Box::new(rest));
+            self.postponed.push(key);
         }
     }
 
-    /// How long the engine may sleep before it must go on with postponed frames.
-    pub fn until_postponed(&self) -> Duration {
-        match self.postponed.resting_until {
-            _ if self.postponed.keys.is_empty() => Duration::MAX,
-            Some(until) => until.saturating_duration_since(Instant::now()),
-            None => Duration::ZERO,
-        }
-    }
-
-    /// Keeps the clients whose frames wait for long from taking the node for dead, since their pings wait too.
-    pub(super) fn tell_postponed(&mut self, broker: &mut Node) {
-        for key in self.postponed.keys.clone() {
-            self.tell_progress(key, broker);
-        }
-    }
-
-    /// Gives postponed frames a slice each, for as long as the turn has room.
-    pub(super) fn take_postponed(&mut self, broker: &mut Node) {
-        if !self.until_postponed().is_zero() {
+    /// Gives postponed frames a slice each, for as long as the step has room.
+    pub(super) fn take_postponed(&mut self, network: &Network, broker: &mut impl Broker) {
+        if !self.postponed.idle_for().is_zero() {
             return;
         }
-        let began = self.tell_time(broker);
+        let began = self.clock.tell(broker);
         self.parsed = 0;
         for _ in 0..self.postponed.keys.len() {
             let Some(key) = self.postponed.keys.pop_front_if(|_| self.parsed < SLICE_BYTES) else { break };
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            let (Some(mut rest), Party::Client(id)) = (connection.rest.take(), connection.party) else {
-                self.queue(key);
-                continue;
-            };
-            let unparsed = connection.link.received.len();
-            let result = rest.slice(|request| broker.handle_request(id, request)).and_then(|bytes| {
-                self.parsed += bytes;
-                self.postpone(key, *rest);
-                self.parse(key, broker)
+            self.with(key, network, |poller, connection| {
+                if let (Some(mut rest), Party::Client(id)) = (connection.rest.take(), connection.party) {
+                    let unparsed = connection.link.received.len();
+                    poller.parsed += rest
+                        .slice(|requests| broker.handle_request(id, requests))
+                        .map_err(Ending::Rejected)?;
+                    poller.postpone(key, connection, *rest);
+                    poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
+                    connection.count_half_sent(unparsed, began, &network.totals);
+                }
+                poller.queue(key, connection);
+                Ok(())
             });
-            if let Err(error) = result {
-                self.reject(key, error, broker);
-            }
-            self.count_half_sent(key, unparsed, broker);
-            self.queue(key);
         }
-        let took = self.tell_time(broker) - began;
-        self.postponed.resting_until = (took > LONG).then(|| self.now + took);
+        let ended = self.clock.tell(broker);
+        self.postponed.resting_until = (ended - began > LONG).then(|| ended + (ended - began));
     }
 }
 
@@ -170,6 +183,10 @@ mod tests {
     use runnel_proto::wire::{ClientFrame, Empty, request};
 
     use super::*;
+
+    fn decode(requests: &mut Items<Request>) -> Result<(), Error> {
+        requests.next().unwrap().map(drop)
+    }
 
     #[test]
     fn a_call_with_absurdly_many_parts_is_refused_and_the_largest_legal_one_is_not() {
@@ -185,7 +202,7 @@ mod tests {
             let call = Call { shard: 1, kind: Some(kind), ..Call::default() };
             let frame = ClientFrame { requests: vec![Request { kind: Some(request::Kind::Call(call)) }] };
             let frame = Bytes::from(prost::Message::encode_to_vec(&frame));
-            Rest { bytes: frame.len(), items: frame::items(frame) }.slice(drop).is_ok()
+            Rest { bytes: frame.len(), items: frame::items(frame) }.slice(decode).is_ok()
         };
         assert!(is_taken(append(MAX_APPENDED, MAX_HEADERS)));
         assert_eq!(
@@ -202,7 +219,7 @@ mod tests {
             let mut rest = Rest { bytes: frame.len(), items: frame::items(frame) };
             let next = || {
                 let mut count = 0;
-                rest.slice(|_| count += 1).unwrap();
+                rest.slice(|requests| decode(requests).inspect(|()| count += 1)).unwrap();
                 Some(count).filter(|&count| count > 0)
             };
             Vec::from_iter(std::iter::from_fn(next))

@@ -5,7 +5,8 @@
 //! With TLS, a connection comes here only if the other end has shown a node's certificate.
 
 use std::io;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
@@ -15,18 +16,46 @@ use runnel_engine::Node;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::{Error, NodeId};
 
+use super::connection::MAX_BACKLOG_BYTES;
 use super::{Dialled, Network, Party};
 use crate::greeting::Greeting;
 use crate::growth::{self, Admission};
-use crate::link::{self, Line, Link};
+use crate::link::{self, Line, Link, Outlet};
 use crate::versions;
 
 const REDIAL: Duration = Duration::from_millis(50);
 
+/// The connections of one lane to one node.
+#[derive(Default)]
+pub(super) struct Peer {
+    /// If both ends dial at once there are two. The first is written to.
+    pub links: Vec<PeerLink>,
+    /// This end is dialling, or has a link that it dialled.
+    pub dialling: bool,
+    failed_at: Option<Instant>,
+    /// The id of the other cluster that it has said it is in.
+    foreign: Option<u64>,
+}
+
+/// The sending half of a link, which any worker may write to.
+pub(super) struct PeerLink {
+    pub key: usize,
+    pub outlet: Arc<Outlet>,
+}
+
+impl PeerLink {
+    /// Says whether the link is still good.
+    #[must_use]
+    pub fn write(&self, frames: Vec<u8>) -> bool {
+        self.outlet.push(frames);
+        self.outlet.flush().is_ok_and(|unsent| unsent < MAX_BACKLOG_BYTES)
+    }
+}
+
 impl Network {
     /// Ends a connection with a node that speaks none of this one's versions. Says whether it is such a one.
     fn refuse_version(&mut self, key: usize, greeting: &Greeting, broker: &mut Node) -> bool {
-        let (cluster, dialled) = (broker.cluster(), self.connections[key].dialled);
+        let (cluster, dialled) = (broker.cluster(), self.connections.at(key).dialled);
         let node = dialled.or((greeting.cluster_id == cluster.id).then_some(NodeId(greeting.node)));
         let whom = match node.and_then(|node| cluster.member(node)) {
             Some(member) => format!("node {} at {}", member.id, member.address),
@@ -36,7 +65,7 @@ impl Network {
         if self.complaints.is_due(&why, self.now) {
             tracing::error!("{why}");
         }
-        self.connections[key].party = Party::Leaving;
+        self.connections.at(key).party = Party::Leaving;
         if dialled.is_none() {
             // So that the other end can say what is wrong, too.
             self.send(key, self.greeting(NodeId(greeting.node), broker).to_frame(), broker);
@@ -46,7 +75,7 @@ impl Network {
 
     pub(super) fn greeted(&mut self, key: usize, frame: Bytes, broker: &mut Node) -> Result<(), Error> {
         let greeting: Greeting = frame::items(frame).next().transpose()?.unwrap_or_default();
-        if let Some((node, why)) = self.connections[key].dialled.zip(greeting.why_refused()) {
+        if let Some((node, why)) = self.connections.at(key).dialled.zip(greeting.why_refused()) {
             self.complain_of(node, why);
             self.close(key, broker);
             return Ok(());
@@ -54,7 +83,7 @@ impl Network {
         if self.refuse_version(key, &greeting, broker) {
             return Ok(());
         }
-        let (node, dialled) = (NodeId(greeting.node), self.connections[key].dialled);
+        let (node, dialled) = (NodeId(greeting.node), self.connections.at(key).dialled);
         let relation = greeting
             .identity
             .as_ref()
@@ -93,11 +122,12 @@ impl Network {
         }
         let lane = if greeting.is_for_clock { Lane::Clock } else { connection.lane };
         (connection.party, connection.lane) = (Party::Node(node), lane);
-        self.leave_lobby(key);
+        let link = PeerLink { key, outlet: connection.link.outlet.clone() };
+        self.establish(key);
         // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
         // acknowledgments. The other falls silent, and is closed.
         let links = &mut self.peers.entry((node, lane)).or_default().links;
-        links.insert(if dialled.is_some() == (self.node < node) { 0 } else { links.len() }, key);
+        links.insert(if dialled.is_some() == (self.node < node) { 0 } else { links.len() }, link);
         if lane == Lane::Main {
             broker.handle_peer_connected(node);
         }
@@ -105,16 +135,16 @@ impl Network {
     }
 
     /// Closes all connections with other nodes if the broker has entered another epoch, or has begun to wait for one.
-    pub(super) fn close_outdated_links(&mut self, broker: &mut Node) {
+    /// Says whether it has.
+    pub fn close_outdated_links(&mut self, broker: &mut Node) -> bool {
         if std::mem::replace(&mut self.link_epoch, broker.link_epoch()) == self.link_epoch {
-            return;
+            return false;
         }
         // A node that has been refused would not dial again until its connection had timed out.
-        let outdated =
-            self.connections.iter().filter(|(_, it)| !matches!(it.party, Party::Client(_) | Party::Unknown));
-        for key in outdated.map(|(key, _)| key).collect::<Vec<_>>() {
+        for key in self.connections.keys_where(|it| !matches!(it.party, Party::Client(_) | Party::Unknown)) {
             self.close(key, broker);
         }
+        true
     }
 
     /// A joiner asks every member in turn, so it comes to the one that can let it in.
@@ -151,26 +181,33 @@ impl Network {
         }
     }
 
-    /// Writes what the broker has for other nodes. `report` is called, on another thread, with the
-    /// result of each dial that this begins.
-    pub fn write_to_nodes(
-        &mut self,
-        broker: &mut Node,
-        report: &(impl Fn(Dialled) + Clone + Send + 'static),
-    ) {
-        while let Some((node, lane, bytes)) = broker.poll_peer() {
-            let peer = self.peers.entry((node, lane)).or_default();
-            if let Some(&key) = peer.links.first() {
-                self.send(key, bytes, broker);
-            } else if let Some(member) = broker.cluster().member(node)
-                && !peer.dialling
-                && peer.failed_at.is_none_or(|at| self.now >= at + REDIAL)
-            {
-                let (from, to, report) = (self.own_ip, member.address.clone(), report.clone());
-                let tls = self.tls.clone();
-                let dial = move || report((node, lane, link::call(from, &to, tls.as_deref())));
-                peer.dialling = std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok();
+    /// Writes what the control step, or the only worker, has for other nodes.
+    pub fn write_to_nodes(&mut self, broker: &mut Node) {
+        while let Some((node, lane, frames)) = broker.poll_peer() {
+            match self.link_to(node, lane) {
+                Some(link) if link.write(frames) => {}
+                Some(link) => self.close(link.key, broker),
+                None => self.dial(node, lane, broker),
             }
+        }
+    }
+
+    pub(super) fn link_to(&self, node: NodeId, lane: Lane) -> Option<&PeerLink> {
+        self.peers.get(&(node, lane))?.links.first()
+    }
+
+    pub(super) fn may_dial(&self, node: NodeId, lane: Lane, now: Instant) -> bool {
+        let is_due = |peer: &Peer| !peer.dialling && peer.failed_at.is_none_or(|at| now >= at + REDIAL);
+        self.peers.get(&(node, lane)).is_none_or(is_due)
+    }
+
+    pub(super) fn dial(&mut self, node: NodeId, lane: Lane, broker: &Node) {
+        if let Some(member) = broker.cluster().member(node).filter(|_| self.may_dial(node, lane, self.now)) {
+            let (from, to, report) = (self.own_ip, member.address.clone(), self.report_dial.clone());
+            let tls = self.tls.clone();
+            let dial = move || report((node, lane, link::call(from, &to, tls.as_deref())));
+            self.peers.entry((node, lane)).or_default().dialling =
+                std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok();
         }
     }
 
@@ -182,7 +219,7 @@ impl Network {
         });
         match added {
             Ok(key) => {
-                self.connections[key].lane = lane;
+                self.connections.at(key).lane = lane;
                 let greeting = Greeting {
                     called: node.0,
                     is_for_clock: lane == Lane::Clock,

@@ -14,9 +14,7 @@ use super::Network;
 impl Network {
     pub(super) fn hand_to_relay(&mut self, key: usize, relay: Relay, broker: &Node) {
         self.leave_lobby(key);
-        let connection = self.connections.remove(key);
-        self.half_sent -= connection.half_sent;
-        self.buffered -= connection.buffered;
+        let Some(connection) = self.remove(key) else { return };
         let advertised = |node| broker.cluster().member(node).map(|member| member.address.clone());
         let Some(address) = advertised(relay.target) else { return };
         let linked = self.linked_address(relay.target, &address).filter(|linked| *linked != address);
@@ -35,8 +33,7 @@ impl Network {
     /// The IP address from which a peer speaks to this node, with its advertised port. A node that has restarted with
     /// a new IP address dials its peers at once, so this is right long before its name resolves to the new address.
     fn linked_address(&self, node: NodeId, advertised: &str) -> Option<String> {
-        let key = *self.peers.get(&(node, Lane::Main))?.links.first()?;
-        let ip = self.connections[key].link.outlet.stream.peer_addr().ok()?.ip().to_canonical();
+        let ip = self.link_to(node, Lane::Main)?.outlet.stream.peer_addr().ok()?.ip().to_canonical();
         let port = advertised.rsplit_once(':')?.1.parse().ok()?;
         Some(SocketAddr::new(ip, port).to_string())
     }

@@ -79,3 +79,4 @@ mod tls;
 mod tokens;
 mod topics;
 mod versions;
+mod workers;

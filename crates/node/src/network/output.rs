@@ -1,0 +1,107 @@
+//! How a worker's output reaches the sockets.
+//!
+//! Frames for another node are written at once, by whichever worker has made them, since a commit waits for each. A client's
+//! frames go to the worker that has its socket, so that one write carries those of all workers.
+
+use runnel_cluster::peer::Lane;
+use runnel_model::ids::ConnectionId;
+use runnel_proto::NodeId;
+
+use super::connection::{Ending, Party, key_of};
+use super::{Broker, Network, Poller};
+
+/// A client with this much output is written to without waiting for the interval, which would limit its bandwidth.
+const LARGE_WRITE_BYTES: usize = 64 << 10;
+
+/// One step's output for the clients of one worker. Most clients get only a message or two, so they share a buffer.
+#[derive(Default)]
+pub struct ClientOutput {
+    bytes: Vec<u8>,
+    parts: Vec<Part>,
+}
+
+struct Part {
+    to: ConnectionId,
+    length: usize,
+    is_last: bool,
+}
+
+impl ClientOutput {
+    pub fn push(&mut self, to: ConnectionId, frames: &[u8], is_last: bool) {
+        self.bytes.extend_from_slice(frames);
+        self.parts.push(Part { to, length: frames.len(), is_last });
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// Whether it is worth waking a worker for.
+    pub fn is_urgent(&self) -> bool {
+        self.parts.iter().any(|part| part.length >= LARGE_WRITE_BYTES)
+    }
+}
+
+impl Network {
+    /// The worker that writes to a client.
+    pub fn writer_of(&self, id: ConnectionId) -> Option<usize> {
+        self.connections.worker(key_of(id))
+    }
+}
+
+impl Poller {
+    /// Gives each client its part. That of a client which has gone, or has had its last words, is dropped.
+    pub fn stage(&mut self, output: &ClientOutput, network: &Network) {
+        let mut rest = &output.bytes[..];
+        for &Part { to, length, is_last } in &output.parts {
+            let frames = rest.split_off(..length).expect("the parts add up to the buffer");
+            self.with(key_of(to), network, |poller, connection| {
+                if connection.party != Party::Client(to) {
+                    return Ok(());
+                }
+                if is_last {
+                    connection.leave(frames, poller.clock.now(), &network.totals);
+                    poller.queue(key_of(to), connection);
+                    return Err(Ending::Dismissed(to));
+                }
+                if connection.staged.is_empty() {
+                    poller.to_write.push(key_of(to));
+                }
+                connection.staged.extend_from_slice(frames);
+                poller.has_large_write |= connection.staged.len() >= LARGE_WRITE_BYTES;
+                Ok(())
+            });
+        }
+    }
+
+    /// Writes to all clients that have staged output if their interval `is_over`, and otherwise to those that have much.
+    pub fn write_to_clients(&mut self, is_over: bool, network: &Network, broker: &mut impl Broker) {
+        if !std::mem::take(&mut self.has_large_write) && !is_over {
+            return;
+        }
+        for key in std::mem::take(&mut self.to_write) {
+            self.with(key, network, |poller, connection| {
+                if !is_over && connection.staged.len() < LARGE_WRITE_BYTES {
+                    poller.to_write.push(key);
+                    return Ok(());
+                }
+                connection.flush(broker, &network.totals)
+            });
+        }
+    }
+
+    pub fn write_to_node(&mut self, node: NodeId, lane: Lane, frames: Vec<u8>, network: &Network) {
+        match network.link_to(node, lane) {
+            Some(link) if link.write(frames) => {}
+            Some(link) => self.for_control.endings.push((link.key, Ending::Broken)),
+            None if network.may_dial(node, lane, self.clock.now()) => {
+                self.for_control.unlinked.push((node, lane))
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,341 @@
+//! A worker's sockets: waiting for them, reading them, and passing their frames to the broker.
+//!
+//! A step reads from every other node, but only so much from clients, who take turns. So a flood of calls makes its
+//! senders wait in their own sockets, and never starves replication or heartbeats.
+//!
+//! A read or a write costs as much as several messages, however little it carries. So a busy worker serves its clients
+//! only once in an [interval](Poller::set_client_interval), and their sockets do not wake it in between.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use runnel_cluster::peer::Lane;
+use runnel_engine::Node;
+use runnel_proto::{Error, NodeId, frame};
+
+use super::connection::{Connection, Ending, Party};
+use super::frames::Postponed;
+use super::{Broker, Network, READ_BYTES};
+use crate::overload::Overload;
+use crate::uptime::StepClock;
+
+/// The tokens that are no connection's key.
+pub const WAKER: Token = Token(usize::MAX);
+pub(super) const LISTENER: Token = Token(usize::MAX - 1);
+const CLIENTS: Token = Token(usize::MAX - 2);
+
+/// How much a step reads from all clients together.
+const STEP_CLIENT_BYTES: usize = 512 << 10;
+/// How much a step reads from each other node.
+pub(super) const STEP_NODE_BYTES: usize = 4 << 20;
+/// A client is not read from while it leaves this much unread. Deliveries stop long before.
+const CLIENT_BACKLOG_BYTES: usize = 32 << 20;
+/// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Poller {
+    /// The worker's number.
+    pub(super) index: usize,
+    pub clock: StepClock,
+    /// Of the poll in which the worker sleeps. That has its links to other nodes.
+    registry: Registry,
+    clients: Poll,
+    client_events: Option<Events>,
+    has_client_events: bool,
+    client_interval: Duration,
+    clients_due_at: Instant,
+    /// Connections that may have bytes to read. One that has been closed or moved since is skipped.
+    clients_to_read: VecDeque<(usize, Instant)>,
+    nodes_to_read: Vec<usize>,
+    pub(super) postponed: Postponed,
+    /// The bytes of clients' frames that this part of the step has passed to the broker.
+    pub(super) parsed: usize,
+    overload: Overload,
+    scratch: Vec<u8>,
+    /// Clients that have staged output.
+    pub(super) to_write: Vec<usize>,
+    pub(super) has_large_write: bool,
+    pub(super) for_control: ForControl,
+}
+
+/// What a worker has found, and only the control step can act on.
+#[derive(Default)]
+pub(super) struct ForControl {
+    /// Of the listener, and of connections that have yet to prove who they are.
+    pub events: Vec<Event>,
+    pub endings: Vec<(usize, Ending)>,
+    /// Frames for these were dropped, for lack of a link.
+    pub unlinked: Vec<(NodeId, Lane)>,
+}
+
+impl Poller {
+    pub fn new(index: usize, registry: &Registry, clock: StepClock) -> io::Result<Poller> {
+        let clients = Poll::new()?;
+        registry.register(&mut SourceFd(&clients.as_raw_fd()), CLIENTS, Interest::READABLE)?;
+        Ok(Poller {
+            index,
+            registry: registry.try_clone()?,
+            clients,
+            client_events: None,
+            has_client_events: false,
+            client_interval: Duration::ZERO,
+            clients_due_at: clock.now(),
+            clock,
+            clients_to_read: VecDeque::new(),
+            nodes_to_read: Vec::new(),
+            postponed: Postponed::default(),
+            parsed: 0,
+            overload: Overload::default(),
+            scratch: vec![0; READ_BYTES],
+            to_write: Vec::new(),
+            has_large_write: false,
+            for_control: ForControl::default(),
+        })
+    }
+
+    /// Where a connection's socket is registered while this worker has it.
+    pub(super) fn registry_for(&self, connection: &Connection) -> &Registry {
+        if connection.is_welcomed { self.clients.registry() } else { &self.registry }
+    }
+
+    /// Takes a connection over, with whatever it has waiting.
+    pub(super) fn adopt(&mut self, key: usize, connection: &mut Connection) -> io::Result<()> {
+        let socket = &mut SourceFd(&connection.link.outlet.as_raw_fd());
+        self.registry_for(connection).register(
+            socket,
+            Token(key),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        connection.queued = false;
+        self.queue(key, connection);
+        if connection.rest.is_some() {
+            self.postponed.push(key);
+        }
+        if !connection.staged.is_empty() {
+            self.to_write.push(key);
+        }
+        Ok(())
+    }
+
+    /// Has clients served only once in `interval`. With zero they are served at once.
+    pub fn set_client_interval(&mut self, interval: Duration) {
+        let clients = &mut SourceFd(&self.clients.as_raw_fd());
+        let changed = match (self.client_interval.is_zero(), interval.is_zero()) {
+            (true, false) => self.registry.deregister(clients),
+            (false, true) => self.registry.register(clients, CLIENTS, Interest::READABLE),
+            _ => Ok(()),
+        };
+        // If the system has no memory for that, the old interval still serves them.
+        if changed.is_ok() {
+            self.client_interval = interval;
+        }
+    }
+
+    pub fn has_client_interval(&self) -> bool {
+        !self.client_interval.is_zero()
+    }
+
+    /// How long the worker may sleep, as far as its sockets are concerned.
+    pub fn idle_for(&self, may_read_clients: bool) -> Duration {
+        let until_clients = match self.has_client_interval() {
+            true => self.clients_due_at.saturating_duration_since(Instant::now()),
+            false if self.has_client_events || !self.to_write.is_empty() => Duration::ZERO,
+            false => Duration::MAX,
+        };
+        match may_read_clients {
+            _ if !self.nodes_to_read.is_empty() => Duration::ZERO,
+            true if !self.clients_to_read.is_empty() => Duration::ZERO,
+            true => until_clients.min(self.postponed.idle_for()),
+            false => until_clients,
+        }
+    }
+
+    pub fn wants_control(&self) -> bool {
+        let ForControl { events, endings, unlinked } = &self.for_control;
+        !events.is_empty() || !endings.is_empty() || !unlinked.is_empty()
+    }
+
+    /// The part of a control step in which the only worker reads its sockets.
+    pub fn serve_alone(&mut self, events: &Events, network: &Network, broker: &mut Node) {
+        self.clock = network.clock;
+        self.handle_events(events, network, broker);
+        self.read_nodes(network, broker);
+        self.begin_client_pass(network, broker);
+        self.read_clients(network, broker);
+        // Other workers may have left some output behind.
+        self.write_to_clients(true, network, broker);
+    }
+
+    /// Takes the events of one of its polls.
+    pub fn handle_events(&mut self, events: &Events, network: &Network, broker: &mut impl Broker) {
+        for event in events {
+            let key = event.token().0;
+            match event.token() {
+                WAKER => {}
+                CLIENTS => self.has_client_events = true,
+                _ if network.connections.worker(key).is_none() => self.for_control.events.push(event.clone()),
+                _ => self.with(key, network, |poller, connection| {
+                    if connection.note_event(event) {
+                        connection.flush(broker, &network.totals)?;
+                    }
+                    poller.queue(key, connection);
+                    Ok(())
+                }),
+            }
+        }
+    }
+
+    /// Acts on a connection, if it is still this worker's.
+    pub(super) fn with(
+        &mut self,
+        key: usize,
+        network: &Network,
+        act: impl FnOnce(&mut Poller, &mut Connection) -> Result<(), Ending>,
+    ) {
+        if network.connections.worker(key) == Some(self.index)
+            && let Some(mut connection) = network.connections.lock(key)
+            && let Err(ending) = act(self, &mut connection)
+        {
+            if matches!(ending, Ending::Rejected(_)) {
+                connection.is_rejected = true;
+                connection.drop_input(&network.totals);
+                self.queue(key, &mut connection);
+            }
+            self.for_control.endings.push((key, ending));
+        }
+    }
+
+    pub(super) fn queue(&mut self, key: usize, connection: &mut Connection) {
+        match connection.party {
+            _ if !connection.readable || connection.queued => return,
+            Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.rest.is_some() => {
+                return;
+            }
+            Party::Node(_) => self.nodes_to_read.push(key),
+            _ => self.clients_to_read.push_back((key, self.clock.now())),
+        }
+        connection.queued = true;
+    }
+
+    /// Passes to the broker what other nodes have sent.
+    pub fn read_nodes(&mut self, network: &Network, broker: &mut impl Broker) {
+        for key in std::mem::take(&mut self.nodes_to_read) {
+            self.read_from(key, STEP_NODE_BYTES, network, broker);
+        }
+    }
+
+    /// Says whether this step is to serve the clients, and if so finds those that have sent something.
+    pub fn begin_client_pass(&mut self, network: &Network, broker: &mut impl Broker) -> bool {
+        let now = self.clock.now();
+        if self.has_client_interval() {
+            if now < self.clients_due_at {
+                return false;
+            }
+            self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
+            self.has_client_events = true;
+        }
+        if self.has_client_events {
+            // There is room for an event of every connection, so one call finds them all.
+            let wanted = network.connections.len().next_power_of_two() + 1;
+            let kept = self.client_events.take().filter(|events| events.capacity() >= wanted);
+            let mut events = kept.unwrap_or_else(|| Events::with_capacity(wanted));
+            poll(&mut self.clients, &mut events, Duration::ZERO);
+            self.has_client_events = events.iter().count() >= wanted;
+            self.handle_events(&events, network, broker);
+            self.client_events = Some(events);
+        }
+        true
+    }
+
+    /// Passes to the broker some of what clients have sent.
+    pub fn read_clients(&mut self, network: &Network, broker: &mut impl Broker) {
+        let mut total = 0;
+        self.parsed = 0;
+        while let Some((key, since)) =
+            self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < STEP_CLIENT_BYTES)
+        {
+            broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
+            total += self.read_from(key, READ_BYTES, network, broker).max(1);
+        }
+        self.take_postponed(network, broker);
+    }
+
+    fn read_from(&mut self, key: usize, budget: usize, network: &Network, broker: &mut impl Broker) -> usize {
+        let mut total = 0;
+        self.with(key, network, |poller, connection| {
+            connection.queued = false;
+            while connection.readable && total < budget && connection.rest.is_none() {
+                let count = match std::mem::take(&mut connection.has_early_frames) {
+                    true => 0,
+                    false => connection.read(&mut poller.scratch).map_err(|_| Ending::Broken)?,
+                };
+                total += count;
+                let (unparsed, now) = (connection.link.received.len(), poller.clock.keep_up(broker));
+                if matches!(connection.party, Party::Node(_)) {
+                    connection.heard_at = now;
+                }
+                poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
+                connection.count_half_sent(unparsed, now, &network.totals);
+                if count > 0 {
+                    tell_progress(connection, now, broker);
+                }
+            }
+            poller.queue(key, connection);
+            Ok(())
+        });
+        total
+    }
+
+    pub(super) fn parse(
+        &mut self,
+        key: usize,
+        connection: &mut Connection,
+        network: &Network,
+        broker: &mut impl Broker,
+    ) -> Result<(), Error> {
+        match connection.party {
+            Party::Client(id) if !connection.is_rejected => {
+                while connection.rest.is_none()
+                    && let Some(frame) =
+                        frame::split_within(&mut connection.link.received, network.limits.frame_bytes)?
+                {
+                    self.take_frame(key, connection, id, frame, broker)?;
+                }
+            }
+            Party::Node(node) => {
+                while let Some(frame) = frame::split(&mut connection.link.received)? {
+                    for item in frame::items(frame) {
+                        broker.handle_peer(node, item?);
+                    }
+                }
+            }
+            _ => connection.link.received.clear(),
+        }
+        connection.link.release_buffer();
+        Ok(())
+    }
+}
+
+/// Answers the bytes of a frame that is slow to arrive as if they were a ping. The client's own ping waits behind
+/// that frame, and it cannot see how much has left its buffers, so it would take the node for dead.
+pub(super) fn tell_progress(connection: &mut Connection, now: Instant, broker: &mut impl Broker) {
+    if let Party::Client(id) = connection.party
+        && connection.half_sent > 0
+        && now >= connection.half_sent_at.max(connection.progress_told_at) + PROGRESS_INTERVAL
+    {
+        connection.progress_told_at = now;
+        broker.handle_ping(id);
+    }
+}
+
+/// Waits for events. A process that was stopped is interrupted here, and must see its sockets before it judges their silence.
+pub fn poll(poll: &mut Poll, events: &mut Events, mut timeout: Duration) {
+    while let Err(error) = poll.poll(events, Some(std::mem::take(&mut timeout))) {
+        assert_eq!(error.kind(), ErrorKind::Interrupted, "only wrong arguments make a poll fail");
+    }
+}

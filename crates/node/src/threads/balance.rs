@@ -1,0 +1,112 @@
+//! Decides which worker gets each shard and each connection.
+
+/// Nothing is moved off a worker that is within this share of the mean, since loads are never measured more exactly.
+const TOLERANCE: f64 = 0.1;
+
+/// A shard or a connection.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Item {
+    pub worker: usize,
+    /// An estimate, in any unit.
+    pub cost: f64,
+}
+
+/// Scales the costs of each worker's items so that they add up to how `busy` it has been. A wrong estimate then only
+/// makes balancing take another round.
+pub fn calibrate(items: &mut [Item], busy: &[f64]) {
+    let estimates = loads(items, busy.len());
+    for item in items.iter_mut().filter(|item| item.cost > 0.0) {
+        item.cost *= busy[item.worker] / estimates[item.worker];
+    }
+}
+
+/// Deals the items out to a new number of workers, the largest first. Each worker thus gets both shards and sockets.
+/// Idle items stay where they are if they can.
+pub fn deal(items: &mut [Item], workers: usize) {
+    let mut loads = vec![0.0; workers];
+    for (number, item) in largest_first(items).enumerate() {
+        if item.cost > 0.0 {
+            item.worker = lightest(&loads);
+            loads[item.worker] += item.cost;
+        } else if item.worker >= workers {
+            item.worker = number % workers;
+        }
+    }
+}
+
+/// Moves a few items off the workers that have too much.
+pub fn even_out(items: &mut [Item], workers: usize) {
+    let mut loads = loads(items, workers);
+    let mean = loads.iter().sum::<f64>() / workers as f64;
+    if loads.iter().all(|&load| load <= mean * (1.0 + TOLERANCE)) {
+        return;
+    }
+    for item in largest_first(items).take_while(|item| item.cost > 0.0) {
+        let (from, to) = (item.worker, lightest(&loads));
+        if loads[from] > mean * (1.0 + TOLERANCE / 2.0) && loads[to] + 1.5 * item.cost < loads[from] {
+            loads[from] -= item.cost;
+            loads[to] += item.cost;
+            item.worker = to;
+        }
+    }
+}
+
+fn loads(items: &[Item], workers: usize) -> Vec<f64> {
+    let mut loads = vec![0.0; workers];
+    items.iter().for_each(|item| loads[item.worker] += item.cost);
+    loads
+}
+
+fn largest_first(items: &mut [Item]) -> impl Iterator<Item = &mut Item> {
+    let mut items = Vec::from_iter(items);
+    items.sort_by(|a, b| b.cost.total_cmp(&a.cost));
+    items.into_iter()
+}
+
+fn lightest(loads: &[f64]) -> usize {
+    (0..loads.len()).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).expect("there is a worker")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn items(worker: usize, costs: impl IntoIterator<Item = f64>) -> Vec<Item> {
+        costs.into_iter().map(|cost| Item { worker, cost }).collect()
+    }
+
+    #[test]
+    fn a_hot_shard_gets_a_worker_to_itself_and_stays_there() {
+        let mut all = items(0, [1.0; 30]);
+        deal(&mut all, 3);
+        assert_eq!(loads(&all, 3), [10.0; 3]);
+        all[0].cost = 40.0;
+        even_out(&mut all, 3);
+        assert_eq!(loads(&all, 3), [40.0, 15.0, 14.0]);
+        let before = all.clone();
+        even_out(&mut all, 3);
+        assert_eq!(all, before);
+    }
+
+    #[test]
+    fn a_removed_worker_keeps_nothing_and_other_idle_items_stay() {
+        let mut all = [items(1, [0.0; 4]), items(2, [0.0, 0.0, 5.0, 5.0])].concat();
+        deal(&mut all, 2);
+        assert_eq!(Vec::from_iter(all.iter().map(|item| item.worker)), [1, 1, 1, 1, 0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn measured_time_overrules_the_estimates() {
+        let mut all = [items(0, [1.0; 8]), items(1, [1.0; 8])].concat();
+        calibrate(&mut all, &[1.0, 0.5]);
+        even_out(&mut all, 2);
+        assert_eq!(loads(&all, 2), [0.75; 2]);
+    }
+
+    #[test]
+    fn a_small_difference_moves_nothing() {
+        let mut all = [items(0, [1.0; 105]), items(1, [1.0; 95])].concat();
+        even_out(&mut all, 2);
+        assert_eq!(loads(&all, 2), [105.0, 95.0]);
+    }
+}

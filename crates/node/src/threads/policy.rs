@@ -1,0 +1,159 @@
+//! Decides how many workers a node has, and how often they serve their clients.
+//!
+//! A hand-over between threads costs about as much as ten messages, so a node has no more workers than its load needs. A
+//! busy worker first serves its clients less often, which makes each message cheaper. Workers that wait for cores would only
+//! wait longer if there were more of them, and would make the others wait for them at each pause.
+
+use std::time::Duration;
+
+pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Workers are added when they are busier than this on average.
+const GROW_ABOVE: f64 = 0.8;
+/// Workers this busy no longer show how much more is asked of them, so their number is doubled.
+const SATURATED: f64 = 0.95;
+/// Workers are removed if the others would be no busier than this.
+const SHRINK_TO: f64 = 0.6;
+/// None is added while workers wait for a core for more than this share of their time.
+const CROWDED: f64 = 0.15;
+/// Beyond this share one is removed.
+const OVERCROWDED: f64 = 0.35;
+/// In how many reviews in a row there must be too few workers, or too many. One burst, or one lull, changes nothing.
+const REVIEWS_TO_GROW: u32 = 2;
+const REVIEWS_TO_SHRINK: u32 = 10;
+
+/// The clients' interval for each core that the workers keep busy, beyond the first half.
+const INTERVAL_PER_CORE: Duration = Duration::from_millis(1);
+/// The most for each active client. That is about what a read and a write cost, so a few clients are not kept waiting for nothing.
+const INTERVAL_PER_CLIENT: Duration = Duration::from_micros(15);
+const SHORTEST_INTERVAL: Duration = Duration::from_micros(250);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
+
+/// How things have been since the last review.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub workers: usize,
+    /// The sum of the shares of their time that they spent in steps.
+    pub busy: f64,
+    /// The mean share of their time for which they waited for a core.
+    pub waiting: f64,
+}
+
+#[derive(Default)]
+pub struct Policy {
+    too_few_for: u32,
+    too_many_for: u32,
+    /// The most workers that were needed in those reviews.
+    needed: usize,
+}
+
+impl Load {
+    /// Whether there is nothing to balance, and clients are served at once however many there are.
+    pub fn is_light(&self) -> bool {
+        self.workers == 1 && self.interval_for_many_clients() < SHORTEST_INTERVAL
+    }
+
+    fn interval_for_many_clients(&self) -> Duration {
+        INTERVAL_PER_CORE.mul_f64((self.busy - 0.5).max(0.0))
+    }
+
+    /// Several workers always have an interval, since they do not wake each other for clients' output.
+    pub fn client_interval(&self, active_clients: usize) -> Duration {
+        let interval = self.interval_for_many_clients().min(INTERVAL_PER_CLIENT * active_clients as u32);
+        match self.workers {
+            1 if interval < SHORTEST_INTERVAL => Duration::ZERO,
+            _ => interval.clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL),
+        }
+    }
+}
+
+/// The most workers that so many cores can carry, beside the threads for the disk.
+pub fn most_workers(cores: usize) -> usize {
+    cores - cores / 4
+}
+
+impl Policy {
+    /// How many workers there should be from now on.
+    pub fn review(&mut self, Load { workers, busy, waiting }: Load, most: usize) -> usize {
+        let mean = busy / workers as f64;
+        let mut needed = (busy / SHRINK_TO).ceil() as usize;
+        if waiting > OVERCROWDED {
+            needed = needed.min(workers - 1);
+        }
+        self.too_few_for = if mean > GROW_ABOVE && waiting <= CROWDED { self.too_few_for + 1 } else { 0 };
+        self.too_many_for = if needed < workers { self.too_many_for + 1 } else { 0 };
+        self.needed = if self.too_many_for > 1 { self.needed.max(needed) } else { needed };
+        let wanted = if self.too_few_for >= REVIEWS_TO_GROW {
+            if mean > SATURATED {
+                2 * workers
+            } else {
+                self.too_few_for = 0;
+                workers + 1
+            }
+        } else if self.too_many_for >= REVIEWS_TO_SHRINK {
+            self.too_many_for = 0;
+            self.needed
+        } else {
+            workers
+        };
+        wanted.clamp(1, most)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The number of workers after each review. Each has the cores that the load asks for, and the share of waiting.
+    fn course(mut workers: usize, most: usize, reviews: &[(f64, f64)]) -> Vec<usize> {
+        let mut policy = Policy::default();
+        let review = |&(demand, waiting): &(f64, f64)| {
+            workers = policy.review(Load { workers, busy: demand.min(workers as f64), waiting }, most);
+            workers
+        };
+        reviews.iter().map(review).collect()
+    }
+
+    #[test]
+    fn a_quiet_node_keeps_one_worker_through_short_bursts() {
+        assert_eq!(course(1, 16, &[(0.3, 0.0), (5.0, 0.0)].repeat(20)), [1; 40]);
+    }
+
+    #[test]
+    fn a_sudden_load_gets_its_workers_within_half_a_second_and_gives_them_back_after_one() {
+        let workers = course(1, 16, &[[(6.0, 0.0); 10], [(0.1, 0.0); 10]].concat());
+        assert_eq!(workers[..5], [1, 2, 4, 8, 8]);
+        assert_eq!(workers[18..], [8, 1]);
+    }
+
+    #[test]
+    fn no_steady_load_keeps_the_number_changing() {
+        for (tenths, first) in (1..120).flat_map(|tenths| [(tenths, 1), (tenths, 24)]) {
+            let demand = f64::from(tenths) / 10.0;
+            let workers = course(first, 24, &[(demand, 0.0); 100]);
+            assert!(workers[50..].iter().all(|&count| count == workers[50]), "{demand}: {workers:?}");
+            assert!(demand / workers[50] as f64 <= GROW_ABOVE);
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_cores_adds_no_worker() {
+        assert_eq!([1, 2, 4, 22].map(most_workers), [1, 2, 3, 17]);
+        assert_eq!(course(1, most_workers(1), &[(9.0, 0.0); 20]), [1; 20]);
+        assert_eq!(course(3, 16, &[(9.0, 0.2); 20]), [3; 20]);
+        assert_eq!(course(3, 16, &[(9.0, 0.5); 40]).last(), Some(&1));
+        assert_eq!(course(8, 2, &[(9.0, 0.0)]), [2]);
+    }
+
+    #[test]
+    fn the_interval_grows_with_the_load_and_spares_a_few_clients() {
+        let micros = |workers, busy, clients| {
+            Load { workers, busy, waiting: 0.0 }.client_interval(clients).as_micros()
+        };
+        assert_eq!(
+            [micros(1, 0.3, 300), micros(1, 1.0, 300), micros(3, 2.0, 300), micros(9, 7.0, 300)],
+            [0, 500, 1_500, 4_000]
+        );
+        assert_eq!([micros(1, 1.0, 4), micros(9, 7.0, 4)], [0, 250]);
+    }
+}

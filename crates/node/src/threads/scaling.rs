@@ -1,0 +1,196 @@
+//! Starts and ends workers' threads, and moves shards and connections between them.
+//!
+//! All of that happens in a control step, when no batch is on its way, so a move needs no protocol.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::Scope;
+use std::time::{Duration, Instant};
+
+use super::balance::{self, Item};
+use super::policy::{self, Load, Policy, REVIEW_INTERVAL};
+use super::{Mailbox, Pausable, Paused, Sleeper, WorkerThread, worker};
+use crate::Config;
+use crate::network::Poller;
+use crate::versions::Complaints;
+
+/// A unit of a shard's work costs about as much as this many bytes through a socket.
+const BYTES_PER_WORK: f64 = 1_000.0;
+/// How often a busy node looks how many cores it may use. That reads several files.
+const CORES_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The threads end when this is dropped.
+pub struct Scaling<'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    all: &'env Pausable,
+    config: &'env Config,
+    /// Those of the threads that this has started.
+    mailboxes: Vec<Arc<Mailbox>>,
+    policy: Policy,
+    reviewed_at: Instant,
+    /// The busy time of each worker that there has ever been, up to the last review.
+    busy_totals: Vec<Duration>,
+    cores: usize,
+    cores_due_at: Instant,
+    complaints: Complaints,
+}
+
+impl<'scope, 'env> Scaling<'scope, 'env> {
+    pub fn new(scope: &'scope Scope<'scope, 'env>, all: &'env Pausable, config: &'env Config) -> Self {
+        Scaling {
+            scope,
+            all,
+            config,
+            mailboxes: Vec::new(),
+            policy: Policy::default(),
+            reviewed_at: Instant::now(),
+            busy_totals: vec![Duration::ZERO],
+            cores: 1,
+            cores_due_at: Instant::now(),
+            complaints: Complaints::default(),
+        }
+    }
+
+    pub fn busy_totals(&self) -> &[Duration] {
+        &self.busy_totals
+    }
+
+    /// Fits the workers to the load, if that is due. Call it before the node's step.
+    pub fn review(&mut self, paused: &mut Paused, now: Instant) {
+        if now < self.reviewed_at + REVIEW_INTERVAL {
+            return;
+        }
+        let busy = self.measure(paused, now);
+        let waiting =
+            paused.workers.iter_mut().map(|thread| thread.wait_share).sum::<f64>() / busy.len() as f64;
+        let load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting };
+        if load.is_light() && !self.config.shuffles_workers {
+            self.policy = Policy::default();
+            return paused.workers.at(0).poller.set_client_interval(Duration::ZERO);
+        }
+        let most = self.most_workers(now).min(paused.shared.broker.max_workers());
+        let wanted = match self.config.shuffles_workers {
+            true => rand::random_range(1..=most),
+            false => self.policy.review(load, most),
+        };
+        let workers = self.start_threads(wanted, paused, now);
+        let active_clients = rearrange(paused, workers, |items| {
+            balance::calibrate(items, &busy);
+            if self.config.shuffles_workers {
+                items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
+            } else if workers == load.workers {
+                balance::even_out(items, workers);
+            } else {
+                tracing::debug!(workers, ?load, "changing the number of workers");
+                balance::deal(items, workers);
+            }
+        });
+        self.end_threads(workers, paused);
+        let interval = Load { workers, ..load }.client_interval(active_clients);
+        paused.workers.iter_mut().for_each(|thread| thread.poller.set_client_interval(interval));
+    }
+
+    /// Ends the threads whose workers the node has removed by itself. Call it after the node's step.
+    pub fn follow_node(&mut self, paused: &mut Paused) {
+        let workers = paused.shared.broker.worker_count();
+        if workers < paused.workers.len() {
+            let orphans = paused.shared.network.connection_loads().filter(|it| it.worker >= workers);
+            for orphan in Vec::from_iter(orphans) {
+                move_connection(paused, orphan.key, orphan.worker, orphan.key % workers);
+            }
+            self.end_threads(workers, paused);
+        }
+    }
+
+    /// The share of the time since the last review for which each worker has been busy.
+    fn measure(&mut self, paused: &mut Paused, now: Instant) -> Vec<f64> {
+        let period = now - std::mem::replace(&mut self.reviewed_at, now);
+        self.busy_totals.resize(self.busy_totals.len().max(paused.workers.len()), Duration::ZERO);
+        let share = |(thread, total): (&mut WorkerThread, &mut Duration)| {
+            *total += thread.busy;
+            std::mem::take(&mut thread.busy).div_duration_f64(period).min(1.0)
+        };
+        paused.workers.iter_mut().zip(&mut self.busy_totals).map(share).collect()
+    }
+
+    fn most_workers(&mut self, now: Instant) -> usize {
+        if now >= self.cores_due_at {
+            // This heeds the process's affinity and its cgroup's quota, both of which can change.
+            self.cores = std::thread::available_parallelism().map_or(1, usize::from);
+            self.cores_due_at = now + CORES_INTERVAL;
+        }
+        match self.config.most_workers {
+            Some(most) if self.config.shuffles_workers => most.get(),
+            most => policy::most_workers(self.cores).min(most.map_or(usize::MAX, usize::from)),
+        }
+    }
+
+    /// Says how many of the `wanted` workers have a thread. A node that is refused one goes on without it.
+    fn start_threads(&mut self, wanted: usize, paused: &mut Paused, now: Instant) -> usize {
+        if let Err(error) =
+            (paused.workers.len()..wanted).try_for_each(|index| self.start_thread(index, paused))
+            && self.complaints.is_due("a worker can't start", now)
+        {
+            tracing::warn!(%error, "can't start another worker");
+        }
+        wanted.min(paused.workers.len())
+    }
+
+    fn start_thread(&mut self, index: usize, paused: &mut Paused) -> io::Result<()> {
+        let (sleeper, all) = (Sleeper::new()?, self.all);
+        let poller = Poller::new(index, sleeper.registry(), paused.shared.network.clock)?;
+        let mailbox = sleeper.mailbox.clone();
+        crate::disk::spawn(self.scope, "worker", move || worker::run(index, sleeper, all))?;
+        self.mailboxes.push(mailbox.clone());
+        paused.shared.mailboxes.push(mailbox);
+        paused.workers.push(WorkerThread::new(index, poller));
+        Ok(())
+    }
+
+    pub fn end_threads(&mut self, workers: usize, paused: &mut Paused) {
+        self.mailboxes.drain(workers - 1..).for_each(|mailbox| mailbox.close());
+        paused.shared.mailboxes.truncate(workers);
+        paused.workers.truncate(workers);
+    }
+}
+
+impl Drop for Scaling<'_, '_> {
+    fn drop(&mut self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.close());
+    }
+}
+
+/// Gives the node so many workers, and moves each shard and connection to where `place` puts it. Says how many clients have
+/// been active.
+fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item])) -> usize {
+    let broker = &mut paused.shared.broker;
+    let (shards, connections) =
+        (broker.shard_loads(), Vec::from_iter(paused.shared.network.connection_loads()));
+    // Even an idle shard has ticks.
+    let of_shards =
+        shards.iter().map(|it| Item { worker: it.worker, cost: (it.work + 1) as f64 * BYTES_PER_WORK });
+    let of_connections = connections.iter().map(|it| Item { worker: it.worker, cost: it.cost as f64 });
+    let mut items = Vec::from_iter(of_shards.chain(of_connections));
+    place(&mut items);
+
+    let is_resized = workers != broker.worker_count();
+    if is_resized {
+        broker.set_workers(workers);
+    }
+    for (shard, item) in
+        shards.iter().zip(&items).filter(|(shard, item)| is_resized || shard.worker != item.worker)
+    {
+        broker.move_shard(shard.shard, item.worker);
+    }
+    for (connection, item) in connections.iter().zip(&items[shards.len()..]) {
+        move_connection(paused, connection.key, connection.worker, item.worker);
+    }
+    connections.iter().filter(|it| it.is_client && it.cost > 0).count()
+}
+
+fn move_connection(paused: &mut Paused, key: usize, from: usize, to: usize) {
+    if from != to {
+        paused.shared.network.release(key, &paused.workers.at(from).poller);
+        paused.shared.network.adopt(key, &mut paused.workers.at(to).poller);
+    }
+}
