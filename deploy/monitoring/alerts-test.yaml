@@ -77,6 +77,18 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: "a is out of disk, so its shards have lost a replica or refuse sends" }
 
+  - name: a node that has not erased is told once it has had an hour to catch up
+    interval: 1m
+    input_series:
+      - { series: 'runnel_erasure_overdue{instance="a"}', values: 1x61 }
+    alert_rule_test:
+      - { alertname: RunnelErasureOverdue, eval_time: 59m }
+      - alertname: RunnelErasureOverdue
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a may still have deleted data in its files" }
+
   - name: a filling disk is told early
     interval: 1m
     input_series:

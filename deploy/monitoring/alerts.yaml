@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is out of disk, so its shards have lost a replica or refuse sends"
 
+      - alert: RunnelErasureOverdue
+        expr: runnel_erasure_overdue == 1 or runnel_has_set_aside == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} may still have deleted data in its files"
+
       - alert: RunnelDiskFilling
         expr: runnel_disk_free_bytes / runnel_disk_size_bytes < 0.2
         for: 5m

@@ -54,7 +54,7 @@ impl World {
         self.status(node)?.erasure
     }
 
-    /// Asks for erasure, and waits until every running node has finished, as `runnel cluster erase` does.
+    /// Asks for erasure, and waits until every running member has finished, as `runnel cluster erase` does.
     pub fn erase(&mut self, client: ClientId) {
         self.insist(|world| world.administer(client, Operation::Erase)).expect("a request to erase is taken");
         let (cutoff, limit) = (self.cluster().erase_before, self.now() + ERASING);
@@ -62,6 +62,7 @@ impl World {
             let nodes = self
                 .node_ids()
                 .into_iter()
+                .filter(|&node| self.cluster().member(node).is_some())
                 .filter_map(|node| Some((node, self.status(node)?.erasure.unwrap_or_default())));
             let unfinished = Vec::from_iter(nodes.filter(|(_, erasure)| erasure.erased_before < cutoff));
             if unfinished.is_empty() {
@@ -100,7 +101,11 @@ impl World {
         }
         self.erase(client);
         self.close_client(client);
-        for node in self.node_ids().into_iter().filter(|&node| self.erasure(node).is_some()) {
+        for node in self
+            .node_ids()
+            .into_iter()
+            .filter(|&node| self.erasure(node).is_some() && self.cluster().member(node).is_some())
+        {
             for (file, bytes) in self.file_contents(node) {
                 // The body of a message without headers follows their count, which is a zero.
                 let mut stored =
