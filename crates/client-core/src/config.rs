@@ -1,5 +1,7 @@
 //! What an application chooses about its client.
 
+use std::time::Duration;
+
 use runnel_proto::limits::{DEFAULT_WINDOW, MAX_NAME_BYTES, MAX_WINDOW};
 use runnel_proto::{Code, Error};
 
@@ -42,6 +44,9 @@ pub struct Config {
     /// Whether each send stands alone: it fails no other send, and does not wait out an overload.
     /// `Builder::independent_sends` says why it is off, and when to turn it on (journal 174).
     pub independent_sends: bool,
+    /// A loan that arrives this long after it was asked for is given back. This is for applications that are not told
+    /// [`Lent::asked`](crate::Lent::asked).
+    pub borrow_timeout: Duration,
 }
 
 impl Default for Config {
@@ -55,6 +60,7 @@ impl Default for Config {
             max_queued_calls: 1 << 18,
             max_queued_bytes: 128 << 20,
             independent_sends: false,
+            borrow_timeout: Duration::MAX,
         }
     }
 }

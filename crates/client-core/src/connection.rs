@@ -152,6 +152,10 @@ impl Connection {
         self.due = Some(haste);
     }
 
+    pub fn is_lingering(&self) -> bool {
+        matches!(self.due, Some(Haste::By(_)))
+    }
+
     /// The next request, if anything is urgent. Then everything that was waiting goes too.
     pub fn next_request(
         &mut self,

@@ -13,6 +13,10 @@ use super::agenda::CallNumber;
 use crate::channel::PackedChannel;
 use crate::message::{Held, HoldEvent, Message};
 
+/// A preview ends after this many messages, or with the one that reaches this many bytes, since it doubles their memory.
+const PREVIEW_MESSAGES: usize = 64;
+const PREVIEW_BYTES: usize = 32 << 10;
+
 #[derive(Debug)]
 pub(crate) struct Hold {
     pub shard: ShardId,
@@ -41,6 +45,12 @@ struct Activity {
     end: Option<Position>,
     /// The end that the application has taken in this round. A reattach brings it again.
     taken_end: Option<Position>,
+    /// How many of the first messages the driver has copies of.
+    previewed: usize,
+    /// Whether the driver has copies that it must drop.
+    is_revoked: bool,
+    /// Events that were taken but never reached the application. They come before all else, the last first.
+    given_back: Vec<HoldEvent>,
 }
 
 #[derive(Debug, Default)]
@@ -55,12 +65,35 @@ enum State {
     },
 }
 
+/// News for a driver that keeps copies of a hold's next messages. See [`Machine::preview`](crate::Machine::preview).
+#[derive(Debug, PartialEq)]
+pub enum Preview<'a> {
+    /// Drop all the copies.
+    Revoked,
+    /// This message follows the copies so far.
+    Message(&'a Message),
+    /// Something follows the copies, and only a take will tell what.
+    More,
+}
+
 impl Activity {
     fn is_readable(&self) -> bool {
         self.handed_back.is_some()
             || !self.messages.is_empty()
             || self.end.is_some()
+            || self.is_revoked
+            || self.has_given_back()
             || matches!(self.state, State::Lost { told: false, .. })
+    }
+
+    /// Until a reattach is answered, the channel may have been suspended.
+    fn has_given_back(&self) -> bool {
+        !self.given_back.is_empty() && matches!(self.state, State::Delivering)
+    }
+
+    /// Call whenever the previewed messages may no longer be the next events.
+    fn revoke_preview(&mut self) {
+        self.is_revoked |= std::mem::take(&mut self.previewed) > 0;
     }
 
     fn take_end(&mut self) -> Option<Position> {
@@ -107,6 +140,7 @@ impl Hold {
             matches!(activity.state, State::Delivering)
                 && activity.messages.is_empty()
                 && activity.end.is_none()
+                && activity.given_back.is_empty()
         })
     }
 
@@ -131,6 +165,7 @@ impl Hold {
         let activity = self.activity.get_or_insert_default();
         if matches!(activity.state, State::Delivering) && activity.taken_end != Some(end) {
             activity.end = Some(end);
+            activity.revoke_preview();
         }
     }
 
@@ -140,7 +175,9 @@ impl Hold {
         if let State::Lost { reason, told } = &mut activity.state {
             return (!std::mem::replace(told, true)).then(|| HoldEvent::last(reason));
         }
-        let event = if let Some(held) = activity.handed_back.take() {
+        let event = if activity.has_given_back() {
+            activity.given_back.pop()
+        } else if let Some(held) = activity.handed_back.take() {
             Some(HoldEvent::HandedBack(held))
         } else if let Some(end) = activity.take_end() {
             Some(HoldEvent::Finished(end))
@@ -151,8 +188,53 @@ impl Hold {
         event
     }
 
+    pub fn preview(&mut self, mut show: impl FnMut(Preview)) {
+        let Some(activity) = self.activity.as_mut() else { return };
+        activity.announced = false;
+        if std::mem::take(&mut activity.is_revoked) {
+            show(Preview::Revoked);
+        }
+        let is_preceded = activity.handed_back.is_some() || activity.has_given_back();
+        let mut bytes = 0;
+        for (index, message) in activity.messages.iter().take(PREVIEW_MESSAGES).enumerate() {
+            if is_preceded || bytes >= PREVIEW_BYTES || activity.end.is_some_and(|end| end < message.position)
+            {
+                break;
+            }
+            bytes += limits::message_bytes(&message.body, &message.headers);
+            if index == activity.previewed {
+                activity.previewed += 1;
+                show(Preview::Message(message));
+            }
+        }
+        if is_preceded || activity.end.is_some() || activity.previewed < activity.messages.len() {
+            show(Preview::More);
+        }
+        self.rest_if_idle();
+    }
+
+    /// An event of an earlier round is dropped, since the new round brings it anyway.
+    pub fn give_back(&mut self, event: HoldEvent, round: u64) {
+        if round == self.round && self.lost().is_none() {
+            let activity = self.activity.get_or_insert_default();
+            activity.given_back.push(event);
+            activity.revoke_preview();
+        }
+    }
+
+    pub fn has_given_back(&self) -> bool {
+        self.activity.as_ref().is_some_and(|activity| activity.has_given_back())
+    }
+
     /// A commit can cross a redelivery on the wire. What it covers is not passed on again.
     pub fn skip_through(&mut self, committed: Position) {
+        let Some(activity) = self.activity.as_mut() else { return };
+        activity
+            .given_back
+            .retain(|event| !matches!(event, HoldEvent::Message(it) if it.position <= committed));
+        if activity.messages.front().is_some_and(|first| first.position <= committed) {
+            activity.revoke_preview();
+        }
         while self.take_message_if(|message| message.position <= committed).is_some() {}
         self.rest_if_idle();
     }
@@ -172,6 +254,7 @@ impl Hold {
         let activity = self.activity.get_or_insert_default();
         (activity.messages, activity.end) = (VecDeque::new(), None);
         activity.state = State::Restarting(number);
+        activity.revoke_preview();
         self.uncredited = 0;
         self.call(Kind::Reattach(wire::Reattach {
             window,
@@ -193,6 +276,7 @@ impl Hold {
             self.round = held.round;
             self.taken = Position::START;
             (activity.handed_back, activity.taken_end) = (Some(held), None);
+            activity.given_back.clear();
         }
         self.rest_if_idle();
     }
@@ -204,7 +288,9 @@ impl Hold {
     }
 
     fn take_message_if(&mut self, wanted: impl FnOnce(&mut Message) -> bool) -> Option<Message> {
-        let message = self.activity.as_mut()?.messages.pop_front_if(wanted)?;
+        let activity = self.activity.as_mut()?;
+        let message = activity.messages.pop_front_if(wanted)?;
+        activity.previewed = activity.previewed.saturating_sub(1);
         self.taken = message.position;
         self.uncredited =
             self.uncredited.saturating_add(limits::window_cost(&message.body, &message.headers));

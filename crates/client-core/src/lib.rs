@@ -48,6 +48,7 @@ mod tokens;
 pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
 pub use channel::{Channel, keep_invalid};
 pub use config::{Access, Config, Secret};
+pub use hold::Preview;
 pub use machine::{Location, Machine, Stats};
 pub use message::{Held, HoldEvent, Message, Page, Start};
 pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};

@@ -22,7 +22,8 @@ pub struct Message {
 }
 
 impl Message {
-    pub(crate) fn from_wire(message: wire::Message, round: u64) -> Message {
+    /// A copy of a message from the wire, as delivered in a round.
+    pub fn from_wire(message: wire::Message, round: u64) -> Message {
         let wire::Message { position, time, body, mut headers } = message;
         for header in &mut headers {
             header.value = Bytes::copy_from_slice(&header.value);
@@ -48,7 +49,8 @@ pub struct Held {
 }
 
 impl Held {
-    pub(crate) fn from_wire(shard: ShardId, held: wire::Held) -> Held {
+    /// What a shard has said of a hold on the wire.
+    pub fn from_wire(shard: ShardId, held: wire::Held) -> Held {
         Held {
             shard,
             token: Token(held.token),

@@ -195,7 +195,7 @@ impl Pipelines {
             let (channel, others) = (String::from_utf8_lossy(&channel), due.count());
             tracing::warn!(
                 "a send to {channel:?} failed: {error}. Nobody has looked at this failure (or at {others} others). \
-                 After a refusal, the channel's later sends are refused until one of their futures is awaited or \
+                 After a refusal, the channel's later sends are refused until one of them is awaited or \
                  all are dropped"
             );
         }

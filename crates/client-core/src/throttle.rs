@@ -39,6 +39,10 @@ impl Throttle {
         self.waiting.insert(id, call);
     }
 
+    pub fn contains(&self, id: CallId) -> bool {
+        self.waiting.contains_key(&id)
+    }
+
     pub fn remove(&mut self, id: CallId) -> Option<Box<Call>> {
         self.waiting.remove(&id)
     }

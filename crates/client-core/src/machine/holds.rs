@@ -161,7 +161,8 @@ impl Machine {
         let Some(id) = self.hold_by_token(ShardId(call.wire.shard), call.token()) else { return };
         match (&call.wire.kind, outcome) {
             (Some(Kind::Commit(position)), Ok(_)) => {
-                self.consume(now, id, |hold| hold.skip_through(*position))
+                self.consume(now, id, |hold| hold.skip_through(*position));
+                self.announce(id);
             }
             (_, Err(Failure::Refused(error))) if matches!(error.code(), Code::Displaced | Code::HoldLost) => {
                 self.fenced(id, error.clone());
@@ -236,6 +237,7 @@ impl Machine {
             self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)));
         let reattach = self.hold(id).restart(number, window, deadline, elapsed);
         self.enqueue(now, shard, Call::new(reattach, None));
+        self.announce(id);
     }
 
     /// Ends a hold that the shard no longer has.
@@ -303,7 +305,7 @@ impl Machine {
         consumed
     }
 
-    fn announce(&mut self, id: HoldId) {
+    pub(super) fn announce(&mut self, id: HoldId) {
         if self.hold(id).announce() {
             self.agenda.emit(Output::Readable(id));
         }
@@ -341,7 +343,7 @@ impl Machine {
         }
     }
 
-    fn hold(&mut self, id: HoldId) -> &mut Hold {
+    pub(super) fn hold(&mut self, id: HoldId) -> &mut Hold {
         &mut self.holds[id.0 as usize]
     }
 }

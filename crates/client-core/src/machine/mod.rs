@@ -3,12 +3,13 @@
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
 //! one ending, `sends` keeps each channel's sends in order, `holds` looks after deliveries,
-//! `pools` after members and their loans, and `bearer`
-//! after the access token.
+//! `pools` after members and their loans, and `bearer` after the access token. `hosts` has what only
+//! drivers in other languages need.
 
 mod bearer;
 mod calls;
 mod holds;
+mod hosts;
 mod pools;
 mod routing;
 mod sends;
@@ -195,6 +196,10 @@ impl Machine {
 
     /// Does whatever has fallen due. Calling it early is harmless.
     pub fn handle_timeout(&mut self, now: Instant) {
+        let lateness = self.poll_timeout().map_or(Duration::ZERO, |due| now.saturating_duration_since(due));
+        if lateness > SWEEP {
+            self.excuse_pause(lateness);
+        }
         while let Some(timer) = self.agenda.next_due(now) {
             match timer {
                 Timer::Deadline(shard, number) => self.expire(now, shard, number),

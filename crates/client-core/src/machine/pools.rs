@@ -206,6 +206,7 @@ impl Machine {
             self.end_head_start(now, id, |first, _| first == call.0);
         }
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
+        let asked = asked.filter(|&asked| now - asked < self.config.borrow_timeout);
         if let Some(answer::Kind::Held(held)) = answer {
             // The answer may be late, or the channel may have become isolated since the offer.
             let isolation = Isolation::new(held.isolated, held.last_attempt);

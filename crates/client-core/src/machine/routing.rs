@@ -143,6 +143,14 @@ impl Machine {
         self.seek(now, shard);
     }
 
+    /// The client itself has been paused, so this much of each wait for an `Opened` is not the node's fault.
+    pub(super) fn excuse_pause(&mut self, pause: Duration) {
+        for shard in self.shards_where(Session::is_opening) {
+            let later = self.session(shard).search.timer.map(|at| at + pause);
+            self.set_seek_timer(shard, later);
+        }
+    }
+
     /// Closes the session, and if it is needed, opens it at the likeliest node that is connected. With
     /// none connected, the search goes on at the next `Welcome`.
     pub(super) fn seek(&mut self, now: Instant, shard: ShardId) {

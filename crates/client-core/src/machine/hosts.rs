@@ -1,0 +1,102 @@
+//! What a driver needs if its application is in another language, and cannot ask the machine at every step.
+
+use std::collections::BTreeSet;
+
+use runnel_proto::Error;
+
+use super::Machine;
+use crate::agenda::{CallId, HoldId, MemberId, Timer};
+use crate::call::Call;
+use crate::channel::Channel;
+use crate::connection::Haste;
+use crate::hold::Preview;
+use crate::message::HoldEvent;
+use crate::pipelines::ChannelKey;
+use crate::time::Instant;
+
+impl Machine {
+    /// Chooses the id of the next call, which must be above all earlier ones.
+    pub fn name_next_call(&mut self, id: CallId) {
+        assert!(id.0 > self.last_call, "the ids of calls must rise");
+        self.last_call = id.0 - 1;
+    }
+
+    /// Chooses the id of the next member, which must be above all earlier ones.
+    pub fn name_next_member(&mut self, id: MemberId) {
+        assert!(id.0 > self.last_member, "the ids of members must rise");
+        self.last_member = id.0 - 1;
+    }
+
+    /// Shows a live hold's next messages without taking them. Answer each `Readable` with this.
+    ///
+    /// The driver may give the copies to the application in order. For each that it gives, it must
+    /// [`take`](Self::take) the original before it reports anything else to the machine.
+    pub fn preview(&mut self, id: HoldId, show: impl FnMut(Preview)) {
+        self.hold(id).preview(show);
+    }
+
+    /// Makes an event the hold's next again, because it was taken in `round` but never reached the application.
+    pub fn give_back(&mut self, id: HoldId, event: HoldEvent, round: u64) {
+        self.hold(id).give_back(event, round);
+        self.announce(id);
+    }
+
+    /// Whether the hold's next event is one that was given back.
+    pub fn has_given_back(&self, id: HoldId) -> bool {
+        self.holds[id.0 as usize].has_given_back()
+    }
+
+    /// A loan's deadline in milliseconds, as last asked for.
+    pub fn loan_deadline(&self, id: HoldId) -> Option<u32> {
+        self.loans.get(&id).map(|terms| terms.deadline)
+    }
+
+    /// Why a member that has not left is no longer in its pool.
+    pub fn dismissal(&self, id: MemberId) -> Option<&Error> {
+        self.members.get(&id)?.ended.as_ref()
+    }
+
+    /// The error with which a machine that is no longer running refuses calls.
+    pub fn closed_by(&self) -> &Error {
+        &self.closed_by
+    }
+
+    /// Blocks a channel as if the machine had refused a send with this id, which the driver has refused itself.
+    pub fn block(&mut self, channel: &Channel, send: CallId, cause: &Error) {
+        self.pipelines.block(&ChannelKey::new(&channel.topic, &channel.name), send, cause);
+    }
+
+    /// Ends calls as their deadlines would, or with `spares_sent` only those that have not been sent. This takes time
+    /// in proportion to all unanswered calls, so cancel many at once.
+    pub fn cancel(&mut self, now: Instant, ids: &BTreeSet<CallId>, spares_sent: bool) {
+        for &id in ids {
+            if let Some(caller) = self.unrouted.get(&id).and_then(|call| call.caller) {
+                self.agenda.cancel(caller.deadline, Timer::Unrouted(id));
+                self.expire_unrouted(id);
+            }
+        }
+        let is_wanted = |call: &Call| {
+            call.caller.is_some_and(|caller| ids.contains(&caller.id)) && !(spares_sent && call.is_sent)
+        };
+        for shard in self.shards_where(|session| session.has_calls() || session.throttle.is_active()) {
+            // The throttled sends go first, since the end of a numbered one may give them numbers.
+            for &id in ids {
+                if self.session(shard).throttle.contains(id) {
+                    self.expire_throttled(shard, id);
+                }
+            }
+            for number in self.session(shard).numbers_where(is_wanted) {
+                self.expire(now, shard, number);
+            }
+        }
+    }
+
+    /// Makes everything urgent that is waiting for another request to ride with.
+    pub fn stop_lingering(&mut self) {
+        for id in self.connections.established() {
+            if let Some(connection) = self.connections.get_mut(id).filter(|it| it.is_lingering()) {
+                connection.hasten(Haste::Now, &mut self.agenda);
+            }
+        }
+    }
+}
