@@ -93,10 +93,12 @@ SUITES = [
     waiting(
         "audit",
         "audit/run --short --nodes 3" if IS_LINUX else "echo Skipped, since this needs Linux.",
+        "typescript-build",
         system=NAMESPACES,
     ),
     waiting("ai-sdk", "examples/ai-sdk/test", "typescript-build"),
     waiting("monitoring", "deploy/monitoring/check", system=("promtool",)),
+    computing("from-source", "packaging/test-source"),
     computing("doctests", f"{CARGO_TEST} --doc", "build"),
     # Clippy locks the build folder, which would keep the other Rust suites from starting.
     computing(

@@ -6,7 +6,6 @@ import { Refused, handled, ignore } from "./errors.js";
 import {
   CALL_OPTIONS,
   DEFAULT,
-  MAX_MESSAGE_BYTES,
   MAX_UINT32,
   NO_SUBJECT,
   attemptWith,
@@ -79,12 +78,8 @@ export class Admin {
 
   /** The cluster's members, shards and topics as they are now, in the words of `cluster.proto`. */
   describe(options: CallOptions = {}): Promise<wire.Cluster> {
-    const learn = (cluster: wire.Cluster) => {
-      this.#engine.learnCluster(cluster);
-      return structuredClone(cluster);
-    };
     return attemptWith(options, CALL_OPTIONS, () =>
-      this.#engine.ask(new Call(NO_SUBJECT, { $case: "describe", value: {} }), learn, options),
+      this.#engine.ask(new Call(NO_SUBJECT, { $case: "describe", value: {} }), (cluster) => cluster, options),
     );
   }
 
@@ -116,9 +111,6 @@ export class Admin {
   #ask(kind: () => wire.Admin["kind"], options: CallOptions): Promise<void> {
     return attemptWith(options, CALL_OPTIONS, () => {
       const call = new Call(NO_SUBJECT, { $case: "admin", value: { kind: kind() } });
-      call.size = wire.Admin.encode(call.kind.value).finish().length;
-      if (call.size > MAX_MESSAGE_BYTES)
-        throw new Refused("LIMIT_REACHED", "the change names too many groups");
       return this.#engine.ask(call, ignore, options);
     });
   }

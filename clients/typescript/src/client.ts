@@ -5,17 +5,16 @@ import { hostname } from "node:os";
 import { Admin } from "./admin.js";
 import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
-import { Dialer, parseClusterId, splitAddress } from "./dialer.js";
+import { Dialer, checkClusterId, newClientId, splitAddress } from "./dialer.js";
 import { Engine } from "./engine.js";
-import { Refused, attempt, handled, ignore } from "./errors.js";
+import { Refused, attempt, ignore } from "./errors.js";
 import type { History } from "./history.js";
 import { Hold } from "./hold.js";
-import { Attach } from "./holding.js";
+import { Holding } from "./holding.js";
 import { Lease } from "./lease.js";
 import * as limits from "./limits.js";
 import { Member } from "./member.js";
 import { Pool } from "./pool.js";
-import { Recorder } from "./recorder.js";
 import {
   APPEND_OPTIONS,
   type AppendOptions,
@@ -32,7 +31,7 @@ import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position, Stats } from "./values.js";
 import { channelFrom, heldFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
-import type * as wire from "./wire/runnel.js";
+import * as wire from "./wire/runnel.js";
 
 const DEFAULT_SERVERS = "127.0.0.1:7400";
 
@@ -161,20 +160,26 @@ export class Client implements AsyncDisposable {
     addresses.forEach(splitAddress);
     limits.name("a client's name", name, 0);
     const shownAs = name || `${process.pid}@${hostname().slice(0, 60)}`;
-    const dialer = new Dialer(shownAs, Tls.of(options), parseClusterId(options.cluster));
-    this.#engine = new Engine(
-      {
-        servers: addresses,
-        dialer,
-        timeout: limits.timeout(options.timeout ?? limits.DEFAULT_TIMEOUT_MS),
-        window: limits.integer("window", options.window ?? limits.DEFAULT_WINDOW, 1, limits.MAX_WINDOW),
-        maxQueuedCalls: limits.integer("maxQueuedCalls", options.maxQueuedCalls ?? 1 << 18, 1),
-        maxQueuedBytes: limits.integer("maxQueuedBytes", options.maxQueuedBytes ?? 128 << 20, 1),
-        recorder:
-          history && new Recorder(history, `${name || "client"}-${dialer.client.toString("hex", 0, 6)}`),
-      },
-      sourceOf(options),
+    const [dialer, token, id] = [new Dialer(Tls.of(options)), sourceOf(options), newClientId()];
+    const timeout = limits.timeout(options.timeout ?? limits.DEFAULT_TIMEOUT_MS);
+    const hasProvider = typeof token !== "string";
+    this.#engine = new Engine({ dialer, timeout, token, history });
+    this.#engine.commands.start(
+      addresses.join("\n"),
+      id,
+      shownAs,
+      checkClusterId(options.cluster),
+      hasProvider ? "" : token,
+      hasProvider,
+      timeout / 1000,
+      limits.integer("window", options.window ?? limits.DEFAULT_WINDOW, 1, limits.MAX_WINDOW),
+      limits.integer("maxQueuedCalls", options.maxQueuedCalls ?? 1 << 18, 1),
+      limits.integer("maxQueuedBytes", options.maxQueuedBytes ?? 128 << 20, 1),
+      /* lingers */ true,
+      performance.timeOrigin / 1000,
+      history ? `${name || "client"}-${id.toString("hex", 0, 6)}` : "",
     );
+    this.#engine.exchange();
     this.admin = new Admin(this.#engine);
   }
 
@@ -185,10 +190,18 @@ export class Client implements AsyncDisposable {
    */
   send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
     return this.#attemptSend(channel, options, SEND_OPTIONS, () => {
-      const [value, size] = limits.message(body, options.headers);
-      const call = new Call(limits.onChannel(channel, options.topic), { $case: "send", value });
-      call.size = size;
-      return this.#engine.ask(call, positionFrom, options);
+      const [message] = limits.message(body, options.headers);
+      const headers = message.headers.length
+        ? wire.Send.encode({ ...message, body: limits.NOTHING }).finish()
+        : limits.NOTHING;
+      const { topic, channel: name } = limits.onChannel(channel, options.topic);
+      const { commands } = this.#engine;
+      return this.#engine.call(
+        (call, madeAt, timeout) => commands.send(call, madeAt, timeout, topic, name, message.body, headers),
+        (position: Position) => position,
+        options,
+        true,
+      );
     });
   }
 
@@ -226,8 +239,12 @@ export class Client implements AsyncDisposable {
    */
   attach(channel: string, options: GroupOptions = {}): Promise<Hold> {
     return limits.attemptWith(options, limits.GROUP_OPTIONS, () => {
-      const call = new Attach(this.#engine, limits.onChannel(channel, options.topic, options.group));
-      return call.ask((holding) => new Hold(holding), options);
+      const subject = limits.onChannel(channel, options.topic, options.group);
+      return this.#engine.ask(
+        new Call(subject, { $case: "attach", value: { window: 0, loan: undefined } } as const),
+        ({ hold, held }) => new Hold(new Holding(this.#engine, hold, subject, held)),
+        options,
+      );
     });
   }
 
@@ -263,7 +280,6 @@ export class Client implements AsyncDisposable {
     limits.checkOptions(options, ["topic", "group", "prefix", "concurrency", "deadline", "turn"]);
     const { topic, group, prefix = "", concurrency = 16, deadline = 30_000, turn = 64 } = options;
     const terms = {
-      member: ++this.#engine.lastMember,
       subject: limits.inTopic(topic, group),
       prefix: limits.name("a prefix", prefix, 0),
       room: limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32),
@@ -398,7 +414,7 @@ export class Client implements AsyncDisposable {
     };
     if (!list.unread && options.group !== undefined)
       throw new Refused("BAD_REQUEST", "`group` selects channels only together with `unread`");
-    const { dataShards } = await this.#engine.ready(options);
+    const dataShards = (await this.#ready(options)).shards.slice(1).map(({ id }) => id);
     if (options.shard !== undefined && !dataShards.includes(options.shard))
       throw new Refused("WRONG_SHARD", "the cluster has no such shard of channels");
     for (const shard of options.shard === undefined ? dataShards : [options.shard]) {
@@ -416,17 +432,7 @@ export class Client implements AsyncDisposable {
   /** Where a channel lives, as far as the client knows. Nothing until it is `ready`. */
   locate(channel: string, options: { topic?: string } = {}): Location | undefined {
     limits.checkOptions(options, ["topic"]);
-    const subject = limits.onChannel(channel, options.topic);
-    const { description, leaders } = this.#engine.nodes;
-    const id = description?.shardOf(subject.topic, subject.channel);
-    const shard = description?.cluster.shards.find((shard) => shard.id === id);
-    if (!description || !shard) return undefined;
-    const node = leaders.get(shard.id)?.node;
-    return {
-      shard: shard.id,
-      leader: node && !description.hasRemoved(node) ? node : undefined,
-      nodes: [...shard.nodes],
-    };
+    return this.#engine.locate(limits.onChannel(channel, options.topic));
   }
 
   /** Counts reconnects, retries and waiting calls, which tell a delay in the client from one in the broker. */
@@ -436,9 +442,7 @@ export class Client implements AsyncDisposable {
 
   /** The client's own copy of the cluster's description, as soon as any node has welcomed it. */
   ready(options: CallOptions = {}): Promise<Cluster> {
-    return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
-      handled(this.#engine.ready(options).then(({ cluster }) => structuredClone(cluster))),
-    );
+    return limits.attemptWith(options, limits.CALL_OPTIONS, () => this.#ready(options));
   }
 
   /** Refuses new calls, ends holds and waiting follows, waits up to the timeout for calls, and disconnects. */
@@ -453,6 +457,15 @@ export class Client implements AsyncDisposable {
 
   [Symbol.asyncDispose](): Promise<void> {
     return this.close();
+  }
+
+  #ready(options: CallOptions): Promise<Cluster> {
+    const { commands } = this.#engine;
+    return this.#engine.call(
+      (call, madeAt, timeout) => commands.call(call, madeAt, timeout, limits.NOTHING),
+      (cluster: Cluster) => cluster,
+      options,
+    );
   }
 
   /** Makes a send or an append now. If it is refused on the spot, the later sends to its channel are too. */

@@ -1,4 +1,4 @@
-/** Opens every socket of a client, and introduces the client on it. */
+/** Opens every socket of a client. */
 
 import { createHash, randomBytes } from "node:crypto";
 import dns from "node:dns";
@@ -7,8 +7,6 @@ import { connect as connectSecurely } from "node:tls";
 
 import { Refused } from "./errors.js";
 import type { Tls } from "./tls.js";
-import type { Cluster } from "./wire/cluster.js";
-import type { Hello } from "./wire/runnel.js";
 
 /** Every socket reads into this. As a stream it would allocate as much for each read, however short. */
 const SCRATCH = Buffer.alloc(64 << 10);
@@ -21,12 +19,12 @@ export function splitAddress(address: string): { host: string; port: number } {
   return { host, port: Number(port) };
 }
 
-/** Reads an id as `runnel cluster status` shows it. An empty one gives 0. */
-export function parseClusterId(text: string = process.env.RUNNEL_CLUSTER ?? ""): bigint {
+/** Checks an id as `runnel cluster status` shows it. An empty one means any cluster. */
+export function checkClusterId(text: string = process.env.RUNNEL_CLUSTER ?? ""): string {
   if (typeof text !== "string" || !/^((?!0{16})[0-9a-f]{16})?$/i.test(text)) {
     throw new Refused("BAD_REQUEST", `"${text}" is not a cluster's id, which is 16 hexadecimal digits`);
   }
-  return BigInt(`0x0${text}`);
+  return text;
 }
 
 /** 16 random bytes. The time is mixed in, since copies of a machine may draw the same random numbers. */
@@ -49,20 +47,12 @@ const lookup: LookupFunction = (host, options, done) =>
   });
 
 export class Dialer {
-  /** Shards recognise retries by this. */
-  client = newClientId();
+  constructor(private readonly tls?: Tls) {}
 
-  constructor(
-    readonly name = "",
-    private readonly tls?: Tls,
-    /** The only cluster that the client may speak to, or 0. */
-    private readonly clusterId = 0n,
-  ) {}
-
-  /** Looks the name up each time. */
+  /** Looks the name up each time. The bytes last only until `onBytes` returns. */
   dial(address: string, onReady: () => void, onBytes: (bytes: Buffer) => void): Socket {
     const callback = (length: number) => {
-      onBytes(Buffer.from(SCRATCH.subarray(0, length)));
+      onBytes(SCRATCH.subarray(0, length));
       return true;
     };
     const options = {
@@ -73,21 +63,5 @@ export class Dialer {
     };
     if (!this.tls) return connect({ ...options, noDelay: true }, onReady);
     return connectSecurely({ ...options, ...this.tls.towards(options.host) }, onReady).setNoDelay();
-  }
-
-  hello(cluster: Cluster | undefined, accessToken: string, relayTo = 0): Hello {
-    const { client, name } = this;
-    return {
-      client,
-      name,
-      clusterId: cluster?.id ?? this.clusterId,
-      clusterVersion: cluster?.version ?? 0n,
-      accessToken,
-      relayTo,
-      relayHops: 0,
-      relayId: 0n,
-      hungUpOf: 0n,
-      relayedBy: [],
-    };
   }
 }

@@ -3,19 +3,10 @@
 import type { Appended } from "./streams.js";
 import type { Code } from "./wire/runnel.js";
 
-/** The causes that the library finds by itself. A node's errors bring their own words. */
+/** The causes that are found outside the core, whose errors bring their own words. */
 const EXPLANATIONS: Partial<Record<Code, string>> = {
-  UNAVAILABLE: "no leader was reached by the deadline; check `runnel cluster status`",
-  DEADLINE: "no answer came by the deadline; the call may or may not have taken effect",
-  SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
   CLOSED: "the client has been closed",
-  CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
-  WRONG_CLUSTER: "a restore has replaced the client's cluster; make a new client",
   HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
-  LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
-  OVERLOADED: "the node has more work than it can take; try again shortly",
-  EARLIER_SEND_REFUSED: "an earlier send to the channel failed; deal with that one, then send this again",
-  BAD_FRAME: "the node's answer does not fit the call",
 };
 
 /** Has a stable `code` for programs, and a `message` for people. */

@@ -77,13 +77,18 @@ export class History implements Disposable {
 
   /** Writes any line of the format. A `bigint` becomes a number with all of its digits. */
   write(line: string, fields: object): void {
-    if (this.#file === undefined || this.#failure) return;
     // No name can pass for this mark, since half of a surrogate pair is refused in one.
     const marked = JSON.stringify({ [line]: fields }, (_, value) =>
       typeof value === "bigint" ? `\ud800${value}` : value,
     );
+    this.writeLine(`${marked.replace(/"\\ud800(\d+)"/g, "$1")}\n`);
+  }
+
+  /** @internal */
+  writeLine(line: string): void {
+    if (this.#file === undefined || this.#failure) return;
     try {
-      writeFileSync(this.#file, `${marked.replace(/"\\ud800(\d+)"/g, "$1")}\n`);
+      writeFileSync(this.#file, line);
     } catch (error) {
       this.#failure = error;
     }

@@ -127,7 +127,7 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    */
   commit(through: Message | Position, options: CallOptions = {}): Promise<void> {
     return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
-      this.holding.ask({ $case: "commit", value: limits.position(through) }, ignore, options),
+      this.holding.commit(limits.positionOf(through), options),
     );
   }
 
@@ -138,7 +138,7 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    */
   suspend(end: number | Date, options: SuspendOptions = {}): Promise<Paused> {
     return limits.attemptWith(options, [...limits.CALL_OPTIONS, "commit"], () =>
-      this.#pause(limits.suspension(end, options.commit), options),
+      this.holding.ask(limits.suspension(end, options.commit), pausedFrom, options),
     );
   }
 
@@ -157,7 +157,7 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    */
   fail(options: FailOptions = {}): Promise<Paused> {
     return limits.attemptWith(options, limits.FAIL_OPTIONS, () =>
-      this.#pause({ $case: "fail", value: limits.failure(options.reason, this.holding.knownRound) }, options),
+      this.holding.ask({ $case: "fail", value: limits.failure(options.reason) }, pausedFrom, options),
     );
   }
 
@@ -180,11 +180,5 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
 
   async [Symbol.asyncDispose](): Promise<void> {
     this.release();
-  }
-
-  #pause(kind: limits.CallOf<"suspend" | "fail">, options: CallOptions): Promise<Paused> {
-    const answer = this.holding.ask(kind, pausedFrom, options);
-    this.holding.restart();
-    return answer;
   }
 }

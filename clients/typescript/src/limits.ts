@@ -9,13 +9,9 @@ import { Refused, attempt } from "./errors.js";
 import type { Message, Position } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
-export const MAX_FRAME_BYTES = 4 << 20;
 export const MAX_MESSAGE_BYTES = 1 << 20;
 export const MAX_HEADERS = 64;
 export const MAX_NAME_BYTES = 255;
-export const MAX_AWAITED = 65_535;
-/** How many outcomes a shard always has room for in each session. */
-export const RESERVED_OUTCOMES = 8;
 export const MAX_APPENDED = 10_000;
 /** What each message of an append but the first counts for beside its bytes. */
 export const APPENDED_OVERHEAD = 16;
@@ -24,12 +20,10 @@ export const MAX_LEASE_MS = 3_600_000;
 export const DEFAULT_WINDOW = 256 << 10;
 export const MAX_WINDOW = 16 << 20;
 export const DEFAULT_TIMEOUT_MS = 10_000;
-/** What a message costs its hold's window beside its bytes. */
-export const MESSAGE_OVERHEAD = 64;
 const MAX_REASON_BYTES = 256;
 export const MAX_UINT32 = 2 ** 32 - 1;
 /** About 25 days. Node fires a longer timer at once. */
-const MAX_TIMER = 2 ** 31 - 1;
+export const MAX_TIMER = 2 ** 31 - 1;
 const NEVER = 2n ** 64n - 1n;
 
 export const DEFAULT = "default";
@@ -52,10 +46,12 @@ export type CallOf<K extends CallKind["$case"]> = Extract<CallKind, { $case: K }
 export type Subject = Pick<wire.Call, "topic" | "channel" | "group" | "token">;
 
 /** What a member of a pool joins with. */
-export interface Terms extends wire.Loan {
+export interface Terms {
   readonly subject: Subject;
   readonly prefix: Uint8Array;
   readonly room: number;
+  readonly deadline: number;
+  readonly turn: number;
   readonly keepsAlive: boolean;
 }
 
@@ -124,11 +120,18 @@ export function suspension(end: number | Date, through?: Message | Position): Ca
   return { $case: "suspend", value: { end: { $case, value }, commit } };
 }
 
-export function position(of: Message | Position): wire.Position {
+export function positionOf(of: Message | Position): Position {
   if (typeof of !== "object" || !of)
     throw new Refused("BAD_REQUEST", `${of} is not a Position; \`Position.parse\` reads one from text`);
-  const { life, seq } = "position" in of ? of.position : of;
-  return { life: BigInt(integer("a life", life)), seq: BigInt(integer("a seq", seq)) };
+  const found = "position" in of ? of.position : of;
+  integer("a life", found.life);
+  integer("a seq", found.seq);
+  return found;
+}
+
+export function position(of: Message | Position): wire.Position {
+  const { life, seq } = positionOf(of);
+  return { life: BigInt(life), seq: BigInt(seq) };
 }
 
 /** Cuts a reason to what the broker keeps. No text is refused, since the attempt must be counted. */

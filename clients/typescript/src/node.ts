@@ -4,17 +4,15 @@
  * Each takes a connection of its own and needs no leader, for they matter most when the cluster is unwell.
  */
 
-import { onAbort } from "./aborts.js";
 import { type TokenOptions, provide, sourceOf } from "./bearer.js";
 import type { CallOptions } from "./calls.js";
-import { Connection, type Owner, type RequestKind } from "./connection.js";
-import { Dialer, splitAddress } from "./dialer.js";
-import { abortedUnsent } from "./engine.js";
-import { Refused, Unknown } from "./errors.js";
+import { Dialer, newClientId, splitAddress } from "./dialer.js";
+import { Engine } from "./engine.js";
+import { Refused } from "./errors.js";
 import * as limits from "./limits.js";
 import { Tls, type TlsOptions } from "./tls.js";
 import { Salvage } from "./wire/cluster.js";
-import type { NodeStatus } from "./wire/runnel.js";
+import { type NodeStatus, Request } from "./wire/runnel.js";
 
 type NodeOptions = CallOptions &
   TlsOptions &
@@ -50,7 +48,7 @@ export async function salvage(
   return ask(address, { $case: "salvage", value: Salvage.decode(bytes) }, options);
 }
 
-async function ask(address: string, question: RequestKind, options: NodeOptions): Promise<NodeStatus> {
+async function ask(address: string, kind: Request["kind"], options: NodeOptions): Promise<NodeStatus> {
   limits.checkOptions(options, [...limits.CALL_OPTIONS, "tls", "tlsName", "token", "node"]);
   const { node } = options;
   if (node !== undefined && !(Number.isInteger(node) && node > 0 && node < 2 ** 32)) {
@@ -59,40 +57,17 @@ async function ask(address: string, question: RequestKind, options: NodeOptions)
   const token = await provide(sourceOf(options)).catch((cause: unknown) => {
     throw new Refused("UNAUTHENTICATED", `no access token was provided: ${cause}`, { cause });
   });
-  return new Promise((resolve, reject) => {
-    const { timeout = limits.DEFAULT_TIMEOUT_MS, signal } = options;
-    const delay = limits.timeout(timeout);
-    splitAddress(address);
-    if (signal?.aborted) throw abortedUnsent(signal);
-    const dialer = new Dialer("", Tls.of(options));
-    let isSent = false;
-    const owner: Owner = {
-      handleConnected() {
-        connection.send({ $case: "hello", value: dialer.hello(undefined, token, node) });
-      },
-      handleEvent(_, event) {
-        if (event.$case === "welcome" && node !== undefined && event.value.node !== node) {
-          return connection.close(`node ${event.value.node} answers, and knows no node ${node}`);
-        }
-        // Only now, since a node takes little before it knows who is asking.
-        if (event.$case === "welcome") {
-          isSent = true;
-          connection.send(question);
-        }
-        if (event.$case !== "status") return;
-        resolve(event.value);
-        connection.close("the question has been answered");
-      },
-      handleDisconnected(_, { code, message }) {
-        clearTimeout(timer);
-        unwatch?.();
-        const hasNoAnswer = code === "UNAVAILABLE" || code === "BAD_FRAME";
-        const Failure = hasNoAnswer && isSent && question.$case !== "status" ? Unknown : Refused;
-        reject(new Failure(code, `${address}: ${message}`, signal?.aborted ? { cause: signal.reason } : {}));
-      },
-    };
-    const connection = new Connection(owner, dialer, address);
-    const timer = setTimeout(() => connection.close("no answer came by the deadline"), delay);
-    const unwatch = signal && onAbort(signal, () => connection.close("the call was aborted"));
+  splitAddress(address);
+  const engine = new Engine({
+    dialer: new Dialer(Tls.of(options)),
+    timeout: limits.DEFAULT_TIMEOUT_MS,
+    token,
   });
+  const request = Request.encode({ kind }).finish();
+  return engine.call(
+    (call, _, timeout) =>
+      engine.commands.ask(call, timeout, address, node ?? 0, newClientId(), token, request),
+    (status: NodeStatus) => status,
+    options,
+  );
 }

@@ -7,13 +7,15 @@ import type { CallOptions } from "./calls.js";
 import type { Client } from "./client.js";
 import { RunnelError, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
-import { ENDINGS } from "./holding.js";
 import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline, position } from "./limits.js";
 import type { Member } from "./member.js";
 import { textFrom } from "./values.js";
+import type { Code } from "./wire/runnel.js";
 
 /** If a worker dies while it counts an attempt through a lease, the channel waits this long. */
 const LEASE_MS = 5_000;
+/** A refusal with one of these says that the shard no longer has the hold. */
+const ENDINGS = new Set<Code>(["DISPLACED", "HOLD_LOST", "LOAN_ENDED", "LOAN_OVERRUN"]);
 
 /**
  * A hold that a pool has lent. Its room is free again once it is let go of, as by `await using`.
@@ -32,12 +34,10 @@ export class Loan extends Hold {
   }
 
   /** Starts the deadline afresh, as a commit does. If one is given, that is the deadline from now on. */
-  extend(deadline = this.holding.deadline, options: CallOptions = {}): Promise<void> {
+  extend(deadline?: number, options: CallOptions = {}): Promise<void> {
     return attemptWith(options, CALL_OPTIONS, () => {
-      const value = loanDeadline(deadline);
-      const answer = this.holding.ask({ $case: "extend", value }, ignore, options);
-      this.holding.deadline = value;
-      return answer;
+      const value = deadline === undefined ? 0 : loanDeadline(deadline);
+      return this.holding.ask({ $case: "extend", value }, ignore, options);
     });
   }
 
@@ -59,7 +59,7 @@ export class Loan extends Hold {
    * the channel, and so does a worker that has committed the message. The lease is then refused.
    */
   async countAttempt(client: Client, reason: string): Promise<unknown> {
-    const committed = this.holding.givenUpAfter();
+    const committed = this.holding.givenUpAfter;
     if (!committed) return this.fail({ reason });
     const { channel, topic } = this;
     const group = textFrom(this.holding.subject.group) || DEFAULT;
@@ -113,7 +113,7 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
       signal?.throwIfAborted();
       const holding = member.take();
       if (holding) yield new Loan(holding);
-      else await member.changed.wait(signal);
+      else if (!member.hasLeft) await member.changed.wait(signal);
     }
     if (member.failure) throw member.failure;
   }

@@ -1,26 +1,23 @@
 /** Appends and follows: what they are on the wire, and what they answer with. */
 
-import { Call, type CallOptions, type Ending } from "./calls.js";
+import { Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
-import { ConditionFailed, Refused } from "./errors.js";
+import { Refused } from "./errors.js";
 import * as limits from "./limits.js";
-import { type Form, type Held, Message, type Position, formFrom, heldFrom, positionFrom } from "./values.js";
+import {
+  type Form,
+  type Held,
+  type Message,
+  type Position,
+  formFrom,
+  heldFrom,
+  messageFrom,
+  positionFrom,
+} from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
 const MODES = { any: "ANY", existing: "EXISTING", new: "NEW" } as const;
 const CONTENT_TYPE = new RegExp(`^[\\t -~]{0,${limits.MAX_NAME_BYTES}}$`);
-
-/** The code and the message of the refusal for each verdict that is one. */
-const REFUSALS: Partial<Record<wire.Appended_Verdict, [wire.Code, string]>> = {
-  EXISTS: ["CHANNEL_EXISTS", "the channel exists already, so the messages were not added"],
-  OTHER_FORM: ["OTHER_FORM", "the channel has another content type, expiry or closure"],
-  IS_CLOSED: ["CHANNEL_CLOSED", "the channel has been closed"],
-  OUT_OF_ORDER: ["OUT_OF_ORDER", "the order does not sort above the last one accepted"],
-  STALE_EPOCH: ["STALE_EPOCH", "the producer has begun a later epoch; stop writing with this one"],
-  EPOCH_BEGUN_LATE: ["EPOCH_BEGUN_LATE", "a producer's new epoch must begin with seq 0"],
-  GAP: ["GAP", "an earlier append of the producer is missing; send that first"],
-  WRONG_POSITION: ["WRONG_POSITION", "the channel's last position is not the expected one"],
-};
 
 export const APPEND_OPTIONS = [
   ...limits.CHANNEL_OPTIONS,
@@ -138,17 +135,6 @@ export interface Followed {
   readonly held: Held | undefined;
 }
 
-/** An append. It ends with `ConditionFailed` if the broker's verdict is that a condition was not met. */
-class AppendCall extends Call<limits.CallOf<"append">> {
-  override end(ending: Ending): void {
-    if (ending instanceof Error || ending.$case !== "appended") return super.end(ending);
-    const { verdict } = ending.value;
-    // Creating a channel that exists in the same form is ok, unless there were messages to store.
-    const refusal = verdict === "EXISTS" && !this.kind.value.messages.length ? undefined : REFUSALS[verdict];
-    super.end(refusal ? new ConditionFailed(...refusal, appendedFrom(ending.value)) : ending);
-  }
-}
-
 export function append(
   subject: limits.Subject,
   messages: limits.Bytes | Iterable<Outgoing>,
@@ -156,7 +142,7 @@ export function append(
 ): Call<limits.CallOf<"append">> {
   const { mode = "any", order = "", producer, expectedUnread } = options;
   if (!Object.hasOwn(MODES, mode)) throw new Refused("BAD_REQUEST", "a mode is any, existing or new");
-  const [sends, size] = sendsOf(isBytes(messages) ? [messages] : messages);
+  const sends = sendsOf(isBytes(messages) ? [messages] : messages);
   const value = {
     mode: MODES[mode],
     messages: sends,
@@ -175,9 +161,7 @@ export function append(
             seq: BigInt(limits.integer("a seq", producer.seq)),
           },
   };
-  const call = new AppendCall(subject, { $case: "append", value });
-  call.size = size;
-  return call;
+  return new Call(subject, { $case: "append", value });
 }
 
 export function appendedFrom({ verdict, end, closed, producer }: wire.Appended): Appended {
@@ -217,13 +201,12 @@ export function follow(
     generation: generation === undefined ? undefined : BigInt(limits.integer("a generation", generation)),
   };
   const call = new Call(subject, { $case: "follow", value } as const);
-  call.waitsUntil = performance.now() + value.wait;
   return engine.ask(call, followedFrom, { timeout: value.wait + limits.timeout(timeout), signal });
 }
 
 function followedFrom(answer: wire.Followed): Followed {
   const held = answer.held && heldFrom(answer.held);
-  const messages = answer.messages.map((message) => new Message(message, held?.round ?? 0));
+  const messages = answer.messages.map((message) => messageFrom(message, held?.round ?? 0));
   const [after, end, form] = [
     positionFrom(answer.after),
     answer.end && positionFrom(answer.end),
@@ -246,8 +229,7 @@ function isBytes(value: unknown): value is limits.Bytes {
   return typeof value === "string" || value instanceof Uint8Array;
 }
 
-/** The messages and their size. */
-function sendsOf(messages: Iterable<Outgoing>): [wire.Send[], number] {
+function sendsOf(messages: Iterable<Outgoing>): wire.Send[] {
   const sends: wire.Send[] = [];
   let total = 0;
   if (typeof messages?.[Symbol.iterator] !== "function")
@@ -264,7 +246,7 @@ function sendsOf(messages: Iterable<Outgoing>): [wire.Send[], number] {
       throw new Refused("MESSAGE_TOO_LARGE", why);
     }
   }
-  return [sends, total];
+  return sends;
 }
 
 function expectedLastOf(options: AppendOptions): wire.Position | undefined {

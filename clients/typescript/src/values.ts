@@ -56,11 +56,11 @@ export class Message {
   readonly round: number;
 
   /** @internal */
-  constructor(message: wire.Message, round: number) {
-    this.position = positionFrom(message.position);
-    this.body = Buffer.from(message.body);
-    this.headers = message.headers.map(({ name, value }) => [name, Buffer.from(value)]);
-    this.timeMs = Number(message.time);
+  constructor(position: Position, body: Uint8Array, headers: wire.Header[], timeMs: number, round: number) {
+    this.position = position;
+    this.body = Buffer.from(body);
+    this.headers = headers.map(({ name, value }) => [name, Buffer.from(value)]);
+    this.timeMs = timeMs;
     this.round = round;
   }
 
@@ -211,6 +211,10 @@ export function positionFrom(position: wire.Position | undefined): Position {
   return position ? new Position(Number(position.life), Number(position.seq)) : Position.START;
 }
 
+export function messageFrom({ position, body, headers, time }: wire.Message, round: number): Message {
+  return new Message(positionFrom(position), body, headers, Number(time), round);
+}
+
 export function pausedFrom(paused: wire.Paused | undefined): Paused {
   return {
     suspendedUntilMs: millisFrom(paused?.suspendedUntil),
@@ -242,7 +246,7 @@ export function formFrom(form: wire.Form | undefined): Form {
 }
 
 export function pageFrom(page: wire.Page): Page {
-  const messages = page.messages.map((message) => new Message(message, 0));
+  const messages = page.messages.map((message) => messageFrom(message, 0));
   const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
   return { messages, end, nextStart: last && last.compare(end) < 0 ? last.next() : undefined };
 }

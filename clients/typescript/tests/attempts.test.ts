@@ -8,9 +8,7 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Hold, Lease, Loan } from "../dist/index.js";
-import { Isolation } from "../dist/isolation.js";
 import { type TurnState, Turns, applyEvent } from "../dist/turns/index.js";
-import { Offer } from "../dist/wire/runnel.js";
 import { Cluster, PROGRAM, until } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -223,22 +221,6 @@ test("an overdue isolated channel is lent beside another", async () => {
   await using first = (await loans.next()).value as Loan;
   await using second = (await loans.next()).value as Loan;
   deepEqual([first.channel, second.channel].sort(), ["a", "b"]);
-});
-
-test("a last attempt waits for earlier borrows, and puts off later ones", () => {
-  const [isolation, borrow] = [new Isolation(), {}];
-  const ordinary = Offer.decode(new Uint8Array());
-  const overdue = { ...ordinary, overdue: true };
-  const last = { ...ordinary, isolated: true, lastAttempt: true };
-  const declined = () =>
-    [ordinary, overdue, { ...overdue, isolated: true }].map((it) => isolation.declines(it));
-  equal(isolation.begin({}, ordinary), 0);
-  equal(isolation.begin(borrow, last) > 0, true);
-  deepEqual(declined(), [true, false, true]);
-  isolation.begin({}, overdue);
-  deepEqual(declined(), [false, false, true]);
-  isolation.remove(borrow);
-  equal(isolation.declines(last), false);
 });
 
 test("a message that blocks its server for a while is parked", async () => {

@@ -6,11 +6,11 @@ import { Socket } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { EventKind } from "../dist/connection.js";
 import { Client, type Held, type Loan, Position } from "../dist/index.js";
 import { Topic } from "../dist/wire/cluster.js";
 import type * as wire from "../dist/wire/runnel.js";
 import { until } from "./cluster.js";
+import type { EventKind } from "./stage.js";
 import { type Node, TOKEN, answer, at, delivery, held, interrupt, refused, route, stage } from "./stage.js";
 
 test("after a failover a hold goes on behind what was taken, not what was buffered", async () => {
@@ -244,18 +244,16 @@ for (const ending of ["granted", "refused", "silent"]) {
   test(`the other shards wait for the first borrow: ${ending}`, async (t) => {
     using s = await stage({}, [0, 1, 2]);
     // The test ends the head start's patience itself, however slow the machine is.
-    const timers = t.mock.method(globalThis, "setTimeout");
+    const stopped = performance.now();
+    const clock = t.mock.method(performance, "now", () => stopped);
     s.client.join({ concurrency: 16 });
-    timers.mock.restore();
-    const patience = timers.mock.calls.find((it) => it.arguments[1] === 500)!;
-    clearTimeout(patience.result);
     for (let shards = 0; shards < 3; shards++) await s.one.open();
     const first = await s.one.call("join");
     s.one.send(offer("far", first.shard), answer(first));
     const borrow = await s.one.call("attach");
     await sleep(100);
     equal(s.one.requests.length, 0);
-    if (ending === "silent") patience.arguments[0]!();
+    if (ending === "silent") clock.mock.restore();
     else s.one.send(ending === "granted" ? held(borrow) : refused(borrow, "NOT_AVAILABLE"));
     const others = [await s.one.call("join"), await s.one.call("join")];
     deepEqual([first, ...others].map((it) => it.shard).sort(), [1, 2, 3]);

@@ -1,7 +1,7 @@
 /** The package installs as a user would have it, and the example and the READMEs' code run against it. */
 
 import { deepEqual, equal, ok } from "node:assert/strict";
-import { cpSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, readFileSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { basename, join } from "node:path";
 import { after, test } from "node:test";
 
@@ -22,7 +22,7 @@ async function npm(cwd: string, ...command: string[]): Promise<string> {
   return (await run("npm", [...flags, ...command], { cwd, env })).stdout;
 }
 
-/** As in a fresh checkout, with nothing else of the repository beside it. */
+/** As in a fresh checkout, with nothing built. */
 function checkOut(folder: string): string {
   const copy = join(cluster.folder, folder);
   const filter = (path: string) => !["node_modules", "dist", "build"].includes(basename(path));
@@ -31,6 +31,9 @@ function checkOut(folder: string): string {
 }
 
 const [client, example] = [checkOut(CLIENT), checkOut(EXAMPLE)];
+// A link, so that the core is built from the repository's own crates. `packaging/test` builds it in a fresh clone.
+rmSync(join(client, "tools/core.js"));
+symlinkSync(join(ROOT, CLIENT, "tools/core.js"), join(client, "tools/core.js"));
 
 test("the example installs the client from its folder, and keeps to its rate limit", async () => {
   await npm(example, "install");
@@ -92,4 +95,21 @@ test("a server that is bundled into one file still serves the browser's module",
   await build({ stdin, outfile, bundle: true, minify: true, platform: "node", format: "esm" });
   const { stdout } = await run(process.execPath, [outfile]);
   equal(stdout, readFileSync(join(ROOT, CLIENT, "dist/turns/browser.js"), "utf8"));
+});
+
+test("a bundle brings the core along, in either format", async () => {
+  const contents = `
+    import { connect } from "./dist/index.js";
+    connect(undefined, { timeout: 60_000 }).then(async (client) => {
+      process.stdout.write(String((await client.send(process.argv[2], "hello")).seq));
+      await client.close();
+    });`;
+  for (const [format, name] of [
+    ["esm", "sender.mjs"],
+    ["cjs", "sender.cjs"],
+  ] as const) {
+    const [stdin, outfile] = [{ contents, resolveDir: join(ROOT, CLIENT) }, join(cluster.folder, name)];
+    await build({ stdin, outfile, bundle: true, minify: true, platform: "node", format });
+    equal((await run(process.execPath, [outfile, name], { env: cluster.env })).stdout, "1");
+  }
 });

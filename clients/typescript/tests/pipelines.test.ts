@@ -3,6 +3,7 @@
 import { deepEqual, equal, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
+import { format } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 
@@ -221,7 +222,10 @@ test("seeing a refusal frees the channel of later sends with errors of their own
 
 test("a sender that never looks is told on the console, and its channel recovers by itself", async (t) => {
   const written = t.mock.method(console, "error", () => {});
-  const isWritten = (channel: string) => written.mock.calls.some((call) => call.arguments[1] === channel);
+  const isWritten = (channel: string) =>
+    written.mock.calls.some((call) =>
+      format(...call.arguments).startsWith(`runnel: a send to "${channel}" failed`),
+    );
   using s = await stage();
   await rejects(s.client.send("seen", TOO_LARGE));
   void s.client.send("dropped", TOO_LARGE);

@@ -1,6 +1,6 @@
 /** Reaching real nodes through a load balancer, or through each other. */
 
-import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import dns from "node:dns";
 import { mkdtempSync, rmSync } from "node:fs";
@@ -11,9 +11,7 @@ import { type TestContext, after, test } from "node:test";
 
 import { Dialer, splitAddress } from "../dist/dialer.js";
 import { Client, nodeStatus, vouch } from "../dist/index.js";
-import { Nodes } from "../dist/nodes.js";
 import { Cluster, PATIENCE_MS, PROGRAM, run, until } from "./cluster.js";
-import { stage } from "./stage.js";
 
 const folder = mkdtempSync(join(tmpdir(), "runnel-"));
 after(() => rmSync(folder, { recursive: true }));
@@ -108,32 +106,6 @@ test("a relay is found although the balancer leads to it only once", async (cont
   hidden.add(address);
   const converse = await conversations(client);
   await converse();
-});
-
-test("many silent nodes cost few sockets", async (context) => {
-  using s = await stage();
-  const sweeps = context.mock.method(Nodes.prototype, "sweepRelays");
-  const silent = Array.from({ length: 20 }, (_, at) => ({
-    ...s.cluster.members[0]!,
-    id: 4 + at,
-    address: `silent:${4 + at}`,
-  }));
-  hide(
-    context,
-    silent.map(({ address }) => address),
-  );
-  s.cluster.members.push(...silent);
-  s.cluster.shards[1]!.nodes.push(...silent.map(({ id }) => id));
-  s.cluster.version++;
-  s.one.send({ $case: "cluster", value: s.cluster });
-  await until(async () => (await s.client.ready()).version === s.cluster.version);
-  await s.hold();
-  await until(() => sweeps.mock.callCount());
-  const nodes = sweeps.mock.calls[0]!.this as Nodes;
-  // No attempt can end while these sweeps follow each other without a pause.
-  for (let sweep = 0; sweep < 12; sweep++) nodes.sweepRelays([1]);
-  const attempts = [...nodes.connections].filter((connection) => connection.isRelayed).length;
-  ok(attempts >= 20 && attempts <= 20 + 16, `${attempts} relayed attempts`);
 });
 
 test("they survive with TLS and tokens too", async (context) => {

@@ -4,7 +4,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
 
-import { Splitter, framed } from "../dist/frames.js";
+import { Splitter, framed } from "./frames.js";
 import { Client } from "../dist/index.js";
 import { PATIENCE_MS, until } from "./cluster.js";
 import { TOKEN, answer, held, refused, route, sent, stage } from "./stage.js";

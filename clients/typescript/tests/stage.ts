@@ -4,14 +4,16 @@ import { equal } from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, type Socket, createServer } from "node:net";
 
-import type { AnswerKind } from "../dist/calls.js";
-import type { EventKind, RequestKind } from "../dist/connection.js";
-import { PREAMBLE, Splitter, framed } from "../dist/frames.js";
 import { Client, type ClientOptions, type Code, type Hold } from "../dist/index.js";
 import type { CallKind, CallOf } from "../dist/limits.js";
 import { Cluster, Member, Shard } from "../dist/wire/cluster.js";
 import * as wire from "../dist/wire/runnel.js";
 import { PATIENCE_MS, until } from "./cluster.js";
+import { PREAMBLE, Splitter, framed } from "./frames.js";
+
+type AnswerKind = NonNullable<wire.Answer["kind"]>;
+type RequestKind = NonNullable<wire.Request["kind"]>;
+export type EventKind = NonNullable<wire.Event["kind"]>;
 
 const EMPTY = new Uint8Array();
 export const TOKEN = 7n;

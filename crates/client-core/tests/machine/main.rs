@@ -6,6 +6,7 @@ mod connections;
 mod copies;
 mod follows;
 mod holds;
+mod hosts;
 mod members;
 mod pools;
 mod relays;

@@ -243,3 +243,34 @@ fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
     stage.deliver(1, [1]);
     assert_eq!(stage.take_all(hold), ["1 in round 0"]);
 }
+
+#[test]
+fn a_last_attempt_waits_for_earlier_borrows_and_puts_off_later_ones() {
+    let mut stage = Stage::new(config());
+    stage.machine.join(stage.now, Pool::new()).unwrap();
+    stage.settle();
+    stage.opened(1, 1, SESSION);
+    stage.answer(1, 2, done());
+    let is_borrowed = |stage: &mut Stage, offer: &wire::Offer| {
+        stage.requests();
+        stage.tell(1, event::Kind::Offer(offer.clone()));
+        stage.requests().iter().any(|request| request.contains("attach"))
+    };
+    let ordinary = wire::Offer { shard: 1, member: 1, channel: "chat".into(), ..wire::Offer::default() };
+    let overdue = wire::Offer { overdue: true, ..ordinary.clone() };
+    let isolated = wire::Offer { isolated: true, ..overdue.clone() };
+    let last = wire::Offer { channel: "last".into(), isolated: true, last_attempt: true, ..ordinary.clone() };
+
+    assert_eq!([&ordinary, &last].map(|offer| is_borrowed(&mut stage, offer)), [true, false]);
+    assert_eq!([&ordinary, &isolated].map(|offer| is_borrowed(&mut stage, offer)), [false, false]);
+    stage.wait(750);
+    assert_eq!(stage.requests(), NOTHING);
+    stage.wait(500);
+    assert_eq!(stage.requests(), ["node 1: #4 attach last"]);
+    // Once an overdue channel has been taken, there is no use in putting off ordinary ones.
+    let offers = [&overdue, &ordinary, &isolated];
+    assert_eq!(offers.map(|offer| is_borrowed(&mut stage, offer)), [true, true, false]);
+    stage.answer(1, 4, refused(Code::NotAvailable));
+    stage.wait(1_000);
+    assert!(is_borrowed(&mut stage, &last));
+}

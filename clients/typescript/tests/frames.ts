@@ -1,7 +1,6 @@
-/** Frames: a 4-byte big-endian length, then that many bytes. */
+/** Frames, for the scripted nodes: a 4-byte big-endian length, then that many bytes. */
 
-import { MAX_FRAME_BYTES } from "./limits.js";
-
+const MAX_FRAME_BYTES = 4 << 20;
 export const PREAMBLE = Buffer.from("RUNNELC\x02");
 const LENGTH_BYTES = 4;
 

@@ -1,0 +1,105 @@
+/**
+ * Tells the core when the application has looked at a failed send, or no longer can.
+ *
+ * A refused send blocks its channel until then. No timer may end that: an application can keep its promises for any
+ * time, and would find a hole when it looked at them.
+ */
+
+import type { Engine } from "./engine.js";
+import { Refused, ignore } from "./errors.js";
+import { collectGarbageIfAffordable } from "./garbage.js";
+
+const SWEEP_MS = 250;
+/** 1 s: if a failure has gone unseen for this long, and sends are refused because of one, the collector is run. */
+const STUCK_SWEEPS = 4;
+
+/** The promise of a send. It notes when the application is given its failure. */
+export class SendPromise<T> extends Promise<T> {
+  /** Set when the send fails. */
+  onSeen: (() => void) | undefined;
+
+  static override get [Symbol.species](): PromiseConstructor {
+    return Promise;
+  }
+
+  /** A send need not be awaited at once, or at all, so its failure must not end the process. */
+  markHandled(): this {
+    void super.then(undefined, ignore);
+    return this;
+  }
+
+  /** `await`, `catch` and `Promise.all` come here too, because this is not a plain promise. */
+  override then<A = T, B = never>(
+    onOk?: ((value: T) => A | PromiseLike<A>) | null,
+    onFailure?: ((reason: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    return super.then(onOk, (reason: unknown) => {
+      this.onSeen?.();
+      if (onFailure) return onFailure(reason);
+      throw reason;
+    });
+  }
+}
+
+export class Failures {
+  /** By the call's id, the oldest first. */
+  readonly #unseen = new Map<number, { promise: WeakRef<object>; sweep: number }>();
+  readonly #collected = new FinalizationRegistry((call: number) => this.#drop(call));
+  #timer: NodeJS.Timeout | undefined;
+  #sweeps = 0;
+  /** Whether a send has been refused because of an earlier one, since the collector was last run. */
+  #hasBlocked = false;
+  #isClosed = false;
+
+  constructor(private readonly engine: Pick<Engine, "commands" | "flushSoon">) {}
+
+  get areAllSeen(): boolean {
+    return !this.#unseen.size;
+  }
+
+  watch(call: number, promise: SendPromise<unknown>, error: unknown): void {
+    this.#hasBlocked ||= error instanceof Refused && error.code === "EARLIER_SEND_REFUSED";
+    this.#unseen.set(call, { promise: new WeakRef(promise), sweep: this.#sweeps });
+    this.#collected.register(promise, call);
+    promise.onSeen = () => {
+      if (!this.#unseen.delete(call)) return;
+      this.engine.commands.seen(call);
+      this.engine.flushSoon();
+    };
+    if (!this.#isClosed) this.#sweepLater();
+    else if (this.#unseen.size === 1) this.close();
+  }
+
+  /** From now on the application has one turn to look at a failure, before the core writes it to the console. */
+  close(): void {
+    this.#isClosed = true;
+    clearTimeout(this.#timer);
+    setImmediate(() => this.#dropUnreachable());
+  }
+
+  #sweepLater(): void {
+    this.#timer ??= setTimeout(() => this.#sweep(), SWEEP_MS).unref();
+  }
+
+  #sweep(): void {
+    this.#timer = undefined;
+    const [oldest] = this.#unseen.values();
+    const isStuck = oldest && ++this.#sweeps >= oldest.sweep + STUCK_SWEEPS && this.#hasBlocked;
+    // The collector may not run by itself for hours, and until then every send to the channel is lost. This comes
+    // before `deref`, because a promise that has been looked up survives until the next task.
+    if (isStuck && collectGarbageIfAffordable()) this.#hasBlocked = false;
+    this.#dropUnreachable();
+    if (this.#unseen.size) this.#sweepLater();
+  }
+
+  /** Finalizers alone would free no busy channel, because a new send is refused before they have run. */
+  #dropUnreachable(): void {
+    for (const [call, { promise }] of this.#unseen) if (this.#isClosed || !promise.deref()) this.#drop(call);
+  }
+
+  #drop(call: number): void {
+    if (!this.#unseen.delete(call)) return;
+    this.engine.commands.dropped(call);
+    this.engine.flushSoon();
+  }
+}
