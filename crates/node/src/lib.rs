@@ -23,6 +23,7 @@ mod overload;
 mod pace;
 mod queue;
 mod relay;
+mod scheduling;
 mod threads;
 mod token_checker;
 mod untaken;

@@ -6,6 +6,8 @@
 //!
 //! [`FairQueue`] decides their order.
 
+use std::time::Duration;
+
 use parking_lot::{Condvar, Mutex};
 use runnel_model::read_queue::{FairQueue, Place};
 
@@ -15,6 +17,8 @@ const SHARE: usize = 8;
 pub struct Queue<T> {
     state: Mutex<State<T>>,
     wanted: Condvar,
+    /// Extra threads are woken last, so that they are idle once the others can do the work.
+    extra_wanted: Condvar,
 }
 
 struct State<T> {
@@ -29,6 +33,7 @@ impl<T> Queue<T> {
         Queue {
             state: Mutex::new(State { jobs: FairQueue::default(), new: 0, is_closed: false }),
             wanted: Condvar::new(),
+            extra_wanted: Condvar::new(),
         }
     }
 
@@ -56,13 +61,22 @@ impl<T> Queue<T> {
             (state.jobs.len(), std::mem::take(&mut state.new))
         };
         let threads = if soon && waiting <= new { waiting.div_ceil(SHARE) } else { waiting };
-        (0..threads).take_while(|_| self.wanted.notify_one()).for_each(drop);
+        (0..threads)
+            .take_while(|_| self.wanted.notify_one() || self.extra_wanted.notify_one())
+            .for_each(drop);
     }
 
     /// Waits for a job. Gives none once the queue is closed and empty.
     pub fn take(&self) -> Option<T> {
         let mut state = self.state.lock();
         self.wanted.wait_while(&mut state, |state| state.jobs.is_empty() && !state.is_closed);
+        state.jobs.pop()
+    }
+
+    /// Waits for a job, for at most `patience`, as one of a pool's extra threads.
+    pub fn take_within(&self, patience: Duration) -> Option<T> {
+        let mut state = self.state.lock();
+        self.extra_wanted.wait_while_for(&mut state, |state| state.jobs.is_empty(), patience);
         state.jobs.pop()
     }
 
@@ -75,7 +89,6 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
-    use std::time::Duration;
 
     use super::*;
 

@@ -51,6 +51,8 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Fills the whole buffer, or fails.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Lets the system begin to read some bytes into its page cache, without waiting for them.
+    fn prefetch(&self, _offset: u64, _length: u32) {}
     /// Writes all the bytes, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Like [`File::write_at`], but fails at once on a full disk, and does not release the reserve.
@@ -86,7 +88,7 @@ pub fn private_file() -> fs::OpenOptions {
 
 /// How many files a cache may keep open, if it would like `most`. Under a low limit on open files, sockets may take more
 /// than half of them, and the store fails if it can't open one.
-pub(crate) fn files_to_keep_open(most: usize) -> usize {
+pub fn files_to_keep_open(most: usize) -> usize {
     const AMPLE: u64 = 2_048;
     let limit = getrlimit(Resource::Nofile).current.map_or(AMPLE, |limit| limit.min(AMPLE));
     (most * limit as usize / AMPLE as usize).max(1)
@@ -161,6 +163,12 @@ impl Disk for Directory {
 impl File for PatientFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.0.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: u32) {
+        let length = std::num::NonZero::new(length.max(1).into());
+        let _ = rustix::fs::fadvise(&self.0, offset, length, rustix::fs::Advice::WillNeed);
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

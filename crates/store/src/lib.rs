@@ -24,6 +24,7 @@ pub mod memory;
 mod options;
 mod parts;
 mod read;
+mod read_ahead;
 mod reclaim;
 mod repair;
 mod rescue;
@@ -37,7 +38,7 @@ mod store;
 mod summaries;
 mod transfer;
 
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, files_to_keep_open};
 pub use error::Error;
 pub use folder::{Folder, Identity};
 pub use format2::{Migrated, MigrationError, migrate};

@@ -4,6 +4,7 @@
 //! where its moved entry says. So does one that has been [repaired](crate::repair). Every message and entry is
 //! checked against its own checksum.
 
+use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use crate::keys::{self, IndexKey};
 use crate::ledger::View;
 use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
+use crate::read_ahead::ReadAhead;
 use crate::segments::SegmentId;
 use crate::{erasure, repair};
 
@@ -28,6 +30,9 @@ use crate::{erasure, repair};
 const SLICE: Duration = Duration::from_millis(20);
 /// Entries and sizes end early after this long. The rest of those costs a round trip or a log entry.
 const LONG_SLICE: Duration = Duration::from_millis(100);
+/// A read looks up so many messages before it reads the first, and then twice as many each time. So on a slow disk it
+/// does little for messages that its slice will not reach.
+const FIRST_PLAN_MESSAGES: u64 = 32;
 
 /// One job's time at the disk.
 struct Slice {
@@ -104,16 +109,23 @@ pub fn entries(
     wanted: &[(EntryHeader, Location)],
 ) -> Result<Result<Vec<Bytes>, Missing>, Fault> {
     let (mut entries, mut slice) = (Vec::with_capacity(wanted.len()), Slice::begin(parts));
+    let with_trailer = |data: &Location| Location { length: data.length + ENTRY_TRAILER_BYTES, ..*data };
+    let mut read_ahead = ReadAhead::default();
+    wanted.iter().for_each(|(_, location)| read_ahead.plan(with_trailer(location)));
     for (header, location) in wanted {
-        let with_trailer = Location { length: location.length + ENTRY_TRAILER_BYTES, ..*location };
         // This is asked after the read, since erasure may begin during it.
-        let is_stripped =
-            || parts.ledger.view().catalog.standing.erasure.is_stripped(SegmentId::of(location.address));
-        let Some(bytes) = parts.segments.read(with_trailer)?.filter(|_| !is_stripped()) else {
-            return Ok(Err(Missing::Gone));
+        let is_whole = |_: &Vec<u8>| {
+            !parts.ledger.view().catalog.standing.erasure.is_stripped(SegmentId::of(location.address))
         };
-        let damaged = |_| damage(parts, "an entry", *location);
-        entries.push(strip_entry_trailer(header, bytes).map_err(damaged)?);
+        let at_hand = read_ahead.take(parts, with_trailer(location), slice.took).filter(is_whole);
+        if let Some(entry) = at_hand.and_then(|bytes| strip_entry_trailer(header, bytes).ok()) {
+            entries.push(entry);
+        } else if let Some(bytes) = parts.segments.read(with_trailer(location))?.filter(is_whole) {
+            let damaged = |_| damage(parts, "an entry", *location);
+            entries.push(strip_entry_trailer(header, bytes).map_err(damaged)?);
+        } else {
+            return Ok(Err(Missing::Gone));
+        }
         // Thousands of small entries would keep the thread from a leader's sweep, which then passes for a hang.
         if slice.has_lasted(LONG_SLICE) {
             break;
@@ -152,14 +164,19 @@ pub fn messages(
 
     let (mut messages, mut cost, mut slice) = (take(&mut read.so_far), 0, Slice::begin(parts));
 
+    let last = read.last.min(first + u64::from(read.limit).saturating_sub(messages.len() as u64 + 1));
+
     for seq in first..=read.last {
-        let Some(found) = message(seq)? else {
+        let position = Position::new(read.first.life, seq);
+        finder.plan(parts, &*index, position, last, u64::from(read.budget) - cost)?;
+        let Some(found) = finder.find_planned(parts, &*index, position, slice.took)? else {
             return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
         };
         if found.stored().is_tombstone() {
             // One sector can hold dozens of a stream's messages. Those that are found now are repaired together.
             for next in (seq + 1..=read.last).take(REPAIR_BATCH) {
                 slice.lap();
+                let mut message = |seq| finder.find(parts, &*index, Position::new(position.life, seq));
                 if slice.took >= SLICE || !message(next)?.is_some_and(|it| it.stored().is_tombstone()) {
                     break;
                 }
@@ -173,7 +190,6 @@ pub fn messages(
             }
             return Ok(Some(Err(Missing::Lost)));
         }
-        let position = Position::new(read.first.life, seq);
         let message = found.stored().to_wire(position, &found.0);
         let message =
             message.map_err(|_| Fault::Space(read.space, format!("message {position} is malformed")))?;
@@ -225,6 +241,11 @@ impl Verified {
         }
     }
 
+    /// `None` unless the bytes are a whole message, and no tombstone.
+    pub fn intact(bytes: Vec<u8>) -> Option<Verified> {
+        Stored::verify(&bytes).is_ok_and(|it| !it.is_tombstone()).then(|| Verified(bytes.into()))
+    }
+
     pub fn stored(&self) -> Stored<'_> {
         Stored::decode(&self.0).expect("it has been decoded before")
     }
@@ -256,12 +277,75 @@ pub struct Finder<'a> {
     /// The last run that was looked up, by its last position.
     run: (Position, Run),
     has_met_bad_sector: bool,
+    plan: Plan,
+}
+
+/// The consecutive messages that a [`Finder`] reads ahead.
+#[derive(Default)]
+struct Plan {
+    /// Where each of those that have yet to be found lay when it was looked up.
+    locations: VecDeque<Option<Location>>,
+    read_ahead: ReadAhead,
+    looked_up: u64,
 }
 
 impl<'a> Finder<'a> {
     /// `known` has the locations that are in no run, by rising seq.
     pub fn new(space: SpaceId, key: Key<'a>, known: &'a [(u64, Location)]) -> Finder<'a> {
-        Finder { space, key, known, run: Default::default(), has_met_bad_sector: false }
+        Finder {
+            space,
+            key,
+            known,
+            run: Default::default(),
+            has_met_bad_sector: false,
+            plan: Plan::default(),
+        }
+    }
+
+    /// Unless some are planned already, plans to read a few messages from `first` on: up to `last`, and about `bytes`.
+    fn plan(
+        &mut self,
+        parts: &Parts,
+        runs: &dyn Snapshot,
+        first: Position,
+        last: u64,
+        bytes: u64,
+    ) -> Result<(), Error> {
+        if !self.plan.locations.is_empty() {
+            return Ok(());
+        }
+        let mut planned_bytes = 0;
+        for seq in first.seq..=last.min(first.seq + FIRST_PLAN_MESSAGES + self.plan.looked_up - 1) {
+            let at = Position::new(first.life, seq);
+            let location = match self.first_written(runs, at)? {
+                Some(location) if parts.segments.has(location) => Some(location),
+                _ => moved_to(runs, self.space, at)?.inspect(|_| parts.counters.moved_reads.add(1)),
+            };
+            self.plan.locations.push_back(location);
+            self.plan.looked_up += 1;
+            let Some(location) = location else { break };
+            self.plan.read_ahead.plan(location);
+            planned_bytes += u64::from(location.length);
+            if planned_bytes >= bytes {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Finder::find`], for the next message that is planned.
+    fn find_planned(
+        &mut self,
+        parts: &Parts,
+        runs: &dyn Snapshot,
+        at: Position,
+        now: Duration,
+    ) -> Result<Option<Verified>, Fault> {
+        let location = self.plan.locations.pop_front().flatten();
+        match location.and_then(|it| self.plan.read_ahead.take(parts, it, now)).and_then(Verified::intact) {
+            Some(message) if message.key() == self.key => Ok(Some(message)),
+            _ => self.find(parts, runs, at),
+        }
     }
 
     /// Gives a tombstone if the message is missing here, and has it repaired. `None` if the message's segment has been

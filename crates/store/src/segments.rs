@@ -162,16 +162,44 @@ impl Segments {
         }
     }
 
+    /// Like [`Segments::read`], but any failure gives `None`, and is not taken for damage.
+    pub fn read_quietly(&self, location: Location) -> Option<Vec<u8>> {
+        let file = self.file_with(location)?;
+        let mut bytes = vec![0; location.length as usize];
+        file.read_at(&mut bytes, offset_of(location.address).into()).ok()?;
+        self.has(location).then_some(bytes)
+    }
+
+    /// See [`File::prefetch`].
+    pub fn prefetch(&self, location: Location) {
+        if let Some(file) = self.file_with(location) {
+            file.prefetch(offset_of(location.address).into(), location.length);
+        }
+    }
+
+    /// Whether some bytes are durable in a segment that exists.
+    pub fn has(&self, Location { address, length }: Location) -> bool {
+        let durable = self.state.lock().lengths.get(&SegmentId::of(address)).copied();
+        durable.is_some_and(|durable| u64::from(offset_of(address)) + u64::from(length) <= durable.into())
+    }
+
+    fn file_with(&self, location: Location) -> Option<Arc<dyn File>> {
+        self.has(location).then(|| self.file(SegmentId::of(location.address)))?.ok()
+    }
+
     fn file(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
         if let Some((_, file)) = self.state.lock().open.iter().find(|(open, _)| *open == segment) {
             return Ok(file.clone());
         }
-        let file = self.disk.open(&segment.file_name())?;
+        let (file, most) = (self.disk.open(&segment.file_name())?, files_to_keep_open(MAX_OPEN_FILES));
         let mut state = self.state.lock();
         if state.lengths.contains_key(&segment) {
-            state.open.truncate(files_to_keep_open(MAX_OPEN_FILES) - 1);
             state.open.push_front((segment, file.clone()));
         }
+        let staying = most.min(state.open.len());
+        // Every reader takes the lock, so files are closed outside it.
+        let _closing = state.open.split_off(staying);
+        drop(state);
         Ok(file)
     }
 }

@@ -8,6 +8,7 @@
 
 mod log;
 mod maintenance;
+mod pool;
 mod readers;
 
 use std::io;

@@ -6,32 +6,28 @@ use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use runnel_model::read_queue::Ticket;
+use runnel_model::read_queue::{Place, Ticket};
 use runnel_model::storage::{Done, Job};
-use runnel_store::Error;
+use runnel_store::{Error, files_to_keep_open};
 
-use super::{Worker, spawn};
-use crate::queue::Queue;
-
-/// Reads that miss the page cache wait for the device, so there are more of these than it takes in CPU.
-const READERS: usize = 3;
-
-/// When a thread began the read or the listing that it is running, if it is running one.
-type ReadStart = Arc<Mutex<Option<Instant>>>;
+use super::Worker;
+use super::pool::Pool;
 
 /// Only a client's read has a ticket.
-type ReadQueue = Queue<(Job, Option<Ticket>)>;
+type ReadPool = Arc<Pool<(Job, Option<Ticket>)>>;
+
+/// When each read or listing that is running began, the oldest first.
+type ReadStarts = Mutex<Vec<Instant>>;
 
 /// The threads end when this is dropped.
 pub(super) struct Readers {
-    loads: Arc<ReadQueue>,
+    loads: ReadPool,
     /// Clients' reads of a few messages, which thus never wait for a long one.
-    small_reads: Arc<ReadQueue>,
-    reads: Arc<ReadQueue>,
+    small_reads: ReadPool,
+    reads: ReadPool,
     /// The node's own reads: entries for followers, chunks of transfers, and leaders' sweeps.
-    own_reads: Arc<ReadQueue>,
-    /// One for each thread that reads.
-    read_starts: Vec<ReadStart>,
+    own_reads: ReadPool,
+    read_starts: Arc<ReadStarts>,
 }
 
 impl Readers {
@@ -39,77 +35,73 @@ impl Readers {
         scope: &'scope Scope<'scope, '_>,
         worker: &Worker<impl Fn(Result<Done, Error>) + Clone + Send + 'scope>,
     ) -> io::Result<Readers> {
-        let [loads, small_reads, reads, own_reads] = [(); 4].map(|()| Arc::new(Queue::new()));
+        // Each thread may have a file open beside those that the store caches.
+        let pool = |name, max_extra_threads| Pool::new(name, files_to_keep_open(max_extra_threads));
         // If a thread can't be started, dropping this ends those before it.
-        let mut readers = Readers { loads, small_reads, reads, own_reads, read_starts: Vec::new() };
-        let queues = [
-            ("load", &readers.loads),
-            ("small-read", &readers.small_reads),
-            ("read", &readers.reads),
-            ("own-read", &readers.own_reads),
-        ];
-        for (name, jobs) in std::iter::repeat_n(queues, READERS).flatten() {
-            let (worker, jobs, start) = (worker.clone(), Arc::clone(jobs), ReadStart::default());
-            readers.read_starts.push(start.clone());
-            spawn(scope, name, move || {
-                std::iter::from_fn(|| jobs.take()).for_each(|(job, ticket)| worker.read(job, ticket, &start))
-            })?;
-        }
+        let readers = Readers {
+            loads: pool("load", 32),
+            small_reads: pool("small-read", 32),
+            reads: pool("read", 128),
+            own_reads: pool("own-read", 32),
+            read_starts: Arc::default(),
+        };
+        let (worker, starts) = (worker.clone(), Arc::clone(&readers.read_starts));
+        let read = move |(job, ticket)| worker.read(job, ticket, &starts);
+        readers.pools().into_iter().try_for_each(|pool| pool.start(scope, read.clone()))?;
         Ok(readers)
     }
 
+    fn pools(&self) -> [&ReadPool; 4] {
+        [&self.loads, &self.small_reads, &self.reads, &self.own_reads]
+    }
+
     pub fn run(&self, job: Job, ticket: Option<Ticket>) {
-        match (&job, ticket) {
+        let (pool, place) = match (&job, &ticket) {
             // A whole shard waits for these, so they never queue behind somebody's backlog.
-            (Job::Load(..), _) => self.loads.push((job, None)),
-            (_, Some(ticket)) if ticket.is_small => {
-                self.small_reads.push_at(ticket.place, (job, Some(ticket)))
-            }
-            (_, Some(ticket)) => self.reads.push_at(ticket.place, (job, Some(ticket))),
+            (Job::Load(..), _) => (&self.loads, Place::default()),
+            (_, Some(ticket)) if ticket.is_small => (&self.small_reads, ticket.place),
+            (_, Some(ticket)) => (&self.reads, ticket.place),
             // Each kind is an owner, so that entries wait for one chunk and one sweep at most.
-            (Job::Entries(..), None) => self.own_reads.push_for(0, (job, None)),
-            (Job::Export(..), None) => self.own_reads.push_for(1, (job, None)),
-            (_, None) => self.own_reads.push_for(2, (job, None)),
-        }
+            (Job::Entries(..), None) => (&self.own_reads, Place::of(0)),
+            (Job::Export(..), None) => (&self.own_reads, Place::of(1)),
+            (_, None) => (&self.own_reads, Place::of(2)),
+        };
+        pool.queue.push_at(place, (job, ticket));
     }
 
     pub fn longest_read(&self) -> Duration {
-        let starts = self.read_starts.iter().filter_map(|start| *start.lock());
-        starts.min().map_or(Duration::ZERO, |start| start.elapsed())
+        self.read_starts.lock().first().map_or(Duration::ZERO, Instant::elapsed)
     }
 
     pub fn wake(&self, soon: bool) {
-        self.loads.wake(soon);
-        self.small_reads.wake(soon);
-        self.reads.wake(soon);
-        self.own_reads.wake(soon);
+        self.pools().into_iter().for_each(|pool| pool.queue.wake(soon));
     }
 }
 
 impl Drop for Readers {
     fn drop(&mut self) {
-        self.loads.close();
-        self.small_reads.close();
-        self.reads.close();
-        self.own_reads.close();
+        self.pools().into_iter().for_each(|pool| pool.queue.close());
     }
 }
 
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
-    /// Runs a job, and times it if it is a leader's read. Reporting the result can wait for the engine, and is not timed.
-    fn read(&self, job: Job, ticket: Option<Ticket>, start: &ReadStart) {
+    /// Runs a job, and gives how long that took. Reporting the result can wait for the engine, and is not timed.
+    fn read(&self, job: Job, ticket: Option<Ticket>, starts: &ReadStarts) -> Duration {
+        let mut took = Duration::ZERO;
         if let Some(skipped) = ticket.and_then(|ticket| ticket.skipped()) {
-            return (self.report)(Ok(skipped));
+            (self.report)(Ok(skipped));
+            return took;
         }
-        if !matches!(job, Job::Read(..) | Job::Measure(..) | Job::List(..)) {
-            return self.run(job);
-        }
+        let is_leaders_read = matches!(job, Job::Read(..) | Job::Measure(..) | Job::List(..));
         self.step(|store, done| {
-            *start.lock() = Some(Instant::now());
+            let began = Instant::now();
+            starts.lock().extend(is_leaders_read.then_some(began));
             let result = store.run(job, done);
-            *start.lock() = None;
+            starts.lock().extract_if(.., |start| is_leaders_read && *start == began).next();
+            took = began.elapsed();
             result.map(|()| false)
         });
+        took
     }
 }
 
@@ -117,13 +109,13 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
 mod tests {
     use crossbeam_channel::unbounded;
     use runnel_model::ids::{SpaceId, TopicId};
-    use runnel_model::read_queue::Place;
     use runnel_model::storage::{JobId, List};
     use runnel_store::memory::Drive;
     use runnel_store::{Opened, Options};
 
     use super::*;
     use crate::disk::Disk;
+    use crate::disk::pool::STANDING_THREADS;
 
     fn listing(id: JobId) -> Job {
         let (space, topic, (prefix, after, so_far)) = (SpaceId(1), TopicId(1), Default::default());
@@ -141,7 +133,7 @@ mod tests {
         };
         std::thread::scope(|scope| {
             let disk = Disk::start(scope, &store, buffer, writer, report, |_| {}).unwrap();
-            for id in (0..READERS as u64).map(JobId) {
+            for id in (0..STANDING_THREADS as u64).map(JobId) {
                 disk.run(listing(id), Some(Ticket::new(id, Place::default(), false)));
             }
             disk.run(job, ticket);
