@@ -35,9 +35,15 @@ impl Haul {
         self.messages.push((label, position, message.len() as u32));
     }
 
-    pub fn append(&mut self, mut other: Haul) {
-        self.bytes.append(&mut other.bytes);
-        self.messages.append(&mut other.messages);
+    /// Adds another haul's messages in the order of their positions, so that a channel's can be read together.
+    pub fn append(&mut self, other: Haul) {
+        let mut rest = &other.bytes[..];
+        let mut messages = Vec::from_iter(other.messages.iter().map(|(label, position, length)| {
+            (label, position, rest.split_off(..*length as usize).expect("the lengths add up"))
+        }));
+        messages.sort_by_key(|&(label, position, _)| (label.space, position));
+        self.bytes.reserve(other.bytes.len());
+        messages.into_iter().for_each(|(label, position, message)| self.push(*label, *position, message));
     }
 
     pub fn bytes(&self) -> usize {

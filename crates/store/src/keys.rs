@@ -287,6 +287,13 @@ impl Writes {
         }
     }
 
+    /// Adds other writes, as if they were made now.
+    pub fn append(&mut self, other: Writes) {
+        let base = self.bytes.len();
+        self.bytes.extend(other.bytes);
+        self.slots.extend(other.slots.into_iter().map(|slot| Slot { start: base + slot.start, ..slot }));
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }

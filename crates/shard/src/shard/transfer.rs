@@ -25,8 +25,9 @@ use crate::consensus::Vote;
 use crate::context::{Context, NodeEvent, Purpose};
 use crate::state::State;
 
-/// How many shards a node pulls at once.
-const MAX_PULLS: usize = 4;
+/// How many shards a node pulls at once. A sender reads its log once for all that are pulled together, and makes their
+/// chunks smaller.
+const MAX_PULLS: usize = 64;
 /// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.

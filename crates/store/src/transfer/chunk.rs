@@ -7,6 +7,7 @@
 //!        1 | session | outcomes
 //!        2 | topic | name | record
 //!        3 | seq | message              of the last record, which may be in an earlier chunk
+//!        6 | life | seq | unread | message      of a record that comes later
 //!        4                              last of all
 //! ```
 
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use runnel_model::channel::Key;
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::ids::{SessionId, TopicId};
+use runnel_proto::Position;
 
 /// See the module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,7 @@ pub enum Item<'a> {
     Session(SessionId, &'a [u8]),
     Record(Key<'a>, &'a [u8]),
     Message(u64, &'a [u8]),
+    Scanned { position: Position, is_unread: bool, message: &'a [u8] },
     End,
 }
 
@@ -58,6 +61,13 @@ impl ChunkWriter {
             Item::Message(seq, message) => {
                 out.push(3);
                 out.number(seq);
+                out.string(message);
+            }
+            Item::Scanned { position, is_unread, message } => {
+                out.push(6);
+                out.number(position.life);
+                out.number(position.seq);
+                out.push(is_unread.into());
                 out.string(message);
             }
             Item::End => out.push(4),
@@ -108,6 +118,11 @@ impl<'a> Chunk<'a> {
             3 => Item::Message(reader.number()?, reader.string()?),
             4 if reader.is_empty() => Item::End,
             5 => Item::SummaryPiece(reader.string()?),
+            6 => Item::Scanned {
+                position: Position::new(reader.number()?, reader.number()?),
+                is_unread: reader.array()? != [0],
+                message: reader.string()?,
+            },
             _ => return Err(Malformed),
         }))
     }
@@ -128,6 +143,9 @@ mod tests {
         writer.push(Item::Message(4, b"m"));
         writer.push(Item::End);
         assert_eq!(format!("{:x}", writer.finish()), "62115c0807010001730102016f0203016e01720304016d04");
+        let mut writer = ChunkWriter::new(7, 1);
+        writer.push(Item::Scanned { position: Position::new(2, 3), is_unread: true, message: b"m" });
+        assert_eq!(format!("{:x}", writer.finish().slice(4..)), "070106020301016d");
     }
 
     proptest! {
@@ -141,6 +159,7 @@ mod tests {
                 Item::Session(SessionId(number), &bytes),
                 Item::Record(Key { topic: TopicId(topic), name: &name }, &bytes),
                 Item::Message(transfer, &bytes),
+                Item::Scanned { position: Position::new(transfer, number), is_unread: topic % 2 == 0, message: &bytes },
                 Item::End,
             ];
             let mut writer = ChunkWriter::new(transfer, number);

@@ -1,5 +1,11 @@
 //! The sending side of transfers.
 //!
+//! An export sends the summary, and then the channels in one or more passes. Each pass has three stages:
+//!
+//! 1. It puts the next channels' messages on a [`Checklist`], until that has used its memory.
+//! 2. It sends those that the node's [`Scan`] finds, in the order of the log.
+//! 3. It sends the same channels' records, each followed by its messages that have no tick.
+//!
 //! An export keeps one view of the index, but none of the segments that it reads. A message that is
 //! reclaimed while it runs is left out, but only if the latest checkpoint agrees that it is no longer held.
 //!
@@ -21,7 +27,9 @@ use runnel_model::storage::Export;
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
+use super::checklist::Checklist;
 use super::chunk::{ChunkWriter, Item};
+use super::scan::{Found, Rider, Scan};
 use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
 use crate::index::{Entries, Snapshot};
@@ -36,13 +44,23 @@ const MAX_EXPORTS: usize = 64;
 const PERIOD_MS: LogTime = 30_000;
 /// What is passed over counts this much towards a chunk's size, so that each chunk's work is bounded.
 const PASSED_OVER_BYTES: usize = 16;
-/// A chunk ends after this long, however small it is. Each message is a read, so a full chunk of tiny ones from a
-/// cold disk would outlast the receiver's patience.
+/// A chunk ends after this long, however small it is. A full chunk of tiny messages from a slow disk would outlast
+/// the receiver's patience.
 const CHUNK_TIME: Duration = Duration::from_millis(250);
+/// Each export has one chunk on its way, and heartbeats wait behind those. So they share the size of this many chunks
+/// evenly, or by how much the scan has found for each.
+const CHUNKS_IN_FLIGHT: usize = 2;
+/// A pass's checklist takes up to the size of this many chunks.
+const CHECKLIST_CHUNKS: usize = 8;
+/// The scan reads every segment's contents, so a pass joins it only with a message for each so many bytes of segments.
+const MAX_SCANNED_BYTES_PER_MESSAGE: u64 = 256 << 10;
 
 /// The exports that are under way.
 #[derive(Default)]
-pub struct Exports(Mutex<Table>);
+pub struct Exports {
+    table: Mutex<Table>,
+    scan: Scan,
+}
 
 #[derive(Default)]
 struct Table {
@@ -78,7 +96,7 @@ impl Exports {
             && let Some(mut source) = progress.source.take()
         {
             let mut chunk = ChunkWriter::new(export.transfer, export.chunk);
-            match source.fill(parts, &mut chunk)? {
+            match source.fill(parts, &self.scan, self.chunk_bytes(parts, &source), &mut chunk)? {
                 Filled::Chunk => progress.source = Some(source),
                 Filled::LastChunk => chunk.push(Item::End),
                 Filled::Nothing => return Ok(None),
@@ -89,8 +107,22 @@ impl Exports {
         Ok((progress.count.checked_sub(1) == Some(export.chunk)).then(|| progress.latest.clone()))
     }
 
+    /// See [`CHUNKS_IN_FLIGHT`].
+    fn chunk_bytes(&self, parts: &Parts, source: &Source) -> usize {
+        // One that is locked is making a chunk.
+        let is_sending = |open: &&Open| open.progress.try_lock().is_none_or(|it| it.source.is_some());
+        let sending = self.table.lock().open.iter().filter(is_sending).count();
+        let found = match &source.stage {
+            Stage::Scanning(rider) => rider.inbox_bytes(),
+            _ => 0,
+        };
+        let all = CHUNKS_IN_FLIGHT * parts.options.chunk_bytes;
+        let by_found = all * found / self.scan.inbox_bytes().max(all);
+        all.div_ceil(sending.max(1)).max(by_found).min(parts.options.chunk_bytes)
+    }
+
     fn find_or_begin(&self, parts: &Parts, export: &Export) -> Option<Arc<Mutex<Progress>>> {
-        let (id, open) = ((export.space, export.transfer), &mut self.0.lock().open);
+        let (id, open) = ((export.space, export.transfer), &mut self.table.lock().open);
         let (progress, replay_from) = match open.iter().position(|open| open.id == id) {
             Some(at) => open.remove(at).map(|open| (open.progress, open.replay_from))?,
             None if export.chunk == 0 => {
@@ -108,21 +140,24 @@ impl Exports {
 
     /// Where the entries begin that the receivers will want. Those of a space that has gone won't come from here.
     pub fn log_wanted_from(&self, catalog: &Catalog) -> Option<Address> {
-        let Table { open, unfollowed, .. } = &*self.0.lock();
+        let Table { open, unfollowed, .. } = &*self.table.lock();
         let is_followed = |space| catalog.summaries.contains_key(space) && !unfollowed.contains(space);
         open.iter().filter(|open| is_followed(&open.id.0)).map(|open| open.replay_from).min()
     }
 
     /// See [`runnel_model::storage::Checkpoint::unfollowed`].
     pub fn set_unfollowed(&self, spaces: Vec<SpaceId>) {
-        self.0.lock().unfollowed = spaces;
+        self.table.lock().unfollowed = spaces;
     }
 
     /// Lets go of abandoned exports. It counts periods, so one leap of time ends none that is in use.
     pub fn expire(&self, now: LogTime) {
-        let table = &mut *self.0.lock();
+        let table = &mut *self.table.lock();
         if std::mem::replace(&mut table.period, now / PERIOD_MS) != now / PERIOD_MS {
             table.open.retain_mut(|open| std::mem::take(&mut open.asked_in_period));
+        }
+        if table.open.is_empty() {
+            self.scan.abandon();
         }
     }
 }
@@ -139,11 +174,23 @@ struct Source {
     space: SpaceId,
     summary: Arc<Summary>,
     index: Arc<dyn Snapshot>,
+    /// The sessions and records that have not been sent.
     entries: Entries,
+    /// The same for those that no checklist has covered. It is `listed` entries ahead.
+    unlisted: Entries,
+    listed: usize,
+    stage: Stage,
     /// What is left to send of the encoded summary. Only the history of the topics' settings limits its size, so it may
     /// need many chunks.
     unsent_summary: Option<Bytes>,
     channel: Option<Channel>,
+}
+
+/// See the module.
+enum Stage {
+    Listing(Checklist),
+    Scanning(Arc<Rider>),
+    Completing(Checklist),
 }
 
 /// A channel whose record has been sent, and some of whose messages have not.
@@ -158,12 +205,27 @@ struct Channel {
 impl Source {
     fn new(view: View, space: SpaceId) -> Option<Source> {
         let summary = view.catalog.summaries.get(&space)?.clone();
-        let entries = view.index.range(keys::replicated(space));
-        let unsent_summary = Some(summary.encode_to_vec().into());
-        Some(Source { space, summary, index: view.index, entries, unsent_summary, channel: None })
+        let [entries, unlisted] = [(); 2].map(|()| view.index.range(keys::replicated(space)));
+        Some(Source {
+            space,
+            unsent_summary: Some(summary.encode_to_vec().into()),
+            summary,
+            index: view.index,
+            entries,
+            unlisted,
+            listed: 0,
+            stage: Stage::Listing(Checklist::default()),
+            channel: None,
+        })
     }
 
-    fn fill(&mut self, parts: &Parts, chunk: &mut ChunkWriter) -> Result<Filled, Fault> {
+    fn fill(
+        &mut self,
+        parts: &Parts,
+        scan: &Scan,
+        bytes: usize,
+        chunk: &mut ChunkWriter,
+    ) -> Result<Filled, Fault> {
         let (mut passed_over, due) = (0, (parts.options.clock)() + CHUNK_TIME);
         loop {
             let before = chunk.bytes();
@@ -174,22 +236,86 @@ impl Source {
                 } else {
                     chunk.push(Item::Summary(&summary));
                 }
-            } else if let Some(channel) = &mut self.channel
-                && let Some(seq) = channel.unsent.next()
-            {
-                if !channel.send(parts, self.space, &*self.index, self.summary.time, seq, chunk)? {
-                    return Ok(Filled::Nothing);
-                }
-            } else if let Some((key, value)) = self.entries.next().transpose()? {
-                self.send_entry(&key, &value, chunk)?;
             } else {
-                return Ok(Filled::LastChunk);
+                match &self.stage {
+                    Stage::Listing(_) => {
+                        if !self.list_entry(parts, scan)? {
+                            return Ok(Filled::LastChunk);
+                        }
+                    }
+                    Stage::Scanning(rider) => {
+                        if let Some(Found { position, is_unread, message }) = rider.take() {
+                            chunk.push(Item::Scanned { position, is_unread, message: &message.0 });
+                            parts.counters.exports_scanned.add(1);
+                        } else if let Some(checklist) = rider.finish() {
+                            self.stage = Stage::Completing(checklist);
+                        } else if !scan.drive(parts, rider, bytes.saturating_sub(before).max(1), due)?
+                            && rider.inbox_bytes() == 0
+                        {
+                            return Ok(Filled::Chunk);
+                        }
+                    }
+                    Stage::Completing(_) => {
+                        if !self.complete(parts, chunk)? {
+                            return Ok(Filled::Nothing);
+                        }
+                    }
+                }
             }
             passed_over += if chunk.bytes() == before { PASSED_OVER_BYTES } else { 0 };
-            if chunk.bytes() + passed_over >= parts.options.chunk_bytes || (parts.options.clock)() >= due {
+            let has_worked = chunk.bytes() + passed_over >= parts.options.chunk_bytes;
+            if chunk.bytes() >= bytes || has_worked || (parts.options.clock)() >= due {
                 return Ok(Filled::Chunk);
             }
         }
+    }
+
+    /// One step of [`Stage::Listing`]. Gives false if nothing is left for this pass.
+    fn list_entry(&mut self, parts: &Parts, scan: &Scan) -> Result<bool, Fault> {
+        let Stage::Listing(checklist) = &mut self.stage else { unreachable!("the caller has checked") };
+        let most_bytes = CHECKLIST_CHUNKS * parts.options.chunk_bytes;
+        if checklist.bytes() < most_bytes
+            && let Some((key, value)) = self.unlisted.next().transpose()?
+        {
+            self.listed += 1;
+            // What is malformed is reported when it is to be sent.
+            if let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key)
+                && let Ok(record) = self.summary.record(key.topic, &value)
+            {
+                checklist.add(key, &record, most_bytes);
+            }
+            return Ok(true);
+        }
+        let (mut checklist, catalog) = (std::mem::take(checklist), parts.ledger.view().catalog);
+        checklist.sort();
+        let log_bytes: u64 = catalog.segments.values().copied().map(u64::from).sum();
+        self.stage = if u64::from(checklist.unticked()) > log_bytes / MAX_SCANNED_BYTES_PER_MESSAGE {
+            Stage::Scanning(scan.join(self.space, checklist, catalog.segments.keys().copied().collect()))
+        } else {
+            Stage::Completing(checklist)
+        };
+        Ok(self.listed > 0)
+    }
+
+    /// One step of [`Stage::Completing`]. Says whether the export can go on.
+    fn complete(&mut self, parts: &Parts, chunk: &mut ChunkWriter) -> Result<bool, Fault> {
+        let Stage::Completing(checklist) = &self.stage else { unreachable!("the caller has checked") };
+        if let Some(channel) = &mut self.channel
+            && let Some(seq) = channel.unsent.next()
+        {
+            let is_sent = checklist.is_ticked(Position::new(channel.life, seq)) == Some(true);
+            return Ok(
+                is_sent || channel.send(parts, self.space, &*self.index, self.summary.time, seq, chunk)?
+            );
+        }
+        if self.listed > 0 {
+            let (key, value) = self.entries.next().expect("it has been listed")?;
+            self.listed -= 1;
+            self.send_entry(&key, &value, chunk)?;
+        } else {
+            self.stage = Stage::Listing(Checklist::default());
+        }
+        Ok(true)
     }
 
     fn send_entry(&mut self, key: &[u8], value: &[u8], chunk: &mut ChunkWriter) -> Result<(), Fault> {

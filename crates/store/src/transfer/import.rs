@@ -29,8 +29,9 @@ use crate::keys::{self, IndexKey, Writes};
 use crate::parts::Parts;
 use crate::repair;
 
-/// So many chunks' worth share one sync and one table of the index.
+/// All imports share one commit, and so one table of the index, for so many chunks' worth each, or the most together.
 const CHUNKS_PER_COMMIT: usize = 8;
+const MAX_CHUNKS_PER_COMMIT: usize = 32;
 
 /// The imports that are under way.
 #[derive(Default)]
@@ -81,7 +82,8 @@ impl Imports {
             None => Err(Malformed),
         };
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
-        let mut unstored = import.haul.bytes() + import.writes.bytes() + bytes.len();
+        let mut unstored =
+            imports.values().chain([&import]).map(Import::unstored_bytes).sum::<usize>() + bytes.len();
         let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
         for Tombstone { label, name, position, bytes } in std::mem::take(&mut import.tombstones) {
             match repair::saved_copy(parts, replaces, Key { topic: label.topic, name: &name }, position) {
@@ -105,25 +107,29 @@ impl Imports {
         }
         parts.counters.imported_bytes.add(bytes.len());
 
-        let time = import.summary.as_ref().map_or(0, |summary| summary.time);
-        let note_copy = |catalog: &mut Catalog| catalog.standing.erasure.note_copy(space, time);
         if is_last {
             let summary = Arc::new(import.summary.expect("the end comes after the summary"));
             kept.commit(parts, import.haul, import.writes, |catalog| {
                 catalog.summaries.insert(space, summary.clone());
-                note_copy(catalog);
+                catalog.standing.erasure.note_copy(space, summary.time);
             })?;
             return Ok(Ok(Some(catalog::saved(&*parts.ledger.view().index, space, &summary)?)));
         }
-        if import.haul.bytes() + import.writes.bytes() >= CHUNKS_PER_COMMIT * parts.options.chunk_bytes {
-            kept.commit(
-                parts,
-                std::mem::take(&mut import.haul),
-                std::mem::take(&mut import.writes),
-                note_copy,
-            )?;
-        }
         imports.insert(space, import);
+        let chunks = (CHUNKS_PER_COMMIT * imports.len()).min(MAX_CHUNKS_PER_COMMIT);
+        if imports.values().map(Import::unstored_bytes).sum::<usize>() >= chunks * parts.options.chunk_bytes {
+            let (mut haul, mut writes) = (Haul::default(), Writes::default());
+            for import in imports.values_mut() {
+                haul.append(std::mem::take(&mut import.haul));
+                writes.append(std::mem::take(&mut import.writes));
+            }
+            let copies = Vec::from_iter(
+                imports.values().map(|it| (it.space, it.summary.as_ref().map_or(0, |summary| summary.time))),
+            );
+            kept.commit(parts, haul, writes, |catalog| {
+                copies.iter().for_each(|&(space, time)| catalog.standing.erasure.note_copy(space, time));
+            })?;
+        }
         Ok(Ok(None))
     }
 
@@ -142,6 +148,10 @@ impl Import {
     fn new(space: SpaceId, transfer: u64) -> Import {
         let (summary_pieces, summary, channel, writes, haul, tombstones) = Default::default();
         Import { space, transfer, next_chunk: 0, summary_pieces, summary, channel, writes, haul, tombstones }
+    }
+
+    fn unstored_bytes(&self) -> usize {
+        self.haul.bytes() + self.writes.bytes()
     }
 
     /// Takes one of the items that come before all others.
@@ -186,10 +196,25 @@ impl Import {
                     self.channel = Some((key.topic, key.name.to_vec(), settled));
                 }
                 Item::Message(seq, bytes) => self.take_message(seq, bytes)?,
+                Item::Scanned { position, is_unread, message } => {
+                    self.take_scanned(position, is_unread, message)?
+                }
                 Item::End => return Ok(true),
             }
         }
         Ok(false)
+    }
+
+    /// Its record has yet to come. If that does not hold it, it is garbage. If it has another name, a read finds damage.
+    fn take_scanned(&mut self, position: Position, unread: bool, bytes: &[u8]) -> Result<(), Malformed> {
+        let (stored, summary) = (Stored::verify(bytes)?, self.summary.as_ref().ok_or(Malformed)?);
+        if stored.is_tombstone() || stored.channel.len() > MAX_NAME_BYTES {
+            return Err(Malformed);
+        }
+        let label =
+            Label { space: self.space, topic: stored.topic, unread, earliest: 0, latest: summary.time };
+        self.haul.push(label, position, bytes);
+        Ok(())
     }
 
     fn take_message(&mut self, seq: u64, bytes: &[u8]) -> Result<(), Malformed> {

@@ -1,0 +1,260 @@
+//! One pass over the log, in its own order, for all of a node's exports together.
+//!
+//! The shards' messages are finely interleaved, so no export could read its own at the disk's speed, in any order.
+//!
+//! 1. An export joins as a [`Rider`], with a [`Checklist`] and the segments that exist.
+//! 2. Whichever export has an empty inbox drives the scan. It picks the next segment that it has yet to visit, and takes along
+//!    all others that have yet to.
+//! 3. The segment's contents say where their messages lie. Those are read, ticked off, and put into their inboxes.
+//! 4. A full inbox halts the scan, so that the riders stay together. A rider that leaves it full is left behind, and
+//!    visits what it has missed later.
+//!
+//! The scan promises nothing. It passes over what is damaged or has been moved, and the export then finds each message that
+//! has no tick by its position.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use runnel_model::ids::SpaceId;
+use runnel_proto::Position;
+
+use super::checklist::Checklist;
+use crate::contents::{self, Item, Piece};
+use crate::error::Error;
+use crate::parts::Parts;
+use crate::read::Verified;
+use crate::read_ahead::ReadAhead;
+use crate::segments::SegmentId;
+
+/// A rider is left behind once it has halted the scan for this long.
+const HALT_TIME: Duration = Duration::from_secs(1);
+/// Or once each of the others has sent this many short chunks because of it.
+const HALT_CHUNKS: usize = 32;
+
+/// See the module.
+#[derive(Default)]
+pub struct Scan {
+    riders: Mutex<Vec<Weak<Rider>>>,
+    /// Held by the export that drives, and taken before any other lock of this module.
+    progress: Mutex<Progress>,
+}
+
+/// One export's part in the scan.
+pub struct Rider {
+    space: SpaceId,
+    state: Mutex<RiderState>,
+}
+
+#[derive(Default)]
+struct RiderState {
+    checklist: Checklist,
+    /// A segment stays here until the visit has ended.
+    unvisited: BTreeSet<SegmentId>,
+    inbox: VecDeque<Found>,
+    inbox_bytes: usize,
+    /// Until it next takes a message.
+    is_left_behind: bool,
+}
+
+/// A message that is intact, and was on its rider's checklist.
+pub struct Found {
+    pub position: Position,
+    pub is_unread: bool,
+    pub message: Verified,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The one that is being visited, or was last.
+    segment: SegmentId,
+    visit: Option<Visit>,
+}
+
+struct Visit {
+    /// `None` for one that has been left behind.
+    riders: Vec<Option<Arc<Rider>>>,
+    /// `None` once all have been listed in `wanted`.
+    pieces: Option<Box<dyn Iterator<Item = Result<Piece, Error>> + Send>>,
+    /// Each with its rider's place in `riders`.
+    wanted: VecDeque<(Item, usize)>,
+    read_ahead: ReadAhead,
+    halt: Option<Halt>,
+}
+
+struct Halt {
+    since: Duration,
+    short_chunks: usize,
+}
+
+/// What one step of a visit came to.
+#[derive(PartialEq, Eq)]
+enum Step {
+    Made,
+    Halted,
+    Ended,
+}
+
+impl Rider {
+    /// The next message in its inbox.
+    pub fn take(&self) -> Option<Found> {
+        let state = &mut *self.state.lock();
+        state.is_left_behind = false;
+        state.inbox.pop_front().inspect(|found| state.inbox_bytes -= found.message.0.len())
+    }
+
+    /// Gives the checklist back, if every message that the scan will find has been taken.
+    pub fn finish(&self) -> Option<Checklist> {
+        let state = &mut *self.state.lock();
+        (state.has_arrived() && state.inbox.is_empty()).then(|| std::mem::take(&mut state.checklist))
+    }
+
+    pub fn inbox_bytes(&self) -> usize {
+        self.state.lock().inbox_bytes
+    }
+}
+
+impl RiderState {
+    fn has_arrived(&self) -> bool {
+        self.unvisited.is_empty() || self.checklist.unticked() == 0
+    }
+}
+
+impl Scan {
+    /// The export leaves by dropping the result.
+    pub fn join(&self, space: SpaceId, checklist: Checklist, unvisited: BTreeSet<SegmentId>) -> Arc<Rider> {
+        let state = Mutex::new(RiderState { checklist, unvisited, ..RiderState::default() });
+        let (rider, riders) = (Arc::new(Rider { space, state }), &mut *self.riders.lock());
+        riders.retain(|rider| rider.strong_count() > 0);
+        riders.push(Arc::downgrade(&rider));
+        rider
+    }
+
+    fn riders(&self) -> Vec<Arc<Rider>> {
+        self.riders.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// What all inboxes have together.
+    pub fn inbox_bytes(&self) -> usize {
+        self.riders().iter().map(|rider| rider.inbox_bytes()).sum()
+    }
+
+    /// Frees the memory of a visit that no export will finish.
+    pub fn abandon(&self) {
+        if let Some(mut progress) = self.progress.try_lock() {
+            progress.visit = None;
+        }
+    }
+
+    /// Goes on until the driver's inbox has `bytes`, or will get no more. Gives false if the scan halts or `due` passes first.
+    pub fn drive(&self, parts: &Parts, driver: &Rider, bytes: usize, due: Duration) -> Result<bool, Error> {
+        let progress = &mut *self.progress.lock();
+        let mut now = (parts.options.clock)();
+        loop {
+            let state = driver.state.lock();
+            if state.inbox_bytes >= bytes || state.has_arrived() {
+                return Ok(true);
+            }
+            if progress.visit.is_none() {
+                // One that has joined late goes on with the others, and visits the first segments last.
+                let mut ahead = state.unvisited.range(progress.segment..).chain(&state.unvisited);
+                progress.segment = *ahead.next().expect("it has not arrived");
+            }
+            drop(state);
+            let segment = progress.segment;
+            let visit = progress.visit.get_or_insert_with(|| self.begin_visit(parts, segment));
+            match visit.step(parts, now) {
+                Ok(Step::Made) => {}
+                Ok(Step::Halted) => return Ok(false),
+                ended => {
+                    for rider in progress.visit.take().into_iter().flat_map(|visit| visit.riders).flatten() {
+                        rider.state.lock().unvisited.remove(&segment);
+                    }
+                    ended?;
+                }
+            }
+            now = (parts.options.clock)();
+            if now >= due {
+                return Ok(false);
+            }
+        }
+    }
+
+    fn begin_visit(&self, parts: &Parts, segment: SegmentId) -> Visit {
+        let comes_along = |rider: &Arc<Rider>| {
+            let state = rider.state.lock();
+            !state.is_left_behind && state.unvisited.contains(&segment)
+        };
+        Visit {
+            riders: self.riders().into_iter().filter(comes_along).map(Some).collect(),
+            pieces: Some(Box::new(contents::pieces(&*parts.ledger.view().index, segment.at(0)))),
+            wanted: VecDeque::new(),
+            read_ahead: ReadAhead::default(),
+            halt: None,
+        }
+    }
+}
+
+impl Visit {
+    /// Lists one piece of the contents, or reads one message.
+    fn step(&mut self, parts: &Parts, now: Duration) -> Result<Step, Error> {
+        let Some(pieces) = &mut self.pieces else { return Ok(self.read(parts, now)) };
+        if let Some(piece) = pieces.next().transpose()? {
+            self.list(&piece);
+        } else {
+            self.pieces = None;
+            self.wanted.make_contiguous().sort_by_key(|(item, _)| item.location.address);
+            self.wanted.iter().for_each(|(item, _)| self.read_ahead.plan(item.location));
+        }
+        Ok(Step::Made)
+    }
+
+    fn list(&mut self, piece: &Piece) {
+        for (place, rider) in self.riders.iter().enumerate() {
+            let Some(rider) = rider.as_ref().filter(|rider| rider.space == piece.label.space) else {
+                continue;
+            };
+            let checklist = &rider.state.lock().checklist;
+            let unticked =
+                piece.items.iter().filter(|item| checklist.is_ticked(item.position) == Some(false));
+            self.wanted.extend(unticked.map(|&item| (item, place)));
+        }
+    }
+
+    fn read(&mut self, parts: &Parts, now: Duration) -> Step {
+        let Some(&(Item { position, location }, place)) = self.wanted.front() else { return Step::Ended };
+        if self.halts_for(place, parts, now) {
+            return Step::Halted;
+        }
+        self.wanted.pop_front();
+        let message = self.read_ahead.take(parts, location, now).and_then(Verified::intact);
+        if let (Some(message), Some(rider)) = (message, &self.riders[place]) {
+            let state = &mut *rider.state.lock();
+            if let Some(is_unread) = state.checklist.tick(position, message.key()) {
+                state.inbox_bytes += message.0.len();
+                state.inbox.push_back(Found { position, is_unread, message });
+            }
+        }
+        Step::Made
+    }
+
+    /// Whether to wait for room in a rider's inbox. If that has been in vain for too long, the rider is left behind.
+    fn halts_for(&mut self, place: usize, parts: &Parts, now: Duration) -> bool {
+        let Some(mut state) = self.riders[place].as_ref().map(|rider| rider.state.lock()) else {
+            return false;
+        };
+        if state.inbox_bytes >= parts.options.chunk_bytes {
+            let halt = self.halt.get_or_insert(Halt { since: now, short_chunks: 0 });
+            halt.short_chunks += 1;
+            if now < halt.since + HALT_TIME && halt.short_chunks <= HALT_CHUNKS * (self.riders.len() - 1) {
+                return true;
+            }
+            state.is_left_behind = true;
+            drop(state);
+            self.riders[place] = None;
+        }
+        self.halt = None;
+        false
+    }
+}
