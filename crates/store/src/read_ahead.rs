@@ -52,6 +52,7 @@ impl ReadAhead {
             && let Some(gap) = place.address.0.checked_sub(span.address.0 + u64::from(span.length))
             && let length = u64::from(span.length) + gap + u64::from(place.length)
             && gap <= MAX_GAP_BYTES
+            && crate::is_tried("merge")
             && length <= MAX_SPAN_BYTES
         {
             (span.length, *places) = (length as u32, *places + 1);
@@ -83,7 +84,7 @@ impl ReadAhead {
             let spans = (self.batch_spans as f64 * growth) as usize;
             self.batch_spans = spans.clamp(1, MAX_BATCH_SPANS).min(self.unread.len());
             (self.unread_of_batch, self.batch_began) = (self.batch_spans, now);
-            if self.batch_spans > 1 {
+            if self.batch_spans > 1 && crate::is_tried("prefetch") {
                 self.unread.range(..self.batch_spans).for_each(|&(span, _)| parts.segments.prefetch(span));
             }
         }
