@@ -30,6 +30,10 @@ pub struct Haul {
 }
 
 impl Haul {
+    pub fn with_room(bytes: usize) -> Haul {
+        Haul { bytes: Vec::with_capacity(bytes), messages: Vec::new() }
+    }
+
     pub fn push(&mut self, label: Label, position: Position, message: &[u8]) {
         self.bytes.extend_from_slice(message);
         self.messages.push((label, position, message.len() as u32));
@@ -57,7 +61,18 @@ impl Haul {
 
 /// The kept segment that is being filled.
 #[derive(Default)]
-pub struct Kept(Mutex<Option<Open>>);
+pub struct Kept {
+    writing: Mutex<Writing>,
+    /// Taken before `writing` is released. So one haul is written while the one before is committed, and they keep their order.
+    committing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Writing {
+    open: Option<Open>,
+    /// The catalog's count of kept segments lags behind this until the last one's first commit.
+    segments_begun: u32,
+}
 
 struct Open {
     segment: SegmentId,
@@ -68,7 +83,8 @@ struct Open {
 impl Kept {
     /// From now on nothing is added to a segment, and every view has all of its contents.
     pub fn close(&self, segment: SegmentId) {
-        self.0.lock().take_if(|open| open.segment == segment);
+        self.writing.lock().open.take_if(|open| open.segment == segment);
+        drop(self.committing.lock());
     }
 
     /// Stores a haul, and commits it together with some other changes.
@@ -82,8 +98,9 @@ impl Kept {
         if haul.messages.is_empty() {
             return parts.ledger.commit(writes, change);
         }
-        let mut guard = self.0.lock();
-        let Open { segment, file, length } = match &mut *guard {
+        let mut writing = self.writing.lock();
+        let Writing { open, segments_begun } = &mut *writing;
+        let Open { segment, file, length } = match open {
             // The bad sector of a damaged segment may be its last, which the next message would share.
             Some(open)
                 if open.length < parts.options.segment_bytes
@@ -91,7 +108,7 @@ impl Kept {
             {
                 open
             }
-            full => full.insert(begin(parts)?),
+            full => full.insert(begin(parts, segments_begun)?),
         };
 
         for (at, piece) in haul.bytes.chunks(PIECE_BYTES).enumerate() {
@@ -107,17 +124,21 @@ impl Kept {
         }
         packer.finish(&mut writes);
 
-        parts.segments.extend_to(segment.at(*length));
+        let (segment, length, _committing) = (*segment, *length, self.committing.lock());
+        drop(writing);
+        parts.segments.extend_to(segment.at(length));
         parts.ledger.commit(writes, |catalog| {
             catalog.standing.kept_segments = segment.next().0 - SegmentId::FIRST_KEPT.0;
-            catalog.segments.insert(*segment, *length);
+            catalog.segments.insert(segment, length);
             change(catalog);
         })
     }
 }
 
-fn begin(parts: &Parts) -> Result<Open, Error> {
-    let segment = SegmentId(SegmentId::FIRST_KEPT.0 + parts.ledger.view().catalog.standing.kept_segments);
+fn begin(parts: &Parts, begun: &mut u32) -> Result<Open, Error> {
+    let number = parts.ledger.view().catalog.standing.kept_segments.max(*begun);
+    *begun = number + 1;
+    let segment = SegmentId(SegmentId::FIRST_KEPT.0 + number);
     let file = parts.disk.create(&segment.file_name())?;
     parts.disk.sync_names()?;
     Ok(Open { segment, file, length: 0 })

@@ -182,6 +182,17 @@ impl Store {
         Ok(())
     }
 
+    /// Whether imports have gathered enough for [`Store::commit_imports`].
+    pub fn has_imports_to_commit(&self) -> bool {
+        self.imports.is_commit_due(&self.parts)
+    }
+
+    /// Writes what imports have gathered, while further ones go on. Without this call they stop to do it themselves.
+    /// Two calls at once are faster than one.
+    pub fn commit_imports(&self) -> Result<(), Error> {
+        self.imports.commit(&self.parts, &self.kept)
+    }
+
     /// Makes one merge in the index, which may take seconds. Says whether more work may be waiting.
     pub fn compact(&self) -> Result<bool, Error> {
         let Parts { ledger, disk, counters, .. } = &*self.parts;

@@ -8,6 +8,7 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use runnel_model::storage::{Done, ErasurePace, Job};
 use runnel_store::{Error, Store};
 
+use super::imports::ImportCommitters;
 use super::{Worker, spawn};
 
 /// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
@@ -58,10 +59,12 @@ impl Maintenance {
         let (for_erase, erase_bell) = bounded(1);
         let (eraser, stop) = (worker.clone(), stopped.clone());
         spawn(scope, "erase", move || erase(&eraser, &stop, &erase_bell))?;
+        let committers = ImportCommitters::default();
         let save = move |job| {
             saver.run(job);
             _ = for_erase.try_send(());
             has_saved.ring();
+            committers.tend(scope, &saver);
         };
         spawn(scope, "checkpoint", move || to_write.into_iter().for_each(save))?;
         let (compactor, stop) = (worker.clone(), stopped.clone());

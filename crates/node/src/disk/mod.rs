@@ -6,6 +6,7 @@
 //! None of them has a lowered priority. A full disk gets its room back only by compacting and tidying, which a busy
 //! host would then starve, and an unprivileged thread cannot raise its priority again.
 
+mod imports;
 mod log;
 mod maintenance;
 mod pool;

@@ -18,8 +18,9 @@ use super::Shard;
 use crate::consensus::{APPEND_BYTES, Follower};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Purpose, ReadContext};
 
-/// How many reads for lagging followers a node has under way at once.
-const MAX_FETCHES: usize = 4;
+/// How many reads for lagging followers a node has under way at once. A shard's entries lie apart, so on a network disk
+/// a few reads could not keep up with the new entries of all shards.
+const MAX_FETCHES: usize = 32;
 /// A handover that takes longer is called off.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A leader hands over no sooner than this after it began, or after its last attempt.

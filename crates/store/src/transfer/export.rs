@@ -49,7 +49,7 @@ const PASSED_OVER_BYTES: usize = 16;
 const CHUNK_TIME: Duration = Duration::from_millis(250);
 /// Each export has one chunk on its way, and heartbeats wait behind those. So they share the size of this many chunks
 /// evenly, or by how much the scan has found for each.
-const CHUNKS_IN_FLIGHT: usize = 2;
+const CHUNKS_IN_FLIGHT: usize = 4;
 /// A pass's checklist takes up to the size of this many chunks.
 const CHECKLIST_CHUNKS: usize = 8;
 /// The scan reads every segment's contents, so a pass joins it only with a message for each so many bytes of segments.

@@ -7,9 +7,11 @@
 //! entries, so a position means the same message in both.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use prost::Message;
 use runnel_model::channel::{Key, Record};
 use runnel_model::codec::Malformed;
@@ -29,13 +31,22 @@ use crate::keys::{self, IndexKey, Writes};
 use crate::parts::Parts;
 use crate::repair;
 
-/// All imports share one commit, and so one table of the index, for so many chunks' worth each, or the most together.
-const CHUNKS_PER_COMMIT: usize = 8;
-const MAX_CHUNKS_PER_COMMIT: usize = 32;
+/// All imports share one commit, and so one table of the index, once each has about so many chunks' worth.
+const CHUNKS_PER_COMMIT: usize = 4;
+const MAX_CHUNKS_PER_COMMIT: usize = 24;
+/// If no other thread has [made that commit](Imports::commit) when so many times more has come, the next import does.
+const OVERDUE: usize = 2;
 
 /// The imports that are under way.
 #[derive(Default)]
-pub struct Imports(Mutex<BTreeMap<SpaceId, Import>>);
+pub struct Imports {
+    open: Mutex<BTreeMap<SpaceId, Import>>,
+    /// Held during a commit, and taken before `open`. A commit that ends an import must follow all others, so it holds this alone.
+    committing: RwLock<()>,
+    /// A commit has failed, so no import can become whole.
+    has_failed: AtomicBool,
+    committing_bytes: AtomicUsize,
+}
 
 struct Import {
     space: SpaceId,
@@ -69,7 +80,7 @@ impl Imports {
         &storage::Import { space, replaces, may_have_last_copy, chunk: ref bytes }: &storage::Import,
     ) -> Result<Result<Option<Saved>, Malformed>, Error> {
         let Ok(mut chunk) = Chunk::verify(bytes) else { return Ok(Err(Malformed)) };
-        let imports = &mut *self.0.lock();
+        let mut imports = self.open.lock();
         let import = match imports.remove(&space) {
             Some(import) if (import.transfer, import.next_chunk) == (chunk.transfer, chunk.number) => {
                 Ok(import)
@@ -82,10 +93,10 @@ impl Imports {
             None => Err(Malformed),
         };
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
-        let mut unstored =
-            imports.values().chain([&import]).map(Import::unstored_bytes).sum::<usize>() + bytes.len();
+        let others = unstored_bytes(&imports) + self.committing_bytes.load(Relaxed);
+        let mut unstored = others + import.unstored_bytes() + bytes.len();
         let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
-        for Tombstone { label, name, position, bytes } in std::mem::take(&mut import.tombstones) {
+        for Tombstone { label, name, position, bytes } in take(&mut import.tombstones) {
             match repair::saved_copy(parts, replaces, Key { topic: label.topic, name: &name }, position) {
                 Ok(Ok(own)) => {
                     unstored += own.0.len();
@@ -107,36 +118,71 @@ impl Imports {
         }
         parts.counters.imported_bytes.add(bytes.len());
 
-        if is_last {
-            let summary = Arc::new(import.summary.expect("the end comes after the summary"));
-            kept.commit(parts, import.haul, import.writes, |catalog| {
-                catalog.summaries.insert(space, summary.clone());
-                catalog.standing.erasure.note_copy(space, summary.time);
-            })?;
-            return Ok(Ok(Some(catalog::saved(&*parts.ledger.view().index, space, &summary)?)));
-        }
+        let summary = is_last.then(|| import.summary.clone().expect("the end comes after the summary"));
         imports.insert(space, import);
-        let chunks = (CHUNKS_PER_COMMIT * imports.len()).min(MAX_CHUNKS_PER_COMMIT);
-        if imports.values().map(Import::unstored_bytes).sum::<usize>() >= chunks * parts.options.chunk_bytes {
-            let (mut haul, mut writes) = (Haul::default(), Writes::default());
-            for import in imports.values_mut() {
-                haul.append(std::mem::take(&mut import.haul));
-                writes.append(std::mem::take(&mut import.writes));
-            }
-            let copies = Vec::from_iter(
-                imports.values().map(|it| (it.space, it.summary.as_ref().map_or(0, |summary| summary.time))),
-            );
-            kept.commit(parts, haul, writes, |catalog| {
-                copies.iter().for_each(|&(space, time)| catalog.standing.erasure.note_copy(space, time));
-            })?;
+        let is_overdue = unstored_bytes(&imports) >= OVERDUE * bytes_per_commit(parts, &imports);
+        drop(imports);
+        let Some(summary) = summary.map(Arc::new) else {
+            return if is_overdue { self.commit(parts, kept) } else { Ok(()) }.map(|()| Ok(None));
+        };
+        let _committing = self.committing.write();
+        self.commit_with(parts, kept, |catalog| _ = catalog.summaries.insert(space, summary.clone()))?;
+        self.open.lock().remove(&space);
+        Ok(Ok(Some(catalog::saved(&*parts.ledger.view().index, space, &summary)?)))
+    }
+
+    /// See [`crate::Store::has_imports_to_commit`].
+    pub fn is_commit_due(&self, parts: &Parts) -> bool {
+        let imports = self.open.lock();
+        unstored_bytes(&imports) > bytes_per_commit(parts, &imports)
+    }
+
+    /// Stores what all imports have gathered.
+    pub fn commit(&self, parts: &Parts, kept: &Kept) -> Result<(), Error> {
+        let _committing = self.committing.read();
+        self.commit_with(parts, kept, |_| {})
+    }
+
+    fn commit_with(&self, parts: &Parts, kept: &Kept, change: impl Fn(&mut Catalog)) -> Result<(), Error> {
+        if self.has_failed.load(Relaxed) {
+            return Err(std::io::Error::other("an earlier part of a transfer could not be stored").into());
         }
-        Ok(Ok(None))
+        let mut imports = self.open.lock();
+        let bytes = unstored_bytes(&imports);
+        self.committing_bytes.fetch_add(bytes, Relaxed);
+        let copies =
+            Vec::from_iter(imports.values().filter_map(|it| Some((it.space, it.summary.as_ref()?.time))));
+        let gathered =
+            Vec::from_iter(imports.values_mut().map(|it| (take(&mut it.haul), take(&mut it.writes))));
+        drop(imports);
+
+        let mut all_messages = Haul::with_room(gathered.iter().map(|(haul, _)| haul.bytes()).sum());
+        let mut all_writes = Writes::default();
+        for (haul, writes) in gathered {
+            all_messages.append(haul);
+            all_writes.append(writes);
+        }
+        let result = kept.commit(parts, all_messages, all_writes, |catalog| {
+            copies.iter().for_each(|&(space, time)| catalog.standing.erasure.note_copy(space, time));
+            change(catalog);
+        });
+        self.has_failed.fetch_or(result.is_err(), Relaxed);
+        self.committing_bytes.fetch_sub(bytes, Relaxed);
+        result
     }
 
     /// Lets go of the imports whose spaces have been given up.
     pub fn expire(&self, catalog: &Catalog) {
-        self.0.lock().retain(|&space, _| !catalog.is_retired(space));
+        self.open.lock().retain(|&space, _| !catalog.is_retired(space));
     }
+}
+
+fn unstored_bytes(imports: &BTreeMap<SpaceId, Import>) -> usize {
+    imports.values().map(Import::unstored_bytes).sum()
+}
+
+fn bytes_per_commit(parts: &Parts, imports: &BTreeMap<SpaceId, Import>) -> usize {
+    (CHUNKS_PER_COMMIT * imports.len()).min(MAX_CHUNKS_PER_COMMIT) * parts.options.chunk_bytes
 }
 
 fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
@@ -159,7 +205,7 @@ impl Import {
         let (Item::SummaryPiece(piece) | Item::Summary(piece)) = item else { return Err(Malformed) };
         self.summary_pieces.extend_from_slice(piece);
         if matches!(item, Item::Summary(_)) {
-            let summary = Summary::decode(&std::mem::take(&mut self.summary_pieces)[..])?;
+            let summary = Summary::decode(&take(&mut self.summary_pieces)[..])?;
             // Every topic has an era, and is stored under its id.
             if summary.topics.iter().any(|eras| eras.count() == 0)
                 || !summary.topics.is_sorted_by(|a, b| a.topic().id < b.topic().id)
