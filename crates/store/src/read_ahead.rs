@@ -80,9 +80,7 @@ impl ReadAhead {
 
     fn read_span(&mut self, parts: &Parts, now: Duration) {
         if self.unread_of_batch == 0 {
-            let growth = BATCH_TIME.div_duration_f64(now - self.batch_began).min(MAX_BATCH_GROWTH as f64);
-            let spans = (self.batch_spans as f64 * growth) as usize;
-            self.batch_spans = spans.clamp(1, MAX_BATCH_SPANS).min(self.unread.len());
+            self.batch_spans = next_batch(self.batch_spans, now - self.batch_began).min(self.unread.len());
             (self.unread_of_batch, self.batch_began) = (self.batch_spans, now);
             if self.batch_spans > 1 && crate::is_tried("prefetch") {
                 self.unread.range(..self.batch_spans).for_each(|&(span, _)| parts.segments.prefetch(span));
@@ -92,5 +90,23 @@ impl ReadAhead {
         self.unread_of_batch -= 1;
         parts.counters.segment_reads.add(1);
         self.present = Span { location, bytes: parts.segments.read_quietly(location), untaken_places };
+    }
+}
+
+/// How many spans a batch should have, after one of `spans` that `took` so long.
+fn next_batch(spans: usize, took: Duration) -> usize {
+    let growth = BATCH_TIME.div_duration_f64(took).min(MAX_BATCH_GROWTH as f64);
+    ((spans as f64 * growth) as usize).clamp(1, MAX_BATCH_SPANS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_grow_on_a_quick_device_and_shrink_on_a_saturated_one() {
+        let next = |spans, micros| next_batch(spans, Duration::from_micros(micros));
+        assert_eq!([next(0, 0), next(1, 0), next(16, 100)], [1, 16, 128]);
+        assert_eq!([next(1, 550), next(128, 40_000), next(1, 40_000)], [5, 9, 1]);
     }
 }

@@ -214,3 +214,20 @@ fn a_slow_disk_gives_a_follower_a_few_entries_at_a_time() {
         assert!(matches!(done, Ok(Done::Entries(_, Ok(entries))) if entries.len() == expected));
     }
 }
+
+#[test]
+fn messages_that_lie_close_together_are_read_together() {
+    let reads = |gap_bytes| {
+        let options = Options { segment_bytes: 32 << 20, ..TINY };
+        let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
+        for _ in 0..200 {
+            rig.send("chat", 100);
+            rig.send("other", gap_bytes);
+        }
+        rig.checkpoint().unwrap();
+        let messages = crate::rig::read_messages(&rig.store, rig.shard.read(SPACE, "chat")).unwrap().unwrap();
+        assert!(messages.iter().all(|it| it.body == rig.shard.bodies[&it.position.unwrap()]));
+        (messages.len(), rig.counter("segment_reads"))
+    };
+    assert_eq!([1_000, 20_000].map(reads), [(200, 3), (200, 200)]);
+}

@@ -13,7 +13,7 @@ use runnel_store::{Error, Options, Store};
 
 use crate::jobs::flip;
 use crate::repair::repair_from;
-use crate::rig::{HISTORY, Rig, SPACE, TINY, random, read_messages, run, tidy};
+use crate::rig::{HISTORY, Rig, SPACE, TINY, counter, random, read_messages, run, tidy};
 
 /// Above those that the rig's checkpoints give up.
 const COPY: SpaceId = SpaceId(20);
@@ -404,4 +404,118 @@ fn a_chunk_from_a_slow_disk_ends_in_time_however_small_it_is() {
     assert!(chunks.len() >= 14, "{} chunks", chunks.len());
     import_all(&copy, SPACE, &chunks).unwrap();
     assert_eq!(rig.shard.check(&copy, SPACE).unwrap(), 100);
+}
+
+const COPIES: [SpaceId; 6] = [SpaceId(20), SpaceId(21), SpaceId(22), SpaceId(23), SpaceId(24), SpaceId(25)];
+/// Its inboxes take what one segment has of a space.
+const ROOMY: Options = Options { chunk_bytes: 4 << 10, ..TINY };
+
+/// Imports the same chunks into several spaces in turns, with commits in between as a node's other threads make them.
+fn import_side_by_side(store: &Store, spaces: &[SpaceId], chunks: &[Bytes]) -> Result<(), Error> {
+    for (chunk, &space) in chunks.iter().flat_map(|chunk| std::iter::repeat(chunk).zip(spaces)) {
+        import(store, space, chunk)?.expect("a sound chunk is taken");
+        if store.has_imports_to_commit() {
+            store.commit_imports()?;
+        }
+    }
+    Ok(())
+}
+
+/// A store whose segments have the messages of all [`COPIES`] interleaved.
+fn interleaved(rig: &Rig) -> std::sync::Arc<Store> {
+    let drive = Drive::new(0);
+    import_side_by_side(&drive.open(TINY).unwrap().store, &COPIES, &export_all(&rig.store)).unwrap();
+    drive.open(ROOMY).unwrap().store
+}
+
+/// Adds a space's next chunk to those that it has given, and says whether there was one.
+fn pull(store: &Store, space: SpaceId, chunks: &mut Vec<Bytes>) -> bool {
+    let export = Export { space, transfer: 1, chunk: chunks.len() as u64 };
+    let Ok(Done::Exported(_, chunk)) = run(store, Job::Export(JobId(0), export)) else {
+        panic!("not exported")
+    };
+    chunk.map(|chunk| chunks.push(chunk)).is_some()
+}
+
+fn assert_whole(rig: &Rig, chunks: &[Bytes]) {
+    let copy = Drive::new(0).open(TINY).unwrap().store;
+    import_all(&copy, SPACE, chunks).unwrap();
+    assert_eq!(rig.shard.check(&copy, SPACE).unwrap(), rig.check());
+}
+
+#[test]
+fn exports_of_any_pace_share_one_reading_of_the_log_and_the_size_of_four_chunks() {
+    let mut rig = source(0);
+    (0..1_000).for_each(|at| _ = rig.send(["a", "b"][at % 2], 200));
+    rig.checkpoint().unwrap();
+    let (store, mut pulled) = (interleaved(&rig), COPIES.map(|_| Vec::new()));
+    let turns = [0, 0, 0, 1, 2, 3, 4, 5];
+    while turns.map(|at| pull(&store, COPIES[at], &mut pulled[at])).contains(&true) {}
+    pulled.iter().for_each(|chunks| assert_whole(&rig, chunks));
+    assert_eq!(counter(&store, "exports_scanned") as usize, COPIES.len() * rig.check());
+    // The first export has visited a few segments alone by the time that the others begin.
+    let (reads, segments) = (counter(&store, "segment_reads"), counter(&store, "held_segments"));
+    assert!(reads < 2 * segments, "{reads} reads of {segments} segments");
+    assert!(pulled[5].iter().all(|chunk| chunk.len() < ROOMY.chunk_bytes + 700));
+    assert!(pulled[5][0].len() < 4 * ROOMY.chunk_bytes / COPIES.len() + 700);
+}
+
+#[test]
+fn an_export_that_stalls_holds_up_no_other_and_still_ends_whole() {
+    let rig = source(0);
+    let (store, mut stalled, mut other) = (interleaved(&rig), Vec::new(), Vec::new());
+    assert!(pull(&store, COPIES[0], &mut stalled));
+    while pull(&store, COPIES[1], &mut other) {
+        assert!(other.len() < 1_000, "it waits for the export that has stalled");
+    }
+    while pull(&store, COPIES[0], &mut stalled) {}
+    [stalled, other].iter().for_each(|chunks| assert_whole(&rig, chunks));
+    assert_eq!(counter(&store, "exports_scanned") as usize, 2 * rig.check());
+}
+
+#[test]
+fn more_channels_than_one_checklist_takes_are_scanned_in_passes_and_deleted_ones_never() {
+    let mut rig = Rig::on(&Drive::new(0));
+    for at in 0..1_500 {
+        rig.send(&format!("chat-{}", at % 500), 10);
+        rig.send("secret", 10);
+    }
+    rig.delete("secret");
+    rig.checkpoint().unwrap();
+    let chunks = export_all(&rig.store);
+    assert_whole(&rig, &chunks);
+    assert_eq!(rig.counter("exports_scanned"), 1_500);
+    assert!(!chunks.concat().windows(7).any(|bytes| bytes == b"secret "));
+}
+
+#[test]
+fn a_shared_commit_that_fails_lets_no_import_end() {
+    let (chunks, drive) = (export_all(&source(0).store), Drive::new(0));
+    let (last, earlier) = chunks.split_last().unwrap();
+    let store = drive.open(Options { chunk_bytes: 1 << 20, ..TINY }).unwrap().store;
+    import_side_by_side(&store, &[COPY], earlier).unwrap();
+    drive.set_capacity(0);
+    assert!(store.commit_imports().is_err());
+    drive.set_capacity(1 << 30);
+    assert!(import(&store, COPY, last).is_err());
+}
+
+#[test]
+fn commits_on_other_threads_leave_every_copy_whole_through_a_crash() {
+    let (rig, drive) = (source(0), Drive::new(0));
+    let (chunks, store) = (export_all(&rig.store), drive.open(TINY).unwrap().store);
+    std::thread::scope(|scope| {
+        let importer =
+            std::sync::Arc::new(scope.spawn(|| import_side_by_side(&store, &COPIES, &chunks).unwrap()));
+        for (importer, store) in [(importer.clone(), &store), (importer, &store)] {
+            scope.spawn(move || {
+                while !importer.is_finished() {
+                    store.commit_imports().unwrap();
+                }
+            });
+        }
+    });
+    drive.crash(random(0));
+    let store = drive.open(TINY).unwrap().store;
+    assert_eq!(COPIES.map(|space| rig.shard.check(&store, space).unwrap()), [rig.check(); 6]);
 }
