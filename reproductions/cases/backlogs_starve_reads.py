@@ -1,7 +1,7 @@
 """A client drains many backlogs from a disk whose reads take 0.3 ms, and meanwhile reads a channel with one message."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, Knob, sh
+from cluster import Cluster, Knob, scattered, sh
 from verdict import SCRATCH, judge, require, say
 
 HOLDS = int(os.environ.get("HOLDS", 40))
@@ -32,7 +32,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"cc -shared -fPIC -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl")
-    env = {"LD_PRELOAD": f"{SCRATCH}/slow.so", "READ_MICROS": os.environ.get("READ_MICROS", "300")}
+    env = scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so", "READ_MICROS": os.environ.get("READ_MICROS", "300")}, 520)
     cluster = Cluster(3, shards=1, env=lambda node: env)
     client, bystander = runnel.Client(cluster.servers), runnel.Client(cluster.servers)
     await client.send("other", b"hello")

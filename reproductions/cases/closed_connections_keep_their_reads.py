@@ -1,7 +1,7 @@
 """Agent servers attach to backlogs and are restarted, on disks whose reads take 0.1 ms. When all have gone, another client reads one message."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, Knob, addr, shim
+from cluster import Cluster, Knob, addr, scattered, shim
 from verdict import judge, require, say
 
 # With RESTARTS=1 the case passes. There are never more than AGENTS of them at a time.
@@ -24,7 +24,7 @@ async def total(cluster, counter):
 
 async def main():
     delay = Knob()
-    cluster = Cluster(3, shards=1, env=lambda node: shim(SHIM_READ=delay))
+    cluster = Cluster(3, shards=1, env=lambda node: scattered(shim(SHIM_READ=delay), 126))
     bystander = runnel.Client(cluster.servers)
     await bystander.send("transcript", b"hello")
     for agent in range(AGENTS):

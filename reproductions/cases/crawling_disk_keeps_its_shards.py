@@ -1,7 +1,7 @@
 """One node's disk takes 100 ms for each read, as a dying disk does. The other two are well. A holder attaches to a backlog."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, addr, sh
+from cluster import Cluster, addr, scattered, sh
 from probes import connect
 from verdict import SCRATCH, judge, require, say
 
@@ -27,7 +27,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"""cc -shared -fPIC -DREAD_MS={READ_MS} '-DSWITCH="{SCRATCH}/slow"' -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl""")
-    cluster = Cluster(3, shards=6, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"} if node == 1 else {})
+    cluster = Cluster(3, shards=6, env=lambda node: scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so"}, 24) if node == 1 else {})
     client, channels = await connect(cluster)
     name = next((name for name in channels.values() if client.locate(name).leader == 1), None)
     require(name, "Node 1 leads no shard.")

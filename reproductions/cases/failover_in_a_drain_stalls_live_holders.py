@@ -1,7 +1,7 @@
 """A leader freezes while a hundred agent servers drain backlogs from disks whose reads take 0.1 ms. Another client holds conversations that are caught up."""
 import asyncio, os, signal, struct, time
 import runnel
-from cluster import Cluster, Knob, shim
+from cluster import Cluster, Knob, scattered, shim
 from verdict import judge, require, say
 
 # With AGENTS=1 HOLDS=1600 the same backlogs are drained through one connection, and the case passes.
@@ -11,7 +11,7 @@ READ_MICROS, MESSAGES, LIVE = int(os.environ.get("READ_MICROS", 100)), 500, 100
 
 async def main():
     delay = Knob()
-    cluster = Cluster(3, shards=1, env=lambda node: shim(SHIM_READ=delay))
+    cluster = Cluster(3, shards=1, env=lambda node: scattered(shim(SHIM_READ=delay), 126))
     sender, holder = runnel.Client(cluster.servers), runnel.Client(cluster.servers)
     for agent in range(AGENTS):
         await asyncio.gather(*(sender.append(f"backlog{agent}-{n}", [os.urandom(100)] * MESSAGES) for n in range(HOLDS)))

@@ -1,7 +1,7 @@
 """A hundred agent servers return at once to backlogs on disks whose reads take 0.1 ms. Another client then resumes a conversation with one message."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, Knob, shim
+from cluster import Cluster, Knob, scattered, shim
 from verdict import judge, require, say
 
 # With AGENTS=1 HOLDS=1600 the same backlogs are drained through one connection, and the case passes.
@@ -27,7 +27,7 @@ async def resume(client, name):
 
 async def main():
     delay = Knob()
-    cluster = Cluster(3, shards=1, env=lambda node: shim(SHIM_READ=delay))
+    cluster = Cluster(3, shards=1, env=lambda node: scattered(shim(SHIM_READ=delay), 126))
     bystander = runnel.Client(cluster.servers)
     for name in ("before", "during", "transcript"):
         await bystander.send(name, b"hello")

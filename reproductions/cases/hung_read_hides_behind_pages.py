@@ -1,7 +1,7 @@
 """One read of a leader's disk hangs, while long pages keep its other two reading threads busy. The node must hand over."""
 import asyncio, time
 import runnel
-from cluster import Cluster, addr, sh
+from cluster import Cluster, addr, scattered, sh
 from probes import connect
 from verdict import SCRATCH, judge, require
 
@@ -25,7 +25,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"""cc -shared -fPIC -DHUGE={HUGE} '-DSWITCH="{SCRATCH}/slow"' -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl""")
-    cluster = Cluster(3, shards=1, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"} if node == 1 else {})
+    cluster = Cluster(3, shards=1, env=lambda node: scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so"}, 22) if node == 1 else {})
     client, _ = await connect(cluster)
     await client.append("long", [b"word"] * 1000)
     await client.send("hangs", bytes(HUGE))

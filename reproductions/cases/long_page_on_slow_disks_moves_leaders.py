@@ -1,7 +1,7 @@
 """Every disk takes 20 ms for a read. One client asks for one page of 450 old messages, which needs 9 s."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, addr, sh
+from cluster import Cluster, addr, scattered, sh
 from probes import connect
 from verdict import SCRATCH, judge
 
@@ -31,7 +31,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"""cc -shared -fPIC -DREAD_MS={READ_MS} '-DSWITCH="{SCRATCH}/slow"' -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl""")
-    cluster = Cluster(3, shards=6, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"})
+    cluster = Cluster(3, shards=6, env=lambda node: scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so"}, 22))
     client, _ = await connect(cluster)
     await client.append("chat", [b"word"] * MESSAGES)
     await asyncio.sleep(12)

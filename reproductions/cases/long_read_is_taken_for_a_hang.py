@@ -1,7 +1,7 @@
 """A holder attaches to a backlog of small messages, on disks whose reads take 8 ms, as those of a hard disk do."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, addr, sh
+from cluster import Cluster, addr, scattered, sh
 from probes import connect
 from verdict import SCRATCH, judge, require, say
 
@@ -24,7 +24,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"cc -shared -fPIC -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl")
-    cluster = Cluster(3, shards=6, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"})
+    cluster = Cluster(3, shards=6, env=lambda node: scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so"}, BODY + 20))
     client, _ = await connect(cluster)
     await client.append("answer", [b"x" * BODY] * MESSAGES)
     await asyncio.sleep(12)

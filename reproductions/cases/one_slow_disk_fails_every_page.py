@@ -1,7 +1,7 @@
 """One node's disk takes 100 ms for a read, and the other two are well. Clients ask for pages of old messages."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, Knob, addr, shim
+from cluster import Cluster, Knob, addr, scattered, shim
 from probes import connect
 from verdict import judge, say
 
@@ -11,7 +11,7 @@ READ_MS, MESSAGES, READERS = (int(os.environ.get(*it)) for it in [("READ_MS", 10
 
 async def main():
     slow = {node: Knob() for node in [1, 2, 3]}
-    cluster = Cluster(3, shards=1, env=lambda node: shim(SHIM_READ=slow[node]))
+    cluster = Cluster(3, shards=1, env=lambda node: scattered(shim(SHIM_READ=slow[node]), 22))
     client, _ = await connect(cluster)
     await client.append("chat", [b"word"] * MESSAGES)
     await asyncio.sleep(12)

@@ -1,7 +1,7 @@
 """Many readers each want one page from disks whose reads take 0.5 ms, as a cloud's do. Each asks again until it has it."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, sh
+from cluster import Cluster, scattered, sh
 from verdict import SCRATCH, judge, say
 
 # With CLIENTS=8 the disk serves all within one deadline, and the case passes.
@@ -23,7 +23,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"cc -shared -fPIC -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl")
-    cluster = Cluster(3, shards=1, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"})
+    cluster = Cluster(3, shards=1, env=lambda node: scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so"}, 24))
     clients = [await runnel.Client(cluster.servers) for _ in range(CLIENTS)]
     await clients[0].append("answer", [b"word"] * 1000)
     await asyncio.sleep(11)

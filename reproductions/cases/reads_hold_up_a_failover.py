@@ -1,7 +1,7 @@
 """Many clients replay a conversation from disks whose reads take 0.3 ms, and a node is killed."""
 import asyncio, os, time
 import runnel
-from cluster import Cluster, sh
+from cluster import Cluster, scattered, sh
 from probes import connect
 from verdict import SCRATCH, judge, require, say
 
@@ -24,7 +24,7 @@ async def main():
     with open(f"{SCRATCH}/slow.c", "w") as file:
         file.write(SLOW_READS)
     sh(f"cc -shared -fPIC -o {SCRATCH}/slow.so {SCRATCH}/slow.c -ldl")
-    cluster = Cluster(3, shards=12, env=lambda node: {"LD_PRELOAD": f"{SCRATCH}/slow.so"})
+    cluster = Cluster(3, shards=12, env=lambda node: scattered({"LD_PRELOAD": f"{SCRATCH}/slow.so"}, 24))
     client, channels = await connect(cluster)
     leaders = {shard: (await client.inspect(name)).location.leader for shard, name in channels.items()}
     # The readers use one shard on each of the nodes that will survive.

@@ -1,7 +1,7 @@
 """Hundreds of clients replay uncached conversations, more than disks whose reads take 0.5 ms can serve. Others talk, move and look at the last messages."""
 import asyncio, os, random, struct, time
 import runnel
-from cluster import Cluster, Knob, shim
+from cluster import Cluster, Knob, scattered, shim
 from verdict import judge, require, say
 
 # REPLAYS=15 is a load that the disks can carry.
@@ -16,7 +16,7 @@ def percentiles(waits):
 
 async def main():
     delay, chance = Knob(), random.Random()
-    cluster = Cluster(3, shards=6, env=lambda node: shim(SHIM_READ=delay))
+    cluster = Cluster(3, shards=6, env=lambda node: scattered(shim(SHIM_READ=delay), 220))
     sender, viewer, *servers = (runnel.Client(cluster.servers) for _ in range(4))
     # Most conversations are short and a few are long, with about 250 messages on average.
     stored = [[os.urandom(200) for _ in range(min(3000, int(chance.lognormvariate(5, 1)) + 10))] for _ in range(CONVERSATIONS)]

@@ -1,7 +1,7 @@
 """The only disk takes 20 ms for a read. A conversation of 150 old messages is read through each interface, with timeouts shorter than all of it takes."""
 import asyncio, json, pathlib, subprocess, urllib.request
 import runnel
-from cluster import HTTP_PORT, Cluster, Knob, ip, shim
+from cluster import HTTP_PORT, Cluster, Knob, ip, scattered, shim
 from verdict import judge, require, say
 
 BODIES = [f"{n}\n" for n in range(150)]
@@ -30,7 +30,7 @@ def get(query):
 
 async def main():
     delay = Knob()
-    cluster = Cluster(1, shards=1, env=lambda node: shim(SHIM_READ=delay) | {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
+    cluster = Cluster(1, shards=1, env=lambda node: scattered(shim(SHIM_READ=delay), 22) | {"RUNNEL_HTTP": f"{ip(node)}:{HTTP_PORT}"})
     client = runnel.Client(cluster.servers, timeout=2)
     await client.append("chat", [body.encode() for body in BODIES])
     # Until the messages have left the node's memory.
