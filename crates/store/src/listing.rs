@@ -7,12 +7,11 @@ use crate::contents::{Item, Label};
 use crate::error::Error;
 use crate::parts::Parts;
 use crate::read::Verified;
+use crate::read_ahead::Span;
 use crate::repair::Listed;
 
 /// One read takes up to so much, unless a single message is larger.
 const READ_BYTES: u64 = 256 << 10;
-/// It is cheaper to read so many unwanted bytes than to make another read.
-const GAP_BYTES: u64 = 16 << 10;
 
 /// Some of a segment's messages, which have yet to be read.
 #[derive(Default)]
@@ -64,13 +63,7 @@ impl Listing {
 
 /// The bytes that the first read of some sorted locations covers, and how many of them lie there.
 fn span_of(mut locations: impl Iterator<Item = Location>) -> (Location, usize) {
-    let (mut span, mut count) = (locations.next().expect("a listing that is read is not empty"), 1);
-    for Location { address, length } in locations {
-        let start = address.0 - span.address.0;
-        if start > u64::from(span.length) + GAP_BYTES || start + u64::from(length) > READ_BYTES {
-            break;
-        }
-        (span.length, count) = (span.length.max(start as u32 + length), count + 1);
-    }
-    (span, count)
+    let mut span = Span::of(locations.next().expect("a listing that is read is not empty"));
+    while locations.next().is_some_and(|place| span.try_add(place, READ_BYTES)) {}
+    (span.location, span.places)
 }

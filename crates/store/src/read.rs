@@ -127,7 +127,7 @@ pub fn entries(
             return Ok(Err(Missing::Gone));
         }
         // Thousands of small entries would keep the thread from a leader's sweep, which then passes for a hang.
-        if slice.has_lasted(LONG_SLICE) {
+        if slice.has_lasted(LONG_SLICE) && !read_ahead.has_next_at_hand() {
             break;
         }
     }
@@ -200,7 +200,7 @@ pub fn messages(
         if seq == read.last || messages.len() >= read.limit as usize || cost >= read.budget.into() {
             break;
         }
-        if slice.took >= SLICE {
+        if slice.took >= SLICE && !finder.plan.read_ahead.has_next_at_hand() {
             (read.first, read.since, read.so_far) = (position.next(), 0, messages);
             read.budget -= cost as u32;
             return Ok(None);

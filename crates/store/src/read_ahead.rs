@@ -22,60 +22,80 @@ const MAX_BATCH_SPANS: usize = 128;
 const MAX_BATCH_GROWTH: usize = 16;
 /// One more request costs a device about as much as it does to pass over this many bytes.
 const MAX_GAP_BYTES: u64 = 16 << 10;
+/// A larger gap is passed over too while one in so many of the span's bytes is wanted.
+const MAX_SPARSENESS: u64 = 4;
 const MAX_SPAN_BYTES: u64 = 1 << 20;
+
+/// Some places of one segment that are read together.
+#[derive(Clone, Copy, Default)]
+pub struct Span {
+    pub location: Location,
+    pub places: usize,
+    wanted_bytes: u64,
+}
+
+impl Span {
+    pub fn of(place: Location) -> Span {
+        Span { location: place, places: 1, wanted_bytes: place.length.into() }
+    }
+
+    /// Adds a place if it follows closely enough, and the span would have at most `most_bytes`.
+    pub fn try_add(&mut self, place: Location, most_bytes: u64) -> bool {
+        let Location { address, length } = self.location;
+        let Some(gap) = place.address.0.checked_sub(address.0 + u64::from(length)) else { return false };
+        let length = u64::from(length) + gap + u64::from(place.length);
+        let wanted_bytes = self.wanted_bytes + u64::from(place.length);
+        let fits = SegmentId::of(address) == SegmentId::of(place.address)
+            && crate::is_tried("merge")
+            && length <= most_bytes
+            && (gap <= MAX_GAP_BYTES || length <= MAX_SPARSENESS * wanted_bytes);
+        if fits {
+            (self.location.length, self.places, self.wanted_bytes) =
+                (length as u32, self.places + 1, wanted_bytes);
+        }
+        fits
+    }
+}
 
 /// See the module.
 #[derive(Default)]
 pub struct ReadAhead {
-    /// The spans that have yet to be read, each with the number of its places.
-    unread: VecDeque<(Location, usize)>,
+    unread: VecDeque<Span>,
+    /// The one that was read last, with the number of its places that have yet to be taken.
     present: Span,
+    /// `None` if it could not be read.
+    bytes: Option<Vec<u8>>,
     /// How many spans the latest batch had, and how many of them are unread.
     batch_spans: usize,
     unread_of_batch: usize,
     batch_began: Duration,
 }
 
-#[derive(Default)]
-struct Span {
-    location: Location,
-    /// `None` if it could not be read.
-    bytes: Option<Vec<u8>>,
-    untaken_places: usize,
-}
-
 impl ReadAhead {
     /// Says that a place will be [taken](ReadAhead::take), after those that have been planned so far.
     pub fn plan(&mut self, place: Location) {
-        if let Some((span, places)) = self.unread.back_mut()
-            && SegmentId::of(span.address) == SegmentId::of(place.address)
-            && let Some(gap) = place.address.0.checked_sub(span.address.0 + u64::from(span.length))
-            && let length = u64::from(span.length) + gap + u64::from(place.length)
-            && gap <= MAX_GAP_BYTES
-            && crate::is_tried("merge")
-            && length <= MAX_SPAN_BYTES
-        {
-            (span.length, *places) = (length as u32, *places + 1);
-        } else {
-            self.unread.push_back((place, 1));
+        if !self.unread.back_mut().is_some_and(|span| span.try_add(place, MAX_SPAN_BYTES)) {
+            self.unread.push_back(Span::of(place));
         }
+    }
+
+    /// Whether the next place has been read already. A job that paused now would have to read it again.
+    pub fn has_next_at_hand(&self) -> bool {
+        self.present.places > 0 && self.bytes.is_some()
     }
 
     /// The unchecked bytes at `place`, which must be the next that was planned. `now` is by any monotonic clock.
     pub fn take(&mut self, parts: &Parts, place: Location, now: Duration) -> Option<Vec<u8>> {
-        if self.present.untaken_places == 0 {
+        if self.present.places == 0 {
             self.read_span(parts, now);
         }
-        let Span { location, bytes, untaken_places } = &mut self.present;
-        *untaken_places -= 1;
-        if *location == place {
-            return bytes.take();
+        self.present.places -= 1;
+        if self.present.location == place {
+            return self.bytes.take();
         }
         // A copy, because a message that waits for a slow client must not keep a whole span in memory.
-        Some(
-            bytes.as_ref()?[(place.address.0 - location.address.0) as usize..][..place.length as usize]
-                .to_vec(),
-        )
+        let start = (place.address.0 - self.present.location.address.0) as usize;
+        Some(self.bytes.as_ref()?[start..][..place.length as usize].to_vec())
     }
 
     fn read_span(&mut self, parts: &Parts, now: Duration) {
@@ -83,13 +103,13 @@ impl ReadAhead {
             self.batch_spans = next_batch(self.batch_spans, now - self.batch_began).min(self.unread.len());
             (self.unread_of_batch, self.batch_began) = (self.batch_spans, now);
             if self.batch_spans > 1 && crate::is_tried("prefetch") {
-                self.unread.range(..self.batch_spans).for_each(|&(span, _)| parts.segments.prefetch(span));
+                self.unread.range(..self.batch_spans).for_each(|span| parts.segments.prefetch(span.location));
             }
         }
-        let (location, untaken_places) = self.unread.pop_front().expect("each place is planned first");
+        self.present = self.unread.pop_front().expect("each place is planned first");
         self.unread_of_batch -= 1;
         parts.counters.segment_reads.add(1);
-        self.present = Span { location, bytes: parts.segments.read_quietly(location), untaken_places };
+        self.bytes = parts.segments.read_quietly(self.present.location);
     }
 }
 

@@ -21,7 +21,7 @@ use runnel_model::ids::SpaceId;
 use runnel_proto::Position;
 
 use super::checklist::Checklist;
-use crate::contents::{self, Item, Piece};
+use crate::contents::{self, EncodedPiece, Item};
 use crate::error::Error;
 use crate::parts::Parts;
 use crate::read::Verified;
@@ -76,7 +76,7 @@ struct Visit {
     /// `None` for one that has been left behind.
     riders: Vec<Option<Arc<Rider>>>,
     /// `None` once all have been listed in `wanted`.
-    pieces: Option<Box<dyn Iterator<Item = Result<Piece, Error>> + Send>>,
+    pieces: Option<Box<dyn Iterator<Item = Result<EncodedPiece, Error>> + Send>>,
     /// Each with its rider's place in `riders`.
     wanted: VecDeque<(Item, usize)>,
     read_ahead: ReadAhead,
@@ -188,7 +188,7 @@ impl Scan {
         };
         Visit {
             riders: self.riders().into_iter().filter(comes_along).map(Some).collect(),
-            pieces: Some(Box::new(contents::pieces(&*parts.ledger.view().index, segment.at(0)))),
+            pieces: Some(Box::new(contents::encoded_pieces(&*parts.ledger.view().index, segment.at(0)))),
             wanted: VecDeque::new(),
             read_ahead: ReadAhead::default(),
             halt: None,
@@ -201,7 +201,7 @@ impl Visit {
     fn step(&mut self, parts: &Parts, now: Duration) -> Result<Step, Error> {
         let Some(pieces) = &mut self.pieces else { return Ok(self.read(parts, now)) };
         if let Some(piece) = pieces.next().transpose()? {
-            self.list(&piece);
+            self.list(&piece)?;
         } else {
             self.pieces = None;
             self.wanted.make_contiguous().sort_by_key(|(item, _)| item.location.address);
@@ -210,16 +210,20 @@ impl Visit {
         Ok(Step::Made)
     }
 
-    fn list(&mut self, piece: &Piece) {
+    fn list(&mut self, piece: &EncodedPiece) -> Result<(), Error> {
         for (place, rider) in self.riders.iter().enumerate() {
             let Some(rider) = rider.as_ref().filter(|rider| rider.space == piece.label.space) else {
                 continue;
             };
             let checklist = &rider.state.lock().checklist;
-            let unticked =
-                piece.items.iter().filter(|item| checklist.is_ticked(item.position) == Some(false));
-            self.wanted.extend(unticked.map(|&item| (item, place)));
+            let unticked = piece
+                .decode()?
+                .items
+                .into_iter()
+                .filter(|item| checklist.is_ticked(item.position) == Some(false));
+            self.wanted.extend(unticked.map(|item| (item, place)));
         }
+        Ok(())
     }
 
     fn read(&mut self, parts: &Parts, now: Duration) -> Step {

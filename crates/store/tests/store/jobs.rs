@@ -151,13 +151,16 @@ fn an_old_segment_that_is_cut_or_lost_is_found_by_a_read_and_at_the_start() {
     }
 }
 
+/// Messages with so much between them take a read each.
+const APART_BYTES: usize = 20_000;
+
 #[test]
 fn a_read_or_a_list_on_a_slow_disk_pauses_and_gives_the_same_in_the_end() {
     let results = [TINY.clock, crate::rig::slow_disk::<14>].map(|clock| {
         let mut rig = Rig::new(Drive::new(0).open(Options { clock, ..TINY }).unwrap(), IDLE, HISTORY);
         for number in 0..30 {
             rig.send("chat", 100);
-            rig.send(&format!("other-{number}"), 1);
+            rig.send(&format!("other-{number}"), APART_BYTES);
         }
         rig.checkpoint().unwrap();
         let all = || rig.shard.read(SPACE, "chat");
@@ -190,6 +193,7 @@ fn a_page_on_a_disk_that_crawls_pauses_after_each_message_and_the_store_says_how
     let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
     for _ in 0..100 {
         rig.send("chat", 100);
+        rig.send("other", APART_BYTES);
     }
     rig.checkpoint().unwrap();
     let (mut job, mut slices, before) =
@@ -229,5 +233,16 @@ fn messages_that_lie_close_together_are_read_together() {
         assert!(messages.iter().all(|it| it.body == rig.shard.bodies[&it.position.unwrap()]));
         (messages.len(), rig.counter("segment_reads"))
     };
-    assert_eq!([1_000, 20_000].map(reads), [(200, 3), (200, 200)]);
+    assert_eq!([1_000, APART_BYTES].map(reads), [(200, 3), (200, 200)]);
+}
+
+#[test]
+fn a_read_that_pauses_keeps_all_that_it_has_read_together() {
+    let options = Options { clock: crate::rig::slow_disk::<100>, ..TINY };
+    let mut rig = Rig::new(Drive::new(0).open(options).unwrap(), IDLE, HISTORY);
+    (0..40).for_each(|_| _ = rig.send("chat", 100));
+    rig.checkpoint().unwrap();
+    let done = run(&rig.store, Job::Read(JobId(0), rig.shard.read(SPACE, "chat")));
+    assert!(matches!(done, Ok(Done::Unfinished(_, Job::Read(_, rest))) if rest.so_far.len() == 32));
+    assert_eq!(rig.counter("segment_reads"), 1);
 }
