@@ -24,6 +24,14 @@ struct Channel {
     key_hash: u32,
 }
 
+/// One message of a checklist.
+#[derive(Clone, Copy)]
+pub struct Line {
+    tick: u32,
+    key_hash: u32,
+    pub is_unread: bool,
+}
+
 fn hash(key: Key) -> u32 {
     xxh3_64_with_seed(key.name, key.topic.0.into()) as u32
 }
@@ -56,26 +64,27 @@ impl Checklist {
     }
 
     /// `None` if the message is not on the list.
-    pub fn is_ticked(&self, at: Position) -> Option<bool> {
-        self.find(at).map(|(_, tick)| self.ticks[tick / 64] & 1 << (tick % 64) != 0)
-    }
-
-    /// Ticks a message off, and says whether it is unread. `None` if it has a tick, or is not listed under this key.
-    pub fn tick(&mut self, at: Position, key: Key) -> Option<bool> {
-        let (channel, tick) = self.find(at).filter(|(channel, _)| channel.key_hash == hash(key))?;
-        let is_unread = at.seq - channel.first_seq >= channel.committed.into();
-        let (word, bit) = (&mut self.ticks[tick / 64], 1 << (tick % 64));
-        if *word & bit != 0 {
-            return None;
-        }
-        *word |= bit;
-        self.ticked += 1;
-        Some(is_unread)
-    }
-
-    fn find(&self, at: Position) -> Option<(&Channel, usize)> {
+    pub fn find(&self, at: Position) -> Option<Line> {
         let channel = &self.channels[self.channels.binary_search_by_key(&at.life, |it| it.life).ok()?];
-        let offset = at.seq.checked_sub(channel.first_seq).filter(|&it| it < channel.messages.into())?;
-        Some((channel, channel.first_tick as usize + offset as usize))
+        let offset = at.seq.checked_sub(channel.first_seq).filter(|&it| it < channel.messages.into())? as u32;
+        Some(Line {
+            tick: channel.first_tick + offset,
+            key_hash: channel.key_hash,
+            is_unread: offset >= channel.committed,
+        })
+    }
+
+    pub fn is_ticked(&self, line: Line) -> bool {
+        self.ticks[(line.tick / u64::BITS) as usize] & 1 << (line.tick % u64::BITS) != 0
+    }
+
+    /// Gives false if the message has a tick already, or is listed under another key.
+    pub fn tick(&mut self, line: Line, key: Key) -> bool {
+        let is_due = line.key_hash == hash(key) && !self.is_ticked(line);
+        if is_due {
+            self.ticks[(line.tick / u64::BITS) as usize] |= 1 << (line.tick % u64::BITS);
+            self.ticked += 1;
+        }
+        is_due
     }
 }

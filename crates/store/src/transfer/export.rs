@@ -305,7 +305,8 @@ impl Source {
         if let Some(channel) = &mut self.channel
             && let Some(seq) = channel.unsent.next()
         {
-            let is_sent = checklist.is_ticked(Position::new(channel.life, seq)) == Some(true);
+            let is_sent =
+                checklist.find(Position::new(channel.life, seq)).is_some_and(|it| checklist.is_ticked(it));
             return Ok(
                 is_sent || channel.send(parts, self.space, &*self.index, self.summary.time, seq, chunk)?
             );

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use runnel_model::ids::SpaceId;
 use runnel_proto::Position;
 
-use super::checklist::Checklist;
+use super::checklist::{Checklist, Line};
 use crate::contents::{self, EncodedPiece, Item};
 use crate::error::Error;
 use crate::parts::Parts;
@@ -78,7 +78,7 @@ struct Visit {
     /// `None` once all have been listed in `wanted`.
     pieces: Option<Box<dyn Iterator<Item = Result<EncodedPiece, Error>> + Send>>,
     /// Each with its rider's place in `riders`.
-    wanted: VecDeque<(Item, usize)>,
+    wanted: VecDeque<(Item, Line, usize)>,
     read_ahead: ReadAhead,
     halt: Option<Halt>,
 }
@@ -204,8 +204,8 @@ impl Visit {
             self.list(&piece)?;
         } else {
             self.pieces = None;
-            self.wanted.make_contiguous().sort_by_key(|(item, _)| item.location.address);
-            self.wanted.iter().for_each(|(item, _)| self.read_ahead.plan(item.location));
+            self.wanted.make_contiguous().sort_by_key(|(item, ..)| item.location.address);
+            self.wanted.iter().for_each(|(item, ..)| self.read_ahead.plan(item.location));
         }
         Ok(Step::Made)
     }
@@ -216,18 +216,18 @@ impl Visit {
                 continue;
             };
             let checklist = &rider.state.lock().checklist;
-            let unticked = piece
-                .decode()?
-                .items
-                .into_iter()
-                .filter(|item| checklist.is_ticked(item.position) == Some(false));
-            self.wanted.extend(unticked.map(|item| (item, place)));
+            for item in piece.decode()?.items {
+                let unticked = checklist.find(item.position).filter(|&line| !checklist.is_ticked(line));
+                self.wanted.extend(unticked.map(|line| (item, line, place)));
+            }
         }
         Ok(())
     }
 
     fn read(&mut self, parts: &Parts, now: Duration) -> Step {
-        let Some(&(Item { position, location }, place)) = self.wanted.front() else { return Step::Ended };
+        let Some(&(Item { position, location }, line, place)) = self.wanted.front() else {
+            return Step::Ended;
+        };
         if self.halts_for(place, parts, now) {
             return Step::Halted;
         }
@@ -235,9 +235,9 @@ impl Visit {
         let message = self.read_ahead.take(parts, location, now).and_then(Verified::intact);
         if let (Some(message), Some(rider)) = (message, &self.riders[place]) {
             let state = &mut *rider.state.lock();
-            if let Some(is_unread) = state.checklist.tick(position, message.key()) {
+            if state.checklist.tick(line, message.key()) {
                 state.inbox_bytes += message.0.len();
-                state.inbox.push_back(Found { position, is_unread, message });
+                state.inbox.push_back(Found { position, is_unread: line.is_unread, message });
             }
         }
         Step::Made
