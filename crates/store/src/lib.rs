@@ -48,11 +48,3 @@ pub use options::Options;
 pub use stopped::{ChannelReader, SpaceReader, StoppedFolder, StoredChannel};
 pub use store::{Opened, Store};
 pub use transfer::Loader;
-
-/// Whether `RUNNEL_TRY` names one of the designs that journal 1470 compares. Without it, all but `regroup` are on.
-pub fn is_tried(design: &str) -> bool {
-    static TRIED: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
-        std::env::var("RUNNEL_TRY").unwrap_or("threads,prefetch,merge,scan".into())
-    });
-    TRIED.contains(design)
-}

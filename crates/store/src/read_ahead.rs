@@ -46,7 +46,6 @@ impl Span {
         let length = u64::from(length) + gap + u64::from(place.length);
         let wanted_bytes = self.wanted_bytes + u64::from(place.length);
         let fits = SegmentId::of(address) == SegmentId::of(place.address)
-            && crate::is_tried("merge")
             && length <= most_bytes
             && (gap <= MAX_GAP_BYTES || length <= MAX_SPARSENESS * wanted_bytes);
         if fits {
@@ -102,7 +101,7 @@ impl ReadAhead {
         if self.unread_of_batch == 0 {
             self.batch_spans = next_batch(self.batch_spans, now - self.batch_began).min(self.unread.len());
             (self.unread_of_batch, self.batch_began) = (self.batch_spans, now);
-            if self.batch_spans > 1 && crate::is_tried("prefetch") {
+            if self.batch_spans > 1 {
                 self.unread.range(..self.batch_spans).for_each(|span| parts.segments.prefetch(span.location));
             }
         }

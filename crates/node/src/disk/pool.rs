@@ -78,11 +78,7 @@ impl<T: Send> Pool<T> {
             while let Some(job) = if is_extra { pool.queue.take_within(IDLE_TIME) } else { pool.queue.take() }
             {
                 match sample.add(run(job), pool.threads()) {
-                    Advice::Grow
-                        if runnel_store::is_tried("threads")
-                            && pool.queue.waiting() > 0
-                            && pool.count_extra_thread() =>
-                    {
+                    Advice::Grow if pool.queue.waiting() > 0 && pool.count_extra_thread() => {
                         // If the system allows no more threads, those that there are will do.
                         let has_failed = pool.start_thread(scope, run.clone(), true).is_err();
                         pool.extra_threads.fetch_sub(has_failed.into(), Relaxed);

@@ -9,7 +9,6 @@ mod agenda;
 mod assess;
 mod gauge;
 mod lives;
-mod regroup;
 mod sizes;
 
 use std::collections::BTreeSet;
@@ -54,7 +53,6 @@ pub struct Reclaimer {
     has_had_spaces: bool,
     agenda: Agenda,
     lives: Lives,
-    next_to_regroup: SegmentId,
     /// How many messages had been repaired when `evacuating` was last filled.
     repairs: u64,
     /// The damaged segments that are emptied at their next look, however much of them is held.
@@ -98,9 +96,6 @@ impl Reclaimer {
             if haul.bytes() >= parts.options.segment_bytes as usize / 4 {
                 break;
             }
-        }
-        if emptied.is_empty() && crate::is_tried("regroup") && wanted.is_none() && !self.agenda.has_work() {
-            (emptied, haul) = regroup::next_window(parts, &mut self.next_to_regroup)?.unwrap_or_default();
         }
         if emptied.is_empty() {
             return Ok(self.agenda.has_work() || is_measuring);

@@ -289,9 +289,7 @@ impl Source {
         let (mut checklist, catalog) = (std::mem::take(checklist), parts.ledger.view().catalog);
         checklist.sort();
         let log_bytes: u64 = catalog.segments.values().copied().map(u64::from).sum();
-        self.stage = if crate::is_tried("scan")
-            && u64::from(checklist.unticked()) > log_bytes / MAX_SCANNED_BYTES_PER_MESSAGE
-        {
+        self.stage = if u64::from(checklist.unticked()) > log_bytes / MAX_SCANNED_BYTES_PER_MESSAGE {
             Stage::Scanning(scan.join(self.space, checklist, catalog.segments.keys().copied().collect()))
         } else {
             Stage::Completing(checklist)
