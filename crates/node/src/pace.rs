@@ -4,9 +4,9 @@
 //! cost does no harm, and the engine never sleeps. When the kernel reports that the engine spends much of its
 //! time waiting to run, the engine sleeps between iterations, so that fewer of them do the same work.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
+
+use crate::scheduling::Scheduling;
 
 const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
 const ADJUSTMENT_PERIOD: Duration = Duration::from_millis(100);
@@ -17,8 +17,6 @@ const TOLERATED_WAIT_SHARE: f64 = 0.25;
 pub struct Pace {
     iteration_began: Instant,
     interval: Duration,
-    /// The kernel's scheduling statistics for this thread. Without them the engine never sleeps.
-    statistics: Option<File>,
     adjusted_at: Instant,
     waited_at_adjustment: Duration,
     wait_share: f64,
@@ -29,7 +27,6 @@ impl Pace {
         Pace {
             iteration_began: Instant::now(),
             interval: Duration::ZERO,
-            statistics: File::open("/proc/thread-self/schedstat").ok(),
             adjusted_at: Instant::now(),
             waited_at_adjustment: Duration::ZERO,
             wait_share: 0.0,
@@ -40,7 +37,7 @@ impl Pace {
         self.iteration_began = now;
         let period = now - self.adjusted_at;
         if period >= ADJUSTMENT_PERIOD
-            && let Some(waited) = self.time_waited_for_a_core()
+            && let Some(Scheduling { waited, .. }) = Scheduling::of_this_thread()
         {
             self.wait_share = (waited - self.waited_at_adjustment).as_secs_f64() / period.as_secs_f64();
             self.interval = if self.wait_share > TOLERATED_WAIT_SHARE {
@@ -51,13 +48,6 @@ impl Pace {
             self.adjusted_at = now;
             self.waited_at_adjustment = waited;
         }
-    }
-
-    fn time_waited_for_a_core(&self) -> Option<Duration> {
-        let mut line = [0; 128];
-        let length = self.statistics.as_ref()?.read_at(&mut line, 0).ok()?;
-        let nanoseconds = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-        Some(Duration::from_nanos(nanoseconds))
     }
 
     /// The share of the last period for which this thread has waited for a core.

@@ -37,21 +37,16 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Adds a job of the node's own, which may wait for [`Queue::wake`].
-    pub fn push(&self, job: T) {
-        self.push_for(0, job);
-    }
-
-    /// The same for any owner.
-    pub fn push_for(&self, owner: u64, job: T) {
-        self.push_at(Place::of(owner), job);
-    }
-
-    /// The same for any owner and flow.
-    pub fn push_at(&self, place: Place, job: T) {
+    /// Adds a job, which may wait for [`Queue::wake`].
+    pub fn push(&self, place: Place, job: T) {
         let state = &mut *self.state.lock();
         state.jobs.push(place, job);
         state.new += 1;
+    }
+
+    /// How many jobs no thread has taken yet.
+    pub fn waiting(&self) -> usize {
+        self.state.lock().jobs.len()
     }
 
     /// Ends a turn. Jobs share a thread only if another turn will come `soon`.
@@ -107,7 +102,7 @@ mod tests {
             (0..3).for_each(|_| drop(scope.spawn(work)));
             // If they are not asleep by then, the test is only the weaker for it.
             std::thread::sleep(Duration::from_millis(50));
-            (0..3).for_each(|job| queue.push(job));
+            (0..3).for_each(|job| queue.push(Place::default(), job));
             queue.wake(true);
             let first = begun.recv_timeout(TIMEOUT);
             queue.wake(true);

@@ -107,7 +107,8 @@ impl ReadAhead {
         }
         self.present = self.unread.pop_front().expect("each place is planned first");
         self.unread_of_batch -= 1;
-        parts.counters.segment_reads.add(1);
+        parts.counters.segment_reads.add(self.present.places);
+        parts.counters.span_reads.add(1);
         self.bytes = parts.segments.read_quietly(self.present.location);
     }
 }

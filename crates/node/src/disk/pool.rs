@@ -160,7 +160,7 @@ mod tests {
             pool.start(scope, sleep).unwrap();
             let mut most = 0;
             while most <= STANDING_THREADS && is_patient() {
-                (pool.queue.waiting()..500).for_each(|_| pool.queue.push(()));
+                (pool.queue.waiting()..500).for_each(|_| pool.queue.push(Default::default(), ()));
                 pool.queue.wake(false);
                 sleep(());
                 most = pool.threads();

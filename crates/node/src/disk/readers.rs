@@ -66,7 +66,7 @@ impl Readers {
             (Job::Export(..), None) => (&self.own_reads, Place::of(1)),
             (_, None) => (&self.own_reads, Place::of(2)),
         };
-        pool.queue.push_at(place, (job, ticket));
+        pool.queue.push(place, (job, ticket));
     }
 
     pub fn longest_read(&self) -> Duration {

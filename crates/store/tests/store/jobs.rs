@@ -231,7 +231,7 @@ fn messages_that_lie_close_together_are_read_together() {
         rig.checkpoint().unwrap();
         let messages = crate::rig::read_messages(&rig.store, rig.shard.read(SPACE, "chat")).unwrap().unwrap();
         assert!(messages.iter().all(|it| it.body == rig.shard.bodies[&it.position.unwrap()]));
-        (messages.len(), rig.counter("segment_reads"))
+        (messages.len(), rig.counter("span_reads"))
     };
     assert_eq!([1_000, APART_BYTES].map(reads), [(200, 3), (200, 200)]);
 }
@@ -244,5 +244,5 @@ fn a_read_that_pauses_keeps_all_that_it_has_read_together() {
     rig.checkpoint().unwrap();
     let done = run(&rig.store, Job::Read(JobId(0), rig.shard.read(SPACE, "chat")));
     assert!(matches!(done, Ok(Done::Unfinished(_, Job::Read(_, rest))) if rest.so_far.len() == 32));
-    assert_eq!(rig.counter("segment_reads"), 1);
+    assert_eq!(rig.counter("span_reads"), 1);
 }

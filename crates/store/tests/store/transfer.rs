@@ -454,7 +454,7 @@ fn exports_of_any_pace_share_one_reading_of_the_log_and_the_size_of_four_chunks(
     pulled.iter().for_each(|chunks| assert_whole(&rig, chunks));
     assert_eq!(counter(&store, "exports_scanned") as usize, COPIES.len() * rig.check());
     // The first export has visited a few segments alone by the time that the others begin.
-    let (reads, segments) = (counter(&store, "segment_reads"), counter(&store, "held_segments"));
+    let (reads, segments) = (counter(&store, "span_reads"), counter(&store, "held_segments"));
     assert!(reads < 2 * segments, "{reads} reads of {segments} segments");
     assert!(pulled[5].iter().all(|chunk| chunk.len() < ROOMY.chunk_bytes + 700));
     assert!(pulled[5][0].len() < 4 * ROOMY.chunk_bytes / COPIES.len() + 700);
