@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::counters::Counters;
 use crate::disk::Disk;
+use crate::erasure::ListedOffsets;
 use crate::ledger::Ledger;
 use crate::options::Options;
 use crate::repair::Suspects;
@@ -18,5 +19,6 @@ pub struct Parts {
     pub segments: Segments,
     pub spares: Spares,
     pub suspects: Suspects,
+    pub listed_offsets: ListedOffsets,
     pub counters: Arc<Counters>,
 }

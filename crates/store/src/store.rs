@@ -103,6 +103,7 @@ impl Store {
             segments,
             spares,
             suspects: Default::default(),
+            listed_offsets: Default::default(),
             counters,
         });
         Ok(Opened {

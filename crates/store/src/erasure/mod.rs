@@ -14,6 +14,7 @@
 //!
 //! After a crash the pass begins again, but first finishes step 4. What has been struck is not written twice.
 
+mod listed;
 mod losses;
 mod state;
 mod striking;
@@ -24,16 +25,16 @@ use std::collections::{BTreeSet, VecDeque};
 use parking_lot::Mutex;
 use runnel_model::channel::Key;
 use runnel_model::ids::TopicId;
-use runnel_model::message::{Address, Location};
+use runnel_model::message::Address;
 use runnel_model::storage::{Done, ErasurePace, ErasureReport};
 use runnel_proto::Position;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
 
+pub use self::listed::{ListedOffsets, has_erased};
 use self::losses::Losses;
 pub use self::state::{CheckpointEffects, ErasureState};
 use self::striking::{Striking, Struck};
 use self::zeroing::{Zeroed, Zeroing};
-use crate::contents;
 use crate::error::{Error, Fault};
 use crate::index::Reach;
 use crate::kept::Kept;
@@ -303,18 +304,4 @@ fn lingering_name(view: &View) -> Result<Option<Obstacle>, Fault> {
         }
     }
     Ok(None)
-}
-
-/// Whether a message that fails its checksum has been erased, and so is no damage. A read can have begun before that.
-pub fn has_erased(parts: &Parts, location: Location) -> Result<bool, Error> {
-    let (view, segment) = (parts.ledger.view(), SegmentId::of(location.address));
-    if !view.catalog.standing.erasure.is_stripped(segment) {
-        return Ok(false);
-    }
-    for piece in contents::pieces(&*view.index, segment.at(0)) {
-        if piece?.items.iter().any(|item| item.location == location) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }

@@ -233,3 +233,21 @@ fn after_each_pass_of_an_irregular_life_the_files_have_exactly_the_retained_mess
         }
     }
 }
+
+#[test]
+fn a_scrub_that_erasure_overtakes_passes_over_the_erased_messages_and_still_finds_damage() {
+    let drive = Drive::new(0);
+    let mut rig =
+        Rig::new(drive.open(runnel_store::Options { segment_bytes: 4 << 20, ..TINY }).unwrap(), NEVER, NEVER);
+    (0..5_000).flat_map(|_| [SECRET, "chat"]).for_each(|name| _ = rig.send(name, 100));
+    rig.checkpoint().unwrap();
+    assert!(rig.store.scrub(&mut Vec::new()).unwrap());
+    rig.delete(SECRET);
+    erase(&mut rig);
+    let mut news = Vec::new();
+    while rig.store.scrub(&mut news).unwrap() {}
+    assert_eq!((news.len(), rig.counter("damaged_segments")), (0, 0));
+    crate::jobs::flip(&drive, rig.last_entry.1);
+    while rig.store.scrub(&mut news).unwrap() {}
+    assert!(matches!(news[..], [Done::DamagedMessages(SPACE)]), "{news:?}");
+}
