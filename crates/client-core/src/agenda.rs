@@ -70,7 +70,7 @@ pub enum Output {
 }
 
 /// How a call ended.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Ending {
     /// An attach.
     Attached(Outcome<(HoldId, Held)>),
@@ -90,6 +90,8 @@ pub(crate) enum Timer {
     Unpause(ShardId),
     /// What is not urgent has waited long enough for company.
     Linger(ConnectionId),
+    /// A hold's commits have waited long enough to be merged.
+    Commit(HoldId),
     /// A node's back-off is over.
     Reconnect(NodeId),
     /// It is time to try another of the shard's nodes.

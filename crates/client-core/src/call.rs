@@ -19,6 +19,8 @@ pub(crate) struct Call {
     pub wire: wire::Call,
     /// `None` for the machine's own reattaches, detaches, joins, borrows and releases, which have no deadline.
     pub caller: Option<Caller>,
+    /// For a commit: the callers of the later commits that were merged into it, in the order of their deadlines.
+    pub merged: Vec<Caller>,
     /// Whether it has been handed to the driver, which may or may not have got it to a node.
     pub is_sent: bool,
     /// It is for a lease, of which the machine knows nothing, and not for one of its holds.
@@ -34,6 +36,7 @@ impl Call {
         Box::new(Call {
             wire,
             caller,
+            merged: Vec::new(),
             is_sent: false,
             is_leased: false,
             is_pipelined: false,

@@ -144,6 +144,11 @@ impl Hold {
         })
     }
 
+    /// Whether it is not lost, and the application has taken this position or a later one in this round.
+    pub fn has_given(&self, position: Position) -> bool {
+        position.life > 0 && position <= self.taken && self.lost().is_none()
+    }
+
     pub fn uncredited(&self) -> u32 {
         self.uncredited
     }

@@ -27,6 +27,7 @@
 mod agenda;
 mod call;
 mod channel;
+mod commits;
 mod config;
 mod connection;
 mod connections;

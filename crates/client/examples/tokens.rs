@@ -25,7 +25,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let connect = || Client::builder().servers([server.as_str()]).connect();
     let (sender, receiver) = (connect().await?, connect().await?);
     let run: u64 = rand::random();
-    let channels: Vec<Channel> = (0..answers).map(|answer| format!("answer-{run:016x}-{answer:016x}").into()).collect();
+    let channels: Vec<Channel> =
+        (0..answers).map(|answer| format!("answer-{run:016x}-{answer:016x}").into()).collect();
     let mut readers = vec![];
     for attach in Vec::from_iter(channels.iter().map(|channel| receiver.attach(channel))) {
         readers.push(tokio::spawn(read(attach.await?, SECONDS * per_s)));
@@ -43,7 +44,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for reader in readers {
         tokio::time::timeout(Duration::from_secs(30), reader).await???;
     }
-    let (micros, rate) = ((cpu_time() - cpu_before).as_secs_f64() * 1e6, f64::from(total) / began.elapsed().as_secs_f64());
+    let (micros, rate) =
+        ((cpu_time() - cpu_before).as_secs_f64() * 1e6, f64::from(total) / began.elapsed().as_secs_f64());
     println!("{:.2} µs of CPU for a token, at {rate:.0} tokens a second", micros / f64::from(total));
     tokio::join!(sender.close(), receiver.close());
     Ok(())

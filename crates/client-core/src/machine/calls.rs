@@ -37,14 +37,9 @@ impl Machine {
                 }
                 _ => None,
             };
-            Box::new(Call {
-                wire,
-                caller: Some(caller),
-                is_sent: false,
-                is_leased,
-                is_pipelined,
-                waits_until,
-            })
+            let mut call = Call::new(wire, Some(caller));
+            (call.is_leased, call.is_pipelined, call.waits_until) = (is_leased, is_pipelined, waits_until);
+            call
         });
         // A send that is wrong in itself gets its own error, even if its channel is blocked.
         if call.is_ok()
@@ -108,8 +103,13 @@ impl Machine {
         self.route(now, call);
     }
 
-    /// Gives a call its number in a shard.
+    /// Gives a call its number in a shard, behind any commit that was waiting for the same channel.
     pub(super) fn enqueue(&mut self, now: Instant, shard: ShardId, mut call: Box<Call>) {
+        if (call.caller.is_some() || call.is_detach())
+            && let Some(hold) = self.commits.waiting_for(&call.wire.channel)
+        {
+            self.hasten_commits(now, hold);
+        }
         let can_linger = match call.caller {
             Some(caller) => {
                 matches!(call.wire.kind, Some(Kind::Commit(_))) && caller.deadline > now + 2 * LINGER
@@ -200,7 +200,10 @@ impl Machine {
             let for_caller = Call::new(detach.wire.clone(), detach.caller.take());
             return self.fail(&for_caller, Failure::Unknown(Code::Deadline.into()));
         }
-        let Some(call) = self.withdraw(shard, number) else { return };
+        let Some(call) = self.split_off_first_caller(shard, number).or_else(|| self.withdraw(shard, number))
+        else {
+            return;
+        };
         self.note_renewal(now, &call);
         let cause = if call.may_have_taken_effect() { Code::Deadline.into() } else { self.unavailable() };
         self.give_up(&call, cause);
@@ -209,6 +212,17 @@ impl Machine {
         if call.is_attach() && call.is_sent && matches!(session.state(), State::Open(_)) {
             session.abandoned.insert(number, call);
         }
+    }
+
+    /// Lets a merged commit go on for its later callers. Returns a copy of it that has only the first.
+    fn split_off_first_caller(&mut self, shard: ShardId, number: CallNumber) -> Option<Box<Call>> {
+        let commit = self.session(shard).get_mut(number).filter(|call| !call.merged.is_empty())?;
+        let next = commit.merged.remove(0);
+        let mut first = Call::new(commit.wire.clone(), commit.caller.replace(next));
+        first.is_sent = commit.is_sent;
+        self.agenda.cancel(first.caller?.deadline, Timer::Deadline(shard, number));
+        self.agenda.set(next.deadline, Timer::Deadline(shard, number));
+        Some(first)
     }
 
     pub(super) fn expire_unrouted(&mut self, id: CallId) {
@@ -253,13 +267,16 @@ impl Machine {
         if call.is_pipelined { self.end_send(call, ending) } else { self.tell_caller(call, ending) }
     }
 
-    /// Tells the caller, if there is one, and frees what the call counted for.
+    /// Tells the callers, if there are any, and frees what the call counted for.
     pub(super) fn tell_caller(&mut self, call: &Call, ending: Ending) {
-        if let Some(caller) = call.caller {
-            *self.queued.count_of(call) -= 1;
-            self.queued.bytes -= call.bytes();
-            self.agenda.emit(Output::Ended(caller.id, ending));
+        let Some(mut caller) = call.caller else { return };
+        *self.queued.count_of(call) -= 1 + call.merged.len();
+        self.queued.bytes -= call.bytes();
+        for &next in &call.merged {
+            self.agenda.emit(Output::Ended(caller.id, ending.clone()));
+            caller = next;
         }
+        self.agenda.emit(Output::Ended(caller.id, ending));
     }
 
     fn fail(&mut self, call: &Call, failure: Failure) {

@@ -232,6 +232,7 @@ impl Machine {
     pub(super) fn restart(&mut self, now: Instant, id: HoldId) {
         let (shard, window) = (self.hold(id).shard, self.config.window);
         self.withdraw_reattach(id);
+        self.hasten_commits(now, id);
         let number = self.session(shard).next_number();
         let (deadline, elapsed) =
             self.loans.get(&id).map_or((0, 0), |terms| (terms.deadline, terms.elapsed(now)));
@@ -242,6 +243,7 @@ impl Machine {
 
     /// Ends a hold that the shard no longer has.
     pub(super) fn lose(&mut self, id: HoldId, reason: Error) {
+        self.refuse_commits(id, &reason);
         self.unlist(id);
         self.hold(id).lose(reason);
         self.announce(id);
@@ -296,6 +298,7 @@ impl Machine {
         let reaches = |mark| before < mark && mark <= after;
         if reaches(window.div_ceil(2)) {
             self.session(shard).credits.push_back(token);
+            self.hasten_commits(now, id);
             self.enlist(shard, Haste::By(now + LINGER));
         }
         if reaches(window) {

@@ -2,7 +2,7 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `sends` keeps each channel's sends in order, `holds` looks after deliveries,
+//! one ending, `sends` keeps each channel's sends in order, `holds` looks after deliveries, `merging` after commits,
 //! `pools` after members and their loans, and `bearer` after the access token. `hosts` has what only
 //! drivers in other languages need.
 
@@ -10,6 +10,7 @@ mod bearer;
 mod calls;
 mod holds;
 mod hosts;
+mod merging;
 mod pools;
 mod routing;
 mod sends;
@@ -26,6 +27,7 @@ use slab::Slab;
 use self::bearer::Bearer;
 use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
 use super::call::Call;
+use super::commits::Commits;
 use super::config::Config;
 use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
@@ -117,6 +119,7 @@ pub struct Machine {
     /// Calls that wait for the cluster's description.
     unrouted: BTreeMap<CallId, Box<Call>>,
     pipelines: Pipelines,
+    commits: Commits,
     last_call: u64,
     queued: Queued,
     /// The sessions' count of retries, which is kept when closing drops them.
@@ -157,6 +160,7 @@ impl Machine {
             sessions: BTreeMap::new(),
             unrouted: BTreeMap::new(),
             pipelines: Pipelines::default(),
+            commits: Commits::default(),
             last_call: 0,
             queued: Queued::default(),
             retries_before_closing: 0,
@@ -211,6 +215,7 @@ impl Machine {
                         connection.hasten(Haste::Now, &mut self.agenda);
                     }
                 }
+                Timer::Commit(hold) => self.finish_merging(now, hold),
                 Timer::Reconnect(node) => self.connect_now(node),
                 Timer::Seek(shard) => self.seek_again(now, shard),
                 Timer::Restart(shard, token) => {

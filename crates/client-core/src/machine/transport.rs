@@ -160,6 +160,7 @@ impl Machine {
     pub(super) fn sweep(&mut self, now: Instant) {
         self.salt.stir(now);
         self.pipelines.sweep();
+        self.commits.sweep(now);
         self.bearer.sweep();
         for session in self.sessions.values().filter(|session| session.has_calls() || session.is_opening()) {
             if let Some(connection) = session.connection().and_then(|id| self.connections.get_mut(id)) {

@@ -8,6 +8,7 @@ mod follows;
 mod holds;
 mod hosts;
 mod members;
+mod merging;
 mod pools;
 mod relays;
 mod routing;

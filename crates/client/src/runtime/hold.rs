@@ -35,10 +35,13 @@ impl Holder {
     /// Records that everything up to and including `position` has been dealt with, so that the channel's
     /// next holder starts after it. A lower position than before changes nothing.
     ///
-    /// A commit waits up to 5 ms to ride with other traffic. There is no need to await it before taking
-    /// the next message.
+    /// There is no need to await a commit before taking the next message. One that is awaited or tagged waits up
+    /// to 5 ms to ride with other traffic. Others may wait up to 250 ms to be merged with the hold's next commits.
     pub fn commit(&self, position: Position) -> Pending<()> {
-        self.call(HoldOperation::Commit(position), DONE)
+        let commit = Pending::new(self.handle(), self.patience, DONE, |state, now, deadline| {
+            state.machine.commit_lazily(now, deadline, self.id, position)
+        });
+        commit.hastening(self.id)
     }
 
     /// Stops delivery, on any server, and hands back what is uncommitted. No message comes out of the hold

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use runnel_proto::wire::{Cluster, Followed, Paused};
 
-use super::clock::Patience;
+use super::clock::{Patience, now};
 use super::handle::Handle;
 use super::shared::State;
 use super::waiters::Tagged;
@@ -46,6 +46,8 @@ pub struct Pending<T> {
     patience: Patience,
     finish: Finish<T>,
     check: Check,
+    /// For a commit that may be waiting to be merged: its hold.
+    merging: Option<HoldId>,
 }
 
 impl<T> Pending<T> {
@@ -62,12 +64,18 @@ impl<T> Pending<T> {
             state.waiters.expect(call);
             call
         });
-        Pending { handle: handle.clone(), call: Some(call), patience, finish, check: Ok }
+        Pending { handle: handle.clone(), call: Some(call), patience, finish, check: Ok, merging: None }
     }
 
     /// Applies `check` to the answer, whether the call is awaited or tagged.
     pub(super) fn checked(mut self, check: Check) -> Pending<T> {
         self.check = check;
+        self
+    }
+
+    /// Has the hold's commits sent as soon as this one is awaited or tagged.
+    pub(super) fn hastening(mut self, hold: HoldId) -> Pending<T> {
+        self.merging = Some(hold);
         self
     }
 
@@ -87,7 +95,12 @@ impl<T> Pending<T> {
     pub fn tag(mut self, tag: u64) {
         if let Some(call) = self.call.take() {
             let tagged = Tagged { tag, patience: self.patience, check: self.check };
-            self.handle.turn(|state| state.waiters.tag_call(call, tagged));
+            self.handle.turn(|state| {
+                if let Some(hold) = self.merging {
+                    state.machine.hasten_commits(now(), hold);
+                }
+                state.waiters.tag_call(call, tagged)
+            });
         }
     }
 }
@@ -97,7 +110,11 @@ impl<T> Future for Pending<T> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome<T>> {
         let call = self.call.expect("a call was polled after it had finished");
+        let merging = self.merging.take();
         let ending = ready!(self.handle.turn(|state| {
+            if let Some(hold) = merging {
+                state.machine.hasten_commits(now(), hold);
+            }
             let ending = ready!(state.waiters.poll_call(call, context.waker()));
             state.machine.handle_reported(call);
             Poll::Ready(ending)
