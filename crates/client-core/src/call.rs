@@ -1,9 +1,9 @@
 //! One unanswered call, and what can honestly be said of it if no answer comes.
 
 use runnel_proto::wire::{self, call::Kind};
-use runnel_proto::{Error, Token, limits};
+use runnel_proto::{Error, ShardId, Token, limits};
 
-use super::agenda::{CallId, Ending};
+use super::agenda::{Agenda, CallId, CallNumber, Ending, Timer};
 use crate::outcome::Failure;
 use crate::time::Instant;
 
@@ -21,6 +21,8 @@ pub(crate) struct Call {
     pub caller: Option<Caller>,
     /// For a commit: the callers of the later commits that were merged into it, in the order of their deadlines.
     pub merged: Vec<Caller>,
+    /// Whether the agenda has a [`Timer::Deadline`] for its caller.
+    pub has_timer: bool,
     /// Whether it has been handed to the driver, which may or may not have got it to a node.
     pub is_sent: bool,
     /// It is for a lease, of which the machine knows nothing, and not for one of its holds.
@@ -37,11 +39,33 @@ impl Call {
             wire,
             caller,
             merged: Vec::new(),
+            has_timer: false,
             is_sent: false,
             is_leased: false,
             is_pipelined: false,
             waits_until: None,
         })
+    }
+
+    /// Sets the timer for the deadline of a call that has a number, unless it has one or needs none.
+    pub fn set_timer(&mut self, agenda: &mut Agenda) {
+        if let Some(caller) = self.caller
+            && !std::mem::replace(&mut self.has_timer, true)
+        {
+            agenda.set(caller.deadline, self.timer());
+        }
+    }
+
+    pub fn cancel_timer(&mut self, agenda: &mut Agenda) {
+        if let Some(caller) = self.caller
+            && std::mem::take(&mut self.has_timer)
+        {
+            agenda.cancel(caller.deadline, self.timer());
+        }
+    }
+
+    fn timer(&self) -> Timer {
+        Timer::Deadline(ShardId(self.wire.shard), CallNumber(self.wire.number))
     }
 
     pub fn is_follow(&self) -> bool {

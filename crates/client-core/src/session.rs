@@ -10,7 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use runnel_proto::limits::{MAX_AWAITED, RESERVED_OUTCOMES};
 use runnel_proto::{ShardId, Token, wire};
 
-use super::agenda::{CallNumber, ConnectionId, HoldId};
+use super::agenda::{Agenda, CallNumber, ConnectionId, HoldId};
 use super::call::Call;
 use super::throttle::Throttle;
 use super::tokens::Tokens;
@@ -72,6 +72,8 @@ pub(crate) struct Session {
     /// How many of `calls` are pipelined sends.
     sends: usize,
     last_number: u64,
+    /// Every call up to this number has a timer for its deadline.
+    last_timed: u64,
     /// The highest number of a call that has been handed to the driver.
     last_sent: u64,
     /// Calls from this number on have not been sent since the shard was opened.
@@ -168,13 +170,20 @@ impl Session {
         CallNumber(self.last_number + 1)
     }
 
-    pub fn push(&mut self, mut call: Box<Call>) -> CallNumber {
+    pub fn push(&mut self, mut call: Box<Call>) -> &mut Call {
         let number = self.next_number();
         self.last_number = number.0;
         call.wire.number = number.0;
         self.sends += usize::from(call.is_pipelined);
-        if call.is_follow() { &mut self.follows } else { &mut self.calls }.insert(number, call);
-        number
+        if call.is_follow() { &mut self.follows } else { &mut self.calls }.entry(number).or_insert(call)
+    }
+
+    /// Gives timers to the calls that have been made since this was last done.
+    pub fn set_timers(&mut self, agenda: &mut Agenda) {
+        let first = CallNumber(std::mem::replace(&mut self.last_timed, self.last_number) + 1);
+        for (_, call) in self.calls.range_mut(first..).chain(self.follows.range_mut(first..)) {
+            call.set_timer(agenda);
+        }
     }
 
     pub fn awaits(&self, number: CallNumber) -> bool {

@@ -13,12 +13,15 @@ use runnel_proto::{Code, Error, ShardId};
 use super::{Machine, Phase};
 use crate::agenda::{CallId, CallNumber, Ending, MemberId, Output, Timer};
 use crate::call::{self, Call, Caller};
-use crate::connection::{Haste, LINGER};
+use crate::connection::{Haste, LINGER, SWEEP};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::ChannelKey;
 use crate::session::State;
 use crate::time::Instant;
+
+/// A call with at least so much time left gets no timer until a sweep finds it unanswered, which few are.
+const DISTANT_DEADLINE: Duration = SWEEP.saturating_mul(4);
 
 impl Machine {
     /// Makes a call, which takes its place in the order now. It ends by `deadline` with an
@@ -116,7 +119,6 @@ impl Machine {
             }
             None => (call.is_detach() || call.is_release()) && self.phase == Phase::Running,
         };
-        let caller = call.caller;
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
         call.update_times(now);
@@ -124,9 +126,9 @@ impl Machine {
         if call.is_pipelined {
             call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());
         }
-        let number = session.push(call);
-        if let Some(caller) = caller {
-            self.agenda.set(caller.deadline, Timer::Deadline(shard, number));
+        let call = session.push(call);
+        if call.caller.is_some_and(|caller| caller.deadline < now + DISTANT_DEADLINE) {
+            call.set_timer(&mut self.agenda);
         }
         self.enlist(shard, if can_linger { Haste::By(now + LINGER) } else { Haste::Now });
         self.seek_if_idle(now, shard);
@@ -135,13 +137,11 @@ impl Machine {
     /// Stops awaiting a call, which may make room for later ones.
     pub(super) fn withdraw(&mut self, shard: ShardId, number: CallNumber) -> Option<Box<Call>> {
         let session = self.session(shard);
-        let call = session.remove(number)?;
+        let mut call = session.remove(number)?;
         if session.take_blocked() {
             self.enlist(shard, Haste::Now);
         }
-        if let Some(caller) = call.caller {
-            self.agenda.cancel(caller.deadline, Timer::Deadline(shard, number));
-        }
+        call.cancel_timer(&mut self.agenda);
         Some(call)
     }
 
@@ -216,12 +216,11 @@ impl Machine {
 
     /// Lets a merged commit go on for its later callers. Returns a copy of it that has only the first.
     fn split_off_first_caller(&mut self, shard: ShardId, number: CallNumber) -> Option<Box<Call>> {
-        let commit = self.session(shard).get_mut(number).filter(|call| !call.merged.is_empty())?;
-        let next = commit.merged.remove(0);
-        let mut first = Call::new(commit.wire.clone(), commit.caller.replace(next));
+        let commit = self.sessions.get_mut(&shard)?.get_mut(number).filter(|call| !call.merged.is_empty())?;
+        commit.cancel_timer(&mut self.agenda);
+        let mut first = Call::new(commit.wire.clone(), commit.caller.replace(commit.merged.remove(0)));
         first.is_sent = commit.is_sent;
-        self.agenda.cancel(first.caller?.deadline, Timer::Deadline(shard, number));
-        self.agenda.set(next.deadline, Timer::Deadline(shard, number));
+        commit.set_timer(&mut self.agenda);
         Some(first)
     }
 

@@ -162,7 +162,10 @@ impl Machine {
         self.pipelines.sweep();
         self.commits.sweep(now);
         self.bearer.sweep();
-        for session in self.sessions.values().filter(|session| session.has_calls() || session.is_opening()) {
+        for session in
+            self.sessions.values_mut().filter(|session| session.has_calls() || session.is_opening())
+        {
+            session.set_timers(&mut self.agenda);
             if let Some(connection) = session.connection().and_then(|id| self.connections.get_mut(id)) {
                 connection.awaited = true;
             }
