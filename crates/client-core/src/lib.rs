@@ -26,6 +26,7 @@
 
 mod agenda;
 mod call;
+mod call_queue;
 mod channel;
 mod commits;
 mod config;
@@ -42,6 +43,7 @@ mod pipelines;
 mod pool;
 mod salt;
 mod session;
+mod sessions;
 mod throttle;
 mod time;
 mod tokens;

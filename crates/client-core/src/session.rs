@@ -12,6 +12,7 @@ use runnel_proto::{ShardId, Token, wire};
 
 use super::agenda::{Agenda, CallNumber, ConnectionId, HoldId};
 use super::call::Call;
+use super::call_queue::CallQueue;
 use super::throttle::Throttle;
 use super::tokens::Tokens;
 use crate::time::Instant;
@@ -67,8 +68,8 @@ pub(crate) struct Session {
     term: u64,
     /// Counts `Open`s.
     attempt: u64,
-    calls: BTreeMap<CallNumber, Box<Call>>,
-    follows: BTreeMap<CallNumber, Box<Call>>,
+    calls: CallQueue,
+    follows: CallQueue,
     /// How many of `calls` are pipelined sends.
     sends: usize,
     last_number: u64,
@@ -145,7 +146,9 @@ impl Session {
         self.state = State::Open(connection);
         self.term = self.term.max(opened.term);
         self.unsent = CallNumber(0);
-        self.calls.values_mut().chain(self.follows.values_mut()).for_each(|call| call.update_times(now));
+        for call in self.calls.starting_at(self.unsent).chain(self.follows.starting_at(self.unsent)) {
+            call.update_times(now);
+        }
         self.id.replace(opened.session).is_some_and(|earlier| earlier != opened.session)
     }
 
@@ -175,28 +178,28 @@ impl Session {
         self.last_number = number.0;
         call.wire.number = number.0;
         self.sends += usize::from(call.is_pipelined);
-        if call.is_follow() { &mut self.follows } else { &mut self.calls }.entry(number).or_insert(call)
+        if call.is_follow() { &mut self.follows } else { &mut self.calls }.push(number, call)
     }
 
     /// Gives timers to the calls that have been made since this was last done.
     pub fn set_timers(&mut self, agenda: &mut Agenda) {
         let first = CallNumber(std::mem::replace(&mut self.last_timed, self.last_number) + 1);
-        for (_, call) in self.calls.range_mut(first..).chain(self.follows.range_mut(first..)) {
+        for call in self.calls.starting_at(first).chain(self.follows.starting_at(first)) {
             call.set_timer(agenda);
         }
     }
 
     pub fn awaits(&self, number: CallNumber) -> bool {
-        self.calls.contains_key(&number) || self.follows.contains_key(&number)
+        self.calls.contains(number) || self.follows.contains(number)
     }
 
     pub fn get_mut(&mut self, number: CallNumber) -> Option<&mut Call> {
-        self.calls.get_mut(&number).or_else(|| self.follows.get_mut(&number)).map(Box::as_mut)
+        self.calls.get_mut(number).or_else(|| self.follows.get_mut(number))
     }
 
     /// Stops awaiting a call.
     pub fn remove(&mut self, number: CallNumber) -> Option<Box<Call>> {
-        let call = self.calls.remove(&number).or_else(|| self.follows.remove(&number))?;
+        let call = self.calls.remove(number).or_else(|| self.follows.remove(number))?;
         self.sends -= usize::from(call.is_pipelined);
         Some(call)
     }
@@ -213,12 +216,8 @@ impl Session {
     }
 
     pub fn numbers_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<CallNumber> {
-        self.calls
-            .iter()
-            .chain(&self.follows)
-            .filter(|(_, call)| wanted(call))
-            .map(|(&number, _)| number)
-            .collect()
+        let calls = self.calls.values().chain(self.follows.values());
+        calls.filter(|call| wanted(call)).map(|call| CallNumber(call.wire.number)).collect()
     }
 
     /// Whether sending had to stop for want of answers, and should be tried again.
@@ -234,9 +233,10 @@ impl Session {
 
     /// The next call to send, which from now on counts as sent.
     pub fn next_call(&mut self) -> Option<wire::Call> {
-        let lowest = self.calls.first_key_value().map_or(u64::MAX, |(number, _)| number.0);
-        let next = [&mut self.calls, &mut self.follows].map(|calls| calls.range_mut(self.unsent..).next());
-        let (number, call) = next.into_iter().flatten().min_by_key(|(number, _)| **number)?;
+        let lowest = self.calls.lowest().map_or(u64::MAX, |number| number.0);
+        let next = [&mut self.calls, &mut self.follows].map(|calls| calls.starting_at(self.unsent).next());
+        let call = next.into_iter().flatten().min_by_key(|call| call.wire.number)?;
+        let number = CallNumber(call.wire.number);
         let awaited = number.0.saturating_sub(lowest);
         self.blocked = awaited > MAX_AWAITED.into();
         if self.blocked {

@@ -122,7 +122,7 @@ impl Machine {
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
         call.update_times(now);
-        let session = self.sessions.entry(shard).or_default();
+        let session = self.sessions.get_or_begin(shard);
         if call.is_pipelined {
             call.wire.previous = self.pipelines.assign_number(&call, shard, session.next_number());
         }

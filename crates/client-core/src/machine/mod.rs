@@ -36,6 +36,7 @@ use super::member::{Member, Quarantine, Terms};
 use super::pipelines::Pipelines;
 use super::salt::Salt;
 use super::session::{Session, State};
+use crate::sessions::Sessions;
 use crate::time::Instant;
 
 /// The client's present view of where a channel lives.
@@ -115,7 +116,7 @@ pub struct Machine {
     /// A node has been asked for a newer one since the last sweep.
     has_asked: bool,
     leaders: BTreeMap<ShardId, Leader>,
-    sessions: BTreeMap<ShardId, Session>,
+    sessions: Sessions,
     /// Calls that wait for the cluster's description.
     unrouted: BTreeMap<CallId, Box<Call>>,
     pipelines: Pipelines,
@@ -157,7 +158,7 @@ impl Machine {
             cluster: None,
             has_asked: false,
             leaders: BTreeMap::new(),
-            sessions: BTreeMap::new(),
+            sessions: Sessions::default(),
             unrouted: BTreeMap::new(),
             pipelines: Pipelines::default(),
             commits: Commits::default(),
@@ -307,7 +308,7 @@ impl Machine {
     }
 
     fn shards_where(&self, wanted: impl Fn(&Session) -> bool) -> Vec<ShardId> {
-        self.sessions.iter().filter(|(_, session)| wanted(session)).map(|(&shard, _)| shard).collect()
+        self.sessions.iter().filter(|(_, session)| wanted(session)).map(|(shard, _)| shard).collect()
     }
 
     fn session(&mut self, shard: ShardId) -> &mut Session {

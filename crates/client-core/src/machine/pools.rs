@@ -69,7 +69,7 @@ impl Machine {
         let Some(cluster) = self.cluster.clone().filter(|_| !members.is_empty()) else { return };
         for shard in cluster.shards.iter().map(|shard| ShardId(shard.id)) {
             if shard != ShardId::CONTROL
-                && !std::mem::replace(&mut self.sessions.entry(shard).or_default().has_members, true)
+                && !std::mem::replace(&mut self.sessions.get_or_begin(shard).has_members, true)
             {
                 members.iter().for_each(|&id| self.ask_to_join(now, id, shard));
             }

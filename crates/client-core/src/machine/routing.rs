@@ -57,7 +57,7 @@ impl Machine {
         if self.cluster.as_ref().is_some_and(|known| known.version >= cluster.version) {
             return;
         }
-        let used = self.sessions.keys().filter_map(|&shard| cluster.shard(shard));
+        let used = self.sessions.iter().filter_map(|(shard, _)| cluster.shard(shard));
         for node in used.flat_map(wire::Shard::all_node_ids) {
             self.connections.want(node, &cluster, &mut self.agenda);
         }

@@ -191,7 +191,7 @@ impl Machine {
     fn sweep_relays(&mut self) {
         let Some(cluster) = &self.cluster else { return };
         let mut urgent = BTreeSet::new();
-        for (&shard, session) in self.sessions.iter().filter(|(_, session)| session.is_needed()) {
+        for (shard, session) in self.sessions.iter().filter(|(_, session)| session.is_needed()) {
             if !matches!(session.state(), State::Open(id) if self.connections.is_responsive(id)) {
                 urgent.extend(self.leaders.get(&shard).map(|leader| leader.node));
                 urgent.extend(cluster.shard(shard).into_iter().flat_map(wire::Shard::all_node_ids));

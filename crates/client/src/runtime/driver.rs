@@ -34,6 +34,7 @@ impl Driver {
         let (orders, is_closed, is_due) = self.shared.turn(|state| {
             state.driver.clone_from(context.waker());
             state.machine.handle_timeout(now());
+            state.waiters.shrink();
             (std::mem::take(&mut state.orders), state.is_closed, state.set_alarm())
         });
         if is_closed {

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::task::{Poll, Waker};
 
+use foldhash::HashMap;
+
 use super::clock::Patience;
 use super::pending::Check;
 use crate::protocol::{CallId, Ending, HoldId, MemberId};
@@ -57,7 +59,7 @@ pub(super) enum Entry {
 #[derive(Debug, Default)]
 pub(super) struct Waiters {
     /// Without the calls whose futures were dropped.
-    calls: BTreeMap<CallId, Waiter>,
+    calls: HashMap<CallId, Waiter>,
     /// Indexed by `HoldId`.
     readers: Vec<Reader>,
     members: BTreeMap<MemberId, Waker>,
@@ -89,6 +91,11 @@ impl Waiters {
             None => return Some(ending),
         }
         None
+    }
+
+    /// Gives back the room that a burst of calls has left.
+    pub fn shrink(&mut self) {
+        self.calls.shrink_to(SPARE_ENTRIES + 4 * self.calls.len());
     }
 
     pub fn poll_call(&mut self, call: CallId, waker: &Waker) -> Poll<Ending> {
