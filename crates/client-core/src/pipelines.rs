@@ -6,9 +6,10 @@
 //! ignorance of the refusal would leave a hole. Appends count as sends throughout.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hash;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use hashbrown::{Equivalent, HashMap};
 use runnel_proto::{Code, Error, ShardId, name};
 
 use super::agenda::{CallId, CallNumber};
@@ -29,6 +30,23 @@ impl ChannelKey {
 
     pub fn of(call: &Call) -> ChannelKey {
         ChannelKey::new(&call.wire.topic, &call.wire.channel)
+    }
+}
+
+/// A [`ChannelKey`] for looking up, which hashes alike and counts no references.
+#[derive(Hash)]
+struct KeyOf<'a>(&'a [u8], &'a [u8]);
+
+impl KeyOf<'_> {
+    fn call(call: &Call) -> KeyOf<'_> {
+        KeyOf(if call.wire.topic == name::DEFAULT { &[] } else { &call.wire.topic }, &call.wire.channel)
+    }
+}
+
+impl Equivalent<ChannelKey> for KeyOf<'_> {
+    fn equivalent(&self, key: &ChannelKey) -> bool {
+        // Topics are short and often empty, and `memcmp` of an empty slice is very slow on some processors.
+        self.1 == key.1 && self.0.iter().eq(&key.0)
     }
 }
 
@@ -89,7 +107,7 @@ impl Pipeline {
 #[derive(Debug, Default)]
 pub(crate) struct Pipelines {
     /// Only the channels that have an unanswered send or are blocked. Nothing iterates over it.
-    by_channel: HashMap<ChannelKey, Pipeline>,
+    by_channel: HashMap<ChannelKey, Pipeline, foldhash::fast::RandomState>,
     /// For each refused send that has not been reported: its channel, and the send whose refusal caused its own.
     unreported: BTreeMap<CallId, (ChannelKey, CallId)>,
     /// Without the sends that were refused only because of an earlier one.
@@ -141,7 +159,7 @@ impl Pipelines {
     /// Removes a send that succeeded or ended as unknown, and returns the send behind it, with whether that
     /// is now the first.
     pub fn remove(&mut self, call: &Call, has_succeeded: bool) -> Option<(Slot, bool)> {
-        let key = ChannelKey::of(call);
+        let key = KeyOf::call(call);
         let pipeline = self.by_channel.get_mut(&key).expect("a send is in its pipeline until it ends");
         let index = pipeline.index_of(call);
         pipeline.sends.remove(index);
@@ -237,12 +255,12 @@ impl Pipelines {
 
     fn find(&mut self, call: &Call) -> (&mut VecDeque<Slot>, usize) {
         let pipeline =
-            self.by_channel.get_mut(&ChannelKey::of(call)).expect("a send is in its pipeline until it ends");
+            self.by_channel.get_mut(&KeyOf::call(call)).expect("a send is in its pipeline until it ends");
         let index = pipeline.index_of(call);
         (&mut pipeline.sends, index)
     }
 
-    fn remove_if_idle(&mut self, key: &ChannelKey) {
+    fn remove_if_idle(&mut self, key: &(impl Hash + Equivalent<ChannelKey>)) {
         if self.by_channel.get(key).is_some_and(|it| it.sends.is_empty() && it.blockers.is_empty()) {
             self.by_channel.remove(key);
         }
