@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use runnel_proto::wire::{Empty, request};
-use runnel_proto::{NodeId, ShardId};
+use runnel_proto::wire::{Call, Empty, Request, request};
+use runnel_proto::{NodeId, ShardId, frame};
 
 use super::agenda::{Agenda, ConnectionId, Output, Timer};
 use crate::time::Instant;
@@ -62,6 +62,31 @@ pub(crate) enum Target {
 pub(crate) enum Haste {
     Now,
     By(Instant),
+}
+
+/// Takes requests: as bytes, or one at a time as values.
+pub(crate) trait Outlet {
+    fn put(&mut self, request: request::Kind);
+
+    fn put_call(&mut self, call: &Call) {
+        self.put(request::Kind::Call(call.clone()));
+    }
+}
+
+impl Outlet for frame::Writer {
+    fn put(&mut self, request: request::Kind) {
+        self.push(&Request { kind: Some(request) });
+    }
+
+    fn put_call(&mut self, call: &Call) {
+        self.push_call(call);
+    }
+}
+
+impl Outlet for Request {
+    fn put(&mut self, request: request::Kind) {
+        self.kind = Some(request);
+    }
 }
 
 #[derive(Debug)]
@@ -156,25 +181,29 @@ impl Connection {
         matches!(self.due, Some(Haste::By(_)))
     }
 
-    /// The next request, if anything is urgent. Then everything that was waiting goes too.
-    pub fn next_request(
+    /// Puts out the next request, if anything is urgent. Then everything that was waiting goes too.
+    ///
+    /// This and `put_next_of_shard` return whether there was one.
+    pub fn put_next<O: Outlet>(
         &mut self,
-        mut next_of_shard: impl FnMut(ShardId) -> Option<request::Kind>,
-    ) -> Option<request::Kind> {
+        outlet: &mut O,
+        mut put_next_of_shard: impl FnMut(ShardId, &mut O) -> bool,
+    ) -> bool {
         if !matches!(self.due, Some(Haste::Now)) {
-            return None;
+            return false;
         }
-        let mut request = self.requests.pop_front();
-        while request.is_none()
-            && let Some(shard) = self.shards.pop_front()
-        {
-            request = next_of_shard(shard).inspect(|_| self.shards.push_back(shard));
+        let mut is_put = self.requests.pop_front().map(|request| outlet.put(request)).is_some();
+        while !is_put && let Some(shard) = self.shards.pop_front() {
+            is_put = put_next_of_shard(shard, outlet);
+            if is_put {
+                self.shards.push_back(shard);
+            }
         }
-        match request {
-            Some(_) => self.unused_sweeps = 0,
-            None => self.due = None,
+        match is_put {
+            true => self.unused_sweeps = 0,
+            false => self.due = None,
         }
-        request
+        is_put
     }
 
     /// Any bytes from the node show that it is alive.

@@ -232,7 +232,7 @@ impl Session {
     }
 
     /// The next call to send, which from now on counts as sent.
-    pub fn next_call(&mut self) -> Option<wire::Call> {
+    pub fn next_call(&mut self) -> Option<&wire::Call> {
         let lowest = self.calls.lowest().map_or(u64::MAX, |number| number.0);
         let next = [&mut self.calls, &mut self.follows].map(|calls| calls.starting_at(self.unsent).next());
         let call = next.into_iter().flatten().min_by_key(|call| call.wire.number)?;
@@ -247,6 +247,7 @@ impl Session {
         self.needs_release |= awaited >= RESERVED_OUTCOMES.into();
         self.retries += u64::from(call.is_sent);
         call.is_sent = true;
-        Some(wire::Call { awaited: awaited as u32, ..call.wire.clone() })
+        call.wire.awaited = awaited as u32;
+        Some(&call.wire)
     }
 }

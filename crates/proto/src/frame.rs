@@ -7,9 +7,11 @@ use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
+use prost::encoding::encode_varint;
 
 use crate::limits::MAX_FRAME_BYTES;
 use crate::versions::{CLIENT_PROTOCOL, Misfit, NODE_PROTOCOL, Versions};
+use crate::wire::Call;
 use crate::{Code, Error};
 
 /// The length of what a caller sends first.
@@ -75,13 +77,30 @@ pub struct Writer {
 impl Writer {
     /// Adds an item.
     pub fn push(&mut self, item: &impl Message) {
+        self.push_with(|bytes| item.encode_length_delimited(bytes).expect("a vector grows as needed"));
+    }
+
+    /// Adds the `Request` that has this call, which spares cloning the call into one.
+    pub fn push_call(&mut self, call: &Call) {
+        let length = call.encoded_len();
+        self.push_with(|bytes| {
+            encode_varint((1 + prost::length_delimiter_len(length) + length) as u64, bytes);
+            // A call is field 1 of its request, as an item is of its frame.
+            bytes.put_u8(ITEM_TAG);
+            encode_varint(length as u64, bytes);
+            call.encode_raw(bytes);
+        });
+    }
+
+    /// `encode` appends an item's length and its bytes.
+    fn push_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         if self.bytes.is_empty() || self.bytes.len() - self.open >= FULL_FRAME_BYTES {
             self.open = self.bytes.len();
             self.bytes.reserve(USUAL_FRAME_BYTES);
             self.bytes.put_u32(0);
         }
         self.bytes.put_u8(ITEM_TAG);
-        item.encode_length_delimited(&mut self.bytes).expect("a vector grows as needed");
+        encode(&mut self.bytes);
         let length = (self.bytes.len() - self.open - LENGTH_BYTES) as u32;
         self.bytes[self.open..][..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
     }
@@ -224,7 +243,7 @@ impl<T: Message + Default> Iterator for Items<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Call, ClientFrame, Request, Send, call, request};
+    use crate::wire::{ClientFrame, Request, Send, call, request};
     use proptest::prelude::*;
 
     fn send(bytes: usize) -> Request {
@@ -265,6 +284,17 @@ mod tests {
             }
             prop_assert!(one_by_one == sent && whole == sent);
         }
+    }
+
+    #[test]
+    fn a_borrowed_call_is_written_as_its_request_is() {
+        let (mut owned, mut borrowed) = (Writer::default(), Writer::default());
+        for request in (0..300).chain([20_000]).map(send) {
+            let Some(request::Kind::Call(call)) = &request.kind else { panic!("it is a call") };
+            owned.push(&request);
+            borrowed.push_call(call);
+        }
+        assert_eq!(owned.take(), borrowed.take());
     }
 
     #[test]

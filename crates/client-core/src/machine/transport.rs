@@ -12,7 +12,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 use super::Machine;
 use super::routing::REMOVED;
 use crate::agenda::{ConnectionId, MemberId, Timer};
-use crate::connection::{Haste, Target};
+use crate::connection::{Haste, Outlet, Target};
 use crate::session::{Session, State};
 use crate::time::Instant;
 
@@ -116,11 +116,7 @@ impl Machine {
     /// among the bytes count as sent from this moment.
     pub fn poll_transmit(&mut self, id: ConnectionId) -> Option<Vec<u8>> {
         let mut writer = frame::Writer::default();
-        while writer.len() < FULL_WRITE_BYTES
-            && let Some(request) = self.poll_request(id)
-        {
-            writer.push(&request);
-        }
+        while writer.len() < FULL_WRITE_BYTES && self.put_next(id, &mut writer) {}
         if writer.is_empty() {
             None
         } else if std::mem::replace(&mut self.connections.get_mut(id)?.preamble_sent, true) {
@@ -133,19 +129,29 @@ impl Machine {
     /// The next request to send. This is [`poll_transmit`](Self::poll_transmit) for drivers that do
     /// without framing.
     pub fn poll_request(&mut self, id: ConnectionId) -> Option<Request> {
-        let kind = self.connections.get_mut(id)?.next_request(|shard| {
-            let session =
-                self.sessions.get_mut(&shard).filter(|session| session.state() == State::Open(id))?;
+        let mut request = Request::default();
+        self.put_next(id, &mut request).then_some(request)
+    }
+
+    /// Puts out a connection's next request, and returns whether it had one.
+    fn put_next(&mut self, id: ConnectionId, outlet: &mut impl Outlet) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else { return false };
+        connection.put_next(outlet, |shard, outlet| {
+            let Some(session) =
+                self.sessions.get_mut(&shard).filter(|session| session.state() == State::Open(id))
+            else {
+                return false;
+            };
             while let Some(token) = session.credits.pop_front() {
                 let hold =
                     session.holds.find(token, &self.holds).map(|hold| &mut self.holds[hold.0 as usize]);
                 if let Some(credit) = hold.and_then(|hold| hold.take_credit()) {
-                    return Some(request::Kind::Credit(credit));
+                    outlet.put(request::Kind::Credit(credit));
+                    return true;
                 }
             }
-            session.next_call().map(request::Kind::Call)
-        })?;
-        Some(Request { kind: Some(kind) })
+            session.next_call().map(|call| outlet.put_call(call)).is_some()
+        })
     }
 
     /// Tells a shard's connection, if the shard is open, that there is something to send.
