@@ -8,7 +8,7 @@ use runnel_client::limits::MAX_MESSAGE_BYTES;
 use runnel_client::{Position, Start};
 
 use super::agents::AgentId;
-use super::state::{Asked, AttachTiming, ChannelId, Hold, HoldSlot, HoldState, Pause, Question};
+use super::state::{Asked, AttachTiming, ChannelId, Chore, Hold, HoldSlot, HoldState, Pause, Question, Step};
 use super::worker::Worker;
 use crate::audit::{REPLAYED, Timing, body};
 use crate::measure::End;
@@ -16,6 +16,8 @@ use crate::time::Moment;
 
 /// Keeps an overloaded generator's memory bounded. A send beyond it is not made, and never delivered.
 const MAX_CALLS: usize = 500_000;
+/// How long a stream goes without a tagged commit.
+const CONFIRM_AFTER: Duration = Duration::from_secs(1);
 
 impl Worker {
     /// Sends a message of the class's size.
@@ -74,6 +76,20 @@ impl Worker {
             unreachable!("it has been answered")
         };
         holder.commit(position).tag(tag);
+    }
+
+    /// Commits as a reader of tokens does, so that the library can merge. A tagged commit follows later, since the
+    /// audit needs an outcome.
+    pub fn commit_unawaited(&mut self, slot: HoldSlot, position: Position, now: Moment) {
+        let Hold { channel, state: HoldState::Held { ref holder, .. }, .. } = self.holds[slot] else {
+            unreachable!("it has been answered")
+        };
+        drop(holder.commit(position));
+        self.channels[channel].ledger.committing(position);
+        if !std::mem::replace(&mut self.channels[channel].retrying, true) {
+            let is_chore = self.channels[channel].chore != Chore::None;
+            self.plan(if is_chore { now } else { now + CONFIRM_AFTER }, Step::Retry(channel));
+        }
     }
 
     /// Does nothing unless the channel has a running holder.

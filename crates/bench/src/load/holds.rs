@@ -74,7 +74,11 @@ impl Worker {
                 return self.fail(channel);
             }
         }
-        self.commit(slot, message.position);
+        if self.class(channel).awaits_commits {
+            self.commit(slot, message.position);
+        } else {
+            self.commit_unawaited(slot, message.position, now);
+        }
     }
 
     pub fn on_handed_back(&mut self, slot: HoldSlot, held: &Held) {

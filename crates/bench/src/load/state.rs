@@ -51,7 +51,7 @@ pub struct Channel {
     pub chore: Chore,
     /// It has a [`Pause`].
     pub paused: bool,
-    /// A call failed, and a [`Step::Retry`] is on its way.
+    /// A call failed or a commit was not tagged, and a [`Step::Retry`] is on its way.
     pub retrying: bool,
     pub fail_next: bool,
     /// The load has used it, or it has a holder.

@@ -22,7 +22,7 @@ use super::state::{Asked, Channel, ChannelId, Chore, Hold, HoldState, Loans, Pau
 use crate::audit::{self, Ledger, Rules, Verdict, body};
 use crate::faults::{Disturbance, Plan};
 use crate::measure::{ClassId, End, Ends, Tally};
-use crate::scenario::Class;
+use crate::scenario::{Class, Pick};
 use crate::stage::Stage;
 use crate::time::Moment;
 use crate::traffic::Share;
@@ -37,6 +37,8 @@ pub struct ClassState {
     pub prefix: [u8; PREFIX_BYTES],
     pub rules: Rules,
     pub sizes: LogNormal<f64>,
+    /// False for streams, unless a history needs the outcome of every call.
+    pub awaits_commits: bool,
 }
 
 impl ClassState {
@@ -51,7 +53,16 @@ impl ClassState {
         let sizes = class.size.distribution()?;
         let own = format!("{:07x}-", (body::scramble(stage.name_seed).wrapping_add(owner)) & 0xFFF_FFFF);
         let prefix = if class.pool.is_some() { own.as_bytes().try_into()? } else { USUAL_PREFIX };
-        Ok(ClassState { spec: class.clone(), topic: topic.name.clone().into(), prefix, rules, sizes })
+        let has_streams = class.activities.values().any(|activity| matches!(activity.pick, Pick::Streams(_)));
+        let awaits_commits = !has_streams || class.pool.is_some() || stage.history.is_some();
+        Ok(ClassState {
+            spec: class.clone(),
+            topic: topic.name.clone().into(),
+            prefix,
+            rules,
+            sizes,
+            awaits_commits,
+        })
     }
 }
 
