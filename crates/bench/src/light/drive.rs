@@ -37,7 +37,8 @@ const HOT_SHARD: ShardId = ShardId(1);
 pub fn work(stage: Arc<Stage>, disturbance: Arc<Disturbance>, share: Share) -> Result<Tally> {
     let mut driver = Driver::new(&stage, Worker::new(stage.clone(), disturbance, share)?, share)?;
     driver.add_channels();
-    let is_preloaded = driver.sweep(Driver::preload)?;
+    let is_preloaded = driver.sweep(|it, channel| it.worker.call(Call::Attach(channel)))?
+        && driver.sweep(Driver::preload)?;
     let patience = stage.scenario.limits.patience;
     ensure!(
         is_preloaded,
@@ -120,7 +121,6 @@ impl<'a> Driver<'a> {
     }
 
     fn preload(&mut self, channel: ChannelId) {
-        self.worker.call(Call::Attach(channel));
         if self.class_of(channel).preloaded > 0 {
             self.worker.offer(Message {
                 channel,
