@@ -153,3 +153,31 @@ async fn a_client_without_a_name_is_shown_by_its_process_and_host() {
     let host = holder.strip_prefix(&format!("{}@", std::process::id()));
     assert!(host.is_some_and(|host| !host.is_empty()), "{holder}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_that_are_dropped_become_durable_and_those_that_are_awaited_or_tagged_are_not_held_back() {
+    let cluster = Cluster::start(1);
+    let (client, observer) = (cluster.client().await, cluster.client().await);
+    let sent = send_numbers(&client, "chat", 9).await;
+    let mut hold = client.attach("chat").await.unwrap();
+    take(&mut hold, &sent).await;
+    // A send to another channel of the shard is answered after every commit that has been given a number.
+    let shard_of = |name: &str| client.locate(name).unwrap().shard;
+    let neighbour =
+        (0..1_000).map(|n| n.to_string()).find(|name| shard_of(name) == shard_of("chat")).unwrap();
+    let commit_all = |positions: &[Position]| {
+        positions.iter().map(|&at| hold.commit(at)).collect::<Vec<_>>().pop().unwrap()
+    };
+
+    _ = futures_util::poll!(commit_all(&sent[..3]));
+    client.send(&neighbour, "").await.unwrap();
+    assert_eq!(group(&observer, "chat").await.committed, Some(sent[2]));
+
+    commit_all(&sent[3..6]).tag(0);
+    client.send(&neighbour, "").await.unwrap();
+    assert_eq!(group(&observer, "chat").await.committed, Some(sent[5]));
+
+    drop(commit_all(&sent[6..]));
+    until("the merged commit is made", async || group(&observer, "chat").await.committed == Some(sent[8]))
+        .await;
+}

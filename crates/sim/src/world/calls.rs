@@ -79,10 +79,21 @@ impl World {
 
     /// Makes a call on behalf of a hold that the application has.
     pub fn call_hold(&mut self, id: HoldId, operation: HoldOperation) -> Ticket {
+        self.call_hold_as(id, operation, true)
+    }
+
+    /// Like [`Self::call_hold`]. A commit that is not awaited may be merged with the hold's next ones.
+    pub fn call_hold_as(&mut self, id: HoldId, operation: HoldOperation, is_awaited: bool) -> Ticket {
         let (client, subject) = (self.hold(id).client, self.hold(id).subject.clone());
         let (now, deadline) = (self.instant(), self.client(client).deadline);
         let live = self.hold(id).live.expect("the application has the hold");
-        let call = self.client(client).machine.call_hold(now, now + deadline, live, operation);
+        let machine = &mut self.client(client).machine;
+        let call = match operation {
+            HoldOperation::Commit(position) if !is_awaited => {
+                machine.commit_lazily(now, now + deadline, live, position)
+            }
+            _ => machine.call_hold(now, now + deadline, live, operation),
+        };
         let lines = record::asked_for_hold(operation, history::HoldId(id.0.into()));
         self.made(Ticket(client, call), lines.into_iter().map(|line| (&subject, line)), None)
     }
