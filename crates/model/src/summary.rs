@@ -315,10 +315,18 @@ impl Summary {
     /// [`Summary::record`], in place.
     #[inline]
     pub fn read_record(&self, topic: TopicId, bytes: &[u8], record: &mut Record) -> Result<(), Malformed> {
-        let Some(eras) = self.eras(topic) else { return record.read(&[]) };
         record.read(bytes)?;
-        record.settle(eras, self.time, |cursor| self.has_owner(cursor));
+        self.settle(topic, record);
         Ok(())
+    }
+
+    /// Brings a record up to this summary's time. That of a topic which has been deleted becomes empty.
+    #[inline]
+    pub fn settle(&self, topic: TopicId, record: &mut Record) {
+        match self.eras(topic) {
+            Some(eras) => record.settle(eras, self.time, |cursor| self.has_owner(cursor)),
+            None => *record = Record::default(),
+        }
     }
 
     /// Whether the index's unread keys, with the table's flags, lead to all of a group's unread channels.

@@ -164,6 +164,15 @@ pub struct Extent {
 }
 
 impl Record {
+    /// Reads from each part that a send changes, to bring those into the processor's cache. The result means nothing.
+    #[inline]
+    pub fn touch(&self) -> u64 {
+        let cursor = self.cursors.first().map_or(0, |it| it.committed ^ it.lapses_at ^ it.suspended_until);
+        let stamp = self.stamps.last().map_or(0, |stamp| stamp.seq);
+        let location = self.tail.last().map_or(0, |location| location.address.0);
+        self.last ^ cursor ^ stamp ^ location ^ self.backlog.since().unwrap_or(0)
+    }
+
     /// Whether the channel exists.
     pub fn exists(&self) -> bool {
         self.life != 0

@@ -246,7 +246,7 @@ impl Leading<'_> {
     }
 
     fn grant(&mut self, reply_to: ReplyTo, wanted: Wanted, record: &Record, taken: Position, elapsed: u32) {
-        self.parts.pools.forget(self.cx.state.table.get(wanted.slot).0, wanted.group);
+        self.parts.pools.forget(self.cx.state.table.key(wanted.slot), wanted.group);
         self.parts.holds.grant(reply_to, wanted, record, taken, elapsed, &mut self.cx);
     }
 
@@ -259,7 +259,7 @@ impl Leading<'_> {
     }
 
     fn inspect(&mut self, reply_to: ReplyTo, slot: SlotId) {
-        let (key, record) = (self.cx.state.table.get(slot).0, self.cx.state.record(slot));
+        let (key, record) = (self.cx.state.table.key(slot), self.cx.state.record(slot));
         match describe_channel(reply_to.connection, key, &record, Some(slot), self.parts.holders(), &self.cx)
         {
             Some(info) => self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Channel(info)),

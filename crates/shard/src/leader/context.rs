@@ -170,7 +170,7 @@ impl LeaderContext<'_> {
     /// The size of a channel's record, if that is in memory. Any other becomes a debt when it is written.
     pub fn record_bytes(&self, key: Key) -> u64 {
         let slot = self.state.table.peek(key).filter(|&slot| self.state.table.is_loaded(slot));
-        slot.map_or(0, |slot| self.state.table.get(slot).1.len() as u64)
+        slot.map_or(0, |slot| self.state.table.encoded(slot).len() as u64)
     }
 
     /// Whether the node is too far behind to add any call or session to this shard's log.

@@ -190,7 +190,7 @@ pub fn plan_read(
     since: LogTime,
     cx: &LeaderContext,
 ) -> storage::Read {
-    let key = cx.state.table.get(slot).0;
+    let key = cx.state.table.key(slot);
     let last = if since == 0 { record.last.min(first + u64::from(limit) - 1) } else { record.last };
     storage::Read {
         space: cx.state.space,

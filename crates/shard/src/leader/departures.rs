@@ -128,7 +128,7 @@ impl Departures {
         cx: &mut LeaderContext,
     ) {
         let loans =
-            loans.map(|hold| LostLoan::new(cx.state.table.get(hold.slot).0, hold.group, hold.token, true));
+            loans.map(|hold| LostLoan::new(cx.state.table.key(hold.slot), hold.group, hold.token, true));
         let dead_at = cx.now + cx.view.config.reconnect_grace;
         self.awaited.insert(session, Departure { dead_at, evidence, loans: loans.collect() });
     }
@@ -223,7 +223,7 @@ impl Departures {
 
 /// Whether a loan's worker has promised to extend it.
 pub fn is_kept_alive(hold: &Hold, pools: &Pools, cx: &LeaderContext) -> bool {
-    pools.keeps_alive(hold.connection, cx.state.table.get(hold.slot).0, hold.group)
+    pools.keeps_alive(hold.connection, cx.state.table.key(hold.slot), hold.group)
 }
 
 /// The evidence, if any, that a loan of this `length` has overrun because its worker has frozen or vanished.

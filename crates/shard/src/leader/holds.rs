@@ -326,7 +326,7 @@ impl Holds {
         }
 
         let mut held = record.to_held(cursor);
-        held.last_attempt = held.isolated && is_last_attempt(cx.state.table.get(slot).0.topic, cursor, cx);
+        held.last_attempt = held.isolated && is_last_attempt(cx.state.table.key(slot).topic, cursor, cx);
         cx.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
         self.watch_for_abandonment(id, record);
         self.wake(id, record, cx);

@@ -285,7 +285,7 @@ impl Invitations {
         }
         for (key, stored) in page.iter() {
             let slot = cx.state.table.peek(key);
-            let bytes = slot.map_or(stored, |slot| cx.state.table.get(slot).1);
+            let bytes = &*slot.map_or(stored.into(), |slot| cx.state.table.encoded(slot));
             if let Ok(record) = cx.state.summary.record(key.topic, bytes) {
                 self.name_unread(slot, &record, holds, bindings, cx);
             }

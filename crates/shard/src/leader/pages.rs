@@ -153,7 +153,7 @@ fn begin_listing(
     let mut unsaved = Records::default();
     for (key, record) in cx.state.table.unsaved(listed.is_some()) {
         if key.topic == topic && key.name > &after[..] && key.name.starts_with(&prefix) {
-            unsaved.push(key, record);
+            unsaved.push(key, &record);
         }
     }
     let id = expect_read(
@@ -196,7 +196,7 @@ pub fn answer_listing(reading: Reading, stored: &Records, holders: Holders, cx: 
     for (count, (&name, &record)) in (1..=limit).zip(&all) {
         let (key, table) = (Key { topic, name }, &cx.state.table);
         let slot = table.peek(key);
-        let copy = slot.map_or(record, |slot| table.get(slot).1);
+        let copy = &*slot.map_or(record.into(), |slot| table.encoded(slot));
         let mut record = cx.state.summary.record(topic, copy);
         // Since a checkpoint the table may have dropped a newer record than this copy, which only seems to have expired.
         let may_be_stale = slot.is_none() && began.saved_index != cx.state.saved_index();

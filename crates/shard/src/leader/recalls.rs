@@ -84,14 +84,14 @@ impl Leading<'_> {
     }
 
     fn recall(&mut self, id: HoldId) {
-        self.cx.charge_upkeep(self.cx.upkeep_bytes(self.cx.state.table.get(self.parts.holds[id].slot).0));
+        self.cx.charge_upkeep(self.cx.upkeep_bytes(self.cx.state.table.key(self.parts.holds[id].slot)));
         let hold = &self.parts.holds[id];
         let (session, binding) =
             self.parts.bindings.of(hold.connection).expect("a hold ends with its binding");
         let may_judge = !binding.is_back(&self.cx.local.clients) && !self.may_be_at_fault();
         let length = self.parts.holds.loans().length(id);
         let death = judge_overrun(hold, length, &self.parts.pools, &self.cx).filter(|_| may_judge);
-        let end = end_of_loan(self.cx.state.table.get(hold.slot).0, hold.group, hold.token, death);
+        let end = end_of_loan(self.cx.state.table.key(hold.slot), hold.group, hold.token, death);
         self.cx.proposals.push(end, self.cx.now);
         self.cx.local.counters.overruns += 1;
         let token = hold.token;

@@ -198,7 +198,7 @@ impl Restamps {
             present.measured_in_turn = 0;
             // A waiting pass pins nothing. Names are taken from the back, so the first channel will be the first again.
             for slot in present.pinned.drain(..).rev() {
-                present.names.push(cx.state.table.get(slot).0.name.into());
+                present.names.push(cx.state.table.key(slot).name.into());
                 cx.state.table.unpin(slot);
             }
             unsplit.waiting = restamp.take();
@@ -343,8 +343,8 @@ impl Restamps {
             return;
         }
         if *next > message.seq {
-            cx.charge_upkeep(cx.upkeep_bytes(cx.state.table.get(slot).0));
-            let command = Command::Restamp(cx.state.table.get(slot).0, *message, *sent_by, *measured);
+            cx.charge_upkeep(cx.upkeep_bytes(cx.state.table.key(slot)));
+            let command = Command::Restamp(cx.state.table.key(slot), *message, *sent_by, *measured);
             cx.proposals.push(command, cx.now);
             return;
         }
@@ -378,7 +378,7 @@ fn begin_restamp(topic: TopicId, cx: &LeaderContext) -> Option<Restamp> {
 fn names_to_restamp(records: &Records, cx: &LeaderContext) -> Vec<Box<[u8]>> {
     let (summary, table) = (&cx.state.summary, &cx.state.table);
     let may_split = |&(key, stored): &(Key, &[u8])| {
-        let record = summary.record(key.topic, table.peek(key).map_or(stored, |slot| table.get(slot).1));
+        let record = summary.record(key.topic, &table.peek(key).map_or(stored.into(), |slot| table.encoded(slot)));
         record.is_ok_and(|record| next_split(&record, summary, key.topic, 0).is_some())
     };
     records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()

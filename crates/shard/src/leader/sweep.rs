@@ -53,7 +53,7 @@ impl Sweep {
         let mut unsaved = Records::default();
         for (key, record) in state.table.unsaved(unread_by.is_some()) {
             if key.topic == topic && key.name.starts_with(&prefix) {
-                unsaved.push(key, record);
+                unsaved.push(key, &record);
             }
         }
         (Sweep::new(topic, prefix, unread_by, state), unsaved)

@@ -6,6 +6,7 @@
 
 mod appending;
 mod apply;
+mod decoded;
 mod recent;
 mod redating;
 mod sessions;
@@ -226,8 +227,12 @@ impl State {
     /// A slot's record as of the last entry that was applied.
     #[inline]
     pub fn record(&self, slot: SlotId) -> Record {
-        let (key, bytes) = self.table.get(slot);
-        self.summary.record(key.topic, bytes).expect("a record is checked when it is loaded")
+        let mut record = match self.table.decoded(slot) {
+            Some(record) => Record::clone(record),
+            None => Record::decode(&self.table.encoded(slot)).expect("a record is checked when it is loaded"),
+        };
+        self.summary.settle(self.table.key(slot).topic, &mut record);
+        record
     }
 
     /// The locations of some of a record's messages, as far as the index may not have them yet.
@@ -277,14 +282,19 @@ impl State {
     /// Takes the log locations of the messages that were applied since the last checkpoint, for the next one to store.
     /// Each is marked unread unless every group has committed it, so that reclaiming knows which it must look up.
     fn take_placed(&mut self) -> Vec<Placed> {
-        // A channel that streams tokens has hundreds of these messages, so its record is decoded only once.
+        // A channel may have hundreds of these messages, so its record is decoded only once.
         let mut read_through: Map<SlotId, Position> = Map::default();
         let mut is_unread = |slot: SlotId, position: Position| {
-            let read = read_through.entry(slot).or_insert_with(|| {
-                let record =
-                    Record::decode(self.table.get(slot).1).expect("a record is checked when it is loaded");
-                record.position(record.read_by_all())
-            });
+            let read_by_all = |record: &Record| record.position(record.read_by_all());
+            let read = match self.table.decoded(slot) {
+                Some(record) => read_by_all(record),
+                None => *read_through.entry(slot).or_insert_with(|| {
+                    read_by_all(
+                        &Record::decode(&self.table.encoded(slot))
+                            .expect("a record is checked when it is loaded"),
+                    )
+                }),
+            };
             position.life == read.life && position.seq > read.seq
         };
         let mark = |(slot, placed): (SlotId, Placed)| Placed {

@@ -1,10 +1,13 @@
-//! The channel table: a bounded cache of one shard's records, in the bytes that the index has.
+//! The channel table: a bounded cache of one shard's records, in the bytes that the index has. Only those of
+//! channels that are streaming are kept decoded.
 //!
 //! A slot is evicted only when the index has all that it holds and nothing has it pinned. So a name
 //! that is not in the table can be looked up in the index at leisure: nothing changes it meanwhile.
 
+use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::hint::black_box;
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -15,6 +18,8 @@ use runnel_model::ids::TopicId;
 use runnel_model::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
 use runnel_proto::id;
 use smallvec::SmallVec;
+
+use super::decoded::{DecodedRecords, Place};
 
 id! {
     /// A place in the table. It means the same name for as long as it is pinned.
@@ -37,6 +42,10 @@ const GRAIN: usize = 16;
 const MAX_SLACK: usize = 96;
 /// A record must stay until it is saved, so one with many producers counts as a send for each so many bytes.
 const BULK_BYTES: usize = 512;
+/// The most that sends and commits add to a record's encoding, in stamps, parts of the backlog and locations.
+const DECODED_GROWTH: u64 = 384;
+/// A decoded record that has been saved is encoded again once it has lain unused for so many seconds.
+const DECODED_AGE: u16 = 2;
 
 #[derive(Default)]
 struct Slot {
@@ -52,6 +61,9 @@ struct Slot {
     /// How many of `bytes` are unused, at the end. A record grows and shrinks by a few with every call.
     slack: u8,
 }
+
+/// In place of a slot's `slack`: its record is decoded, and the last two of its bytes are that record's [`Place`].
+const DECODED: u8 = u8::MAX;
 
 /// One pin that can be told from the others: the leader has follows that want to hear of changes.
 const FOLLOWED: u32 = 1 << 31;
@@ -80,8 +92,27 @@ impl Slot {
     }
 
     #[inline]
+    fn place(&self) -> Option<Place> {
+        (self.slack == DECODED)
+            .then(|| Place(u16::from_ne_bytes(*self.bytes.last_chunk().expect("it had a record"))))
+    }
+
+    #[inline]
+    fn key(&self) -> Key<'_> {
+        self.parts().0
+    }
+
+    /// The record, which must not be decoded.
+    #[inline]
+    fn encoded(&self) -> &[u8] {
+        assert_ne!(self.slack, DECODED);
+        let rest = self.parts().1;
+        &rest[..rest.len() - usize::from(self.slack)]
+    }
+
+    #[inline]
     fn parts(&self) -> (Key<'_>, &[u8]) {
-        let mut reader = Reader(&self.bytes[..self.bytes.len() - usize::from(self.slack)]);
+        let mut reader = Reader(&self.bytes);
         let topic = TopicId(reader.number().expect("a slot has a topic"));
         (Key { topic, name: reader.string().expect("a slot has a name") }, reader.0)
     }
@@ -105,6 +136,7 @@ pub struct Table {
     slots: Vec<Slot>,
     by_key: HashTable<SlotId>,
     hasher: FixedState,
+    decoded: DecodedRecords<SlotId>,
     free: Vec<SlotId>,
     dirty: Vec<SlotId>,
     saving: Vec<SlotId>,
@@ -117,6 +149,13 @@ pub struct Table {
     bulk: u64,
     scratch: Vec<u8>,
     pub eviction: Eviction,
+}
+
+/// A vacant record has no bytes.
+fn encode(record: &Record, out: &mut Vec<u8>) {
+    if !record.is_vacant() {
+        record.encode(out);
+    }
 }
 
 /// The hash table takes its tag from the top bits and its bucket from the bottom ones.
@@ -136,7 +175,7 @@ impl Table {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes + self.decoded.bytes()
     }
 
     /// The part of [`Table::bytes`] that is of channels which nobody holds.
@@ -151,7 +190,7 @@ impl Table {
 
     #[inline]
     fn find(&self, key: Key, hash: u32) -> Option<SlotId> {
-        let is_it = |id: &SlotId| self.slots[id.0 as usize].hash == hash && self.get(*id).0 == key;
+        let is_it = |id: &SlotId| self.slots[id.0 as usize].hash == hash && self.key(*id) == key;
         self.by_key.find(spread(hash), is_it).copied()
     }
 
@@ -165,6 +204,13 @@ impl Table {
             [0, bytes.len() / 2, bytes.len().wrapping_sub(1)].map(|at| bytes.get(at).copied().unwrap_or(0))
         };
         black_box(slots().flat_map(|slot| ends(&slot.bytes)).fold(0, |sum, byte| sum ^ byte));
+    }
+
+    /// As [`Table::warm`], and also for the slots' decoded records.
+    #[inline]
+    pub(super) fn warm_records(&self, ids: &[SlotId]) {
+        self.warm(ids);
+        black_box(ids.iter().filter_map(|&id| self.decoded(id)).fold(0, |sum, record| sum ^ record.touch()));
     }
 
     /// Pins names as [`Table::pin`] does, but faster.
@@ -248,18 +294,83 @@ impl Table {
         self.find(key, self.hash(key)).filter(|&id| self.is_loaded(id))
     }
 
-    /// A slot's name and encoded record.
     #[inline]
-    pub fn get(&self, id: SlotId) -> (Key<'_>, &[u8]) {
-        self.slots[id.0 as usize].parts()
+    pub fn key(&self, id: SlotId) -> Key<'_> {
+        self.slots[id.0 as usize].key()
     }
 
+    /// A slot's record as the index would have it.
+    #[inline]
+    pub fn encoded(&self, id: SlotId) -> Cow<'_, [u8]> {
+        let Some(record) = self.decoded(id) else { return self.slots[id.0 as usize].encoded().into() };
+        let mut bytes = Vec::new();
+        encode(record, &mut bytes);
+        bytes.into()
+    }
+
+    /// A slot's record, if it is kept decoded. It has not been settled.
+    #[inline]
+    pub(super) fn decoded(&self, id: SlotId) -> Option<&Arc<Record>> {
+        self.slots[id.0 as usize].place().map(|place| self.decoded.get(place))
+    }
+
+    /// Keeps `record`, which has just been put, decoded for as long as it is busy, if there is room.
+    pub(super) fn keep_decoded(&mut self, id: SlotId, record: &Record) {
+        if self.decoded.has_room() {
+            let slot = &mut self.slots[id.0 as usize];
+            assert!(slot.encoded().len() >= size_of::<Place>());
+            let place = self.decoded.insert(id, record.clone());
+            *slot.bytes.last_chunk_mut().expect("it has a record") = place.0.to_ne_bytes();
+            slot.slack = DECODED;
+            slot.pins += 1;
+        }
+    }
+
+    /// Takes a decoded record out, so that a send or a commit can change it in place.
+    #[inline]
+    pub(super) fn lend(&mut self, id: SlotId) -> Option<Arc<Record>> {
+        self.slots[id.0 as usize].place().map(|place| self.decoded.lend(place))
+    }
+
+    #[inline]
+    pub(super) fn give_back(&mut self, id: SlotId, record: Arc<Record>) {
+        let slot = &self.slots[id.0 as usize];
+        if cfg!(debug_assertions) {
+            // Another replica may have this record encoded.
+            let mut bytes = Vec::new();
+            record.encode(&mut bytes);
+            assert_eq!(Record::decode(&bytes).as_ref(), Ok(&*record));
+            assert!(bytes.len() <= slot.parts().1.len() + DECODED_GROWTH as usize);
+        }
+        self.decoded.give_back(slot.place().expect("it was lent"), record);
+    }
+
+    /// Encodes every decoded record, which changes its [`Table::checkpoint_bytes`].
+    pub(super) fn encode_all(&mut self) {
+        self.encode_if(|_| true);
+    }
+
+    fn encode_if(&mut self, is_due: impl Fn(&Slot) -> bool) {
+        for id in Vec::from_iter(self.decoded.owners().filter(|id| is_due(&self.slots[id.0 as usize]))) {
+            let record = self.decoded(id).expect("it owns a decoded record").clone();
+            self.replace(id, &record, |out| encode(&record, out));
+        }
+    }
+
+    /// Stores a record encoded.
     pub fn put(&mut self, id: SlotId, record: &Record) {
-        self.replace(id, record, |out| {
-            if !record.is_vacant() {
-                record.encode(out);
-            }
-        });
+        self.replace(id, record, |out| encode(record, out));
+        self.mark_changed(id, record);
+    }
+
+    #[inline]
+    pub(super) fn is_dirty(&self, id: SlotId) -> bool {
+        self.slots[id.0 as usize].flags & DIRTY != 0
+    }
+
+    /// Has the next checkpoint store a slot, whose record is now `record`.
+    #[inline]
+    pub(super) fn mark_changed(&mut self, id: SlotId, record: &Record) {
         let slot = &mut self.slots[id.0 as usize];
         slot.flags = slot.flags & !UNREAD | if record.read_by_all() < record.last { UNREAD } else { 0 };
         if slot.flags & DIRTY == 0 {
@@ -277,7 +388,8 @@ impl Table {
             return 0;
         }
         let groups = if slot.flags & (UNREAD | LISTED) == 0 { 0 } else { groups };
-        INDEX_ENTRY_BYTES + slot.bytes.len() as u64 + unread_key_bytes(slot.parts().0.name, groups)
+        let growth = if slot.slack == DECODED { DECODED_GROWTH } else { 0 };
+        INDEX_ENTRY_BYTES + slot.bytes.len() as u64 + growth + unread_key_bytes(slot.key().name, groups)
     }
 
     /// The slots that have changed since the last checkpoint began.
@@ -293,8 +405,12 @@ impl Table {
     #[inline]
     fn replace(&mut self, id: SlotId, record: &Record, write: impl FnOnce(&mut Vec<u8>)) {
         let slot = &mut self.slots[id.0 as usize];
+        if let Some(place) = slot.place() {
+            self.decoded.remove(place);
+            slot.pins -= 1;
+        }
         self.scratch.clear();
-        let key_bytes = slot.bytes.len() - usize::from(slot.slack) - slot.parts().1.len();
+        let key_bytes = slot.bytes.len() - slot.parts().1.len();
         self.scratch.extend_from_slice(&slot.bytes[..key_bytes]);
         write(&mut self.scratch);
         self.held_bytes -= slot.held_cost();
@@ -354,10 +470,10 @@ impl Table {
 
     /// The records that the index does not have yet. A name may come twice.
     /// With `unread`, leaves out most of those that have nothing unread, without a look at their bytes.
-    pub fn unsaved(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, &[u8])> {
+    pub fn unsaved(&self, unread: bool) -> impl Iterator<Item = (Key<'_>, Cow<'_, [u8]>)> {
         let is_wanted =
             move |id: &&SlotId| !unread || self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0;
-        self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| self.get(id))
+        self.dirty.iter().chain(&self.saving).filter(is_wanted).map(|&id| (self.key(id), self.encoded(id)))
     }
 
     /// Copies what has changed. It stays in the table until [`Table::saved`].
@@ -367,16 +483,23 @@ impl Table {
         let (mut records, mut unread) = (Records::default(), Vec::new());
         for (at, id) in self.saving.iter().enumerate() {
             if at % WARM_AT_ONCE == 0 {
-                self.warm(&self.saving[at..self.saving.len().min(at + WARM_AT_ONCE)]);
+                self.warm_records(&self.saving[at..self.saving.len().min(at + WARM_AT_ONCE)]);
             }
             let slot = &mut self.slots[id.0 as usize];
-            let (key, record) = slot.parts();
+            let record = match slot.place() {
+                None => slot.encoded(),
+                Some(place) => {
+                    self.scratch.clear();
+                    encode(self.decoded.get(place), &mut self.scratch);
+                    &self.scratch
+                }
+            };
             let stored = if record.is_empty() { 0 } else { STORED };
             if (slot.flags | stored) & STORED != 0 {
                 if slot.flags & (UNREAD | LISTED) != 0 {
                     unread.push(Unread { place: records.len() as u32, was_listed: slot.flags & LISTED != 0 });
                 }
-                records.push(key, record);
+                records.push(slot.key(), record);
             }
             let listed = if slot.flags & UNREAD != 0 { LISTED } else { 0 };
             slot.flags = slot.flags & (USED | HELD) | SAVING | stored | listed;
@@ -399,6 +522,8 @@ impl Table {
     /// Moves it on by a heartbeat's share of a round, so that a shard that has fallen quiet gives its memory
     /// back too. A round takes as long as a slot may lie unused. Says how many slots went.
     pub fn age(&mut self) -> u64 {
+        let second = self.eviction.second;
+        self.encode_if(|slot| slot.flags & DIRTY == 0 && second.wrapping_sub(slot.used_at) >= DECODED_AGE);
         let heartbeats = usize::from(self.eviction.age.max(1)) * (1_000 / HEARTBEAT.as_millis() as usize);
         self.owed += self.slots.len().div_ceil(heartbeats);
         if self.owed < STRIDE.min(self.slots.len()) {
@@ -480,7 +605,7 @@ mod tests {
                 .accept(&Terms { producer, ..Terms::default() }, &Default::default(), (1, 1), &mut 0)
                 .unwrap();
             table.put(id, &record);
-            assert_eq!(Record::decode(table.get(id).1).as_ref(), Ok(&record));
+            assert_eq!(Record::decode(&table.encoded(id)).as_ref(), Ok(&record));
         }
         assert!((40_000..40_200).contains(&table.bytes()), "{}", table.bytes());
         table.begin_saving();

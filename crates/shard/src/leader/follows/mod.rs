@@ -153,7 +153,7 @@ impl Follows {
             let refusal = cx.refuse_without_headroom();
             return self.answer(id, answer::Kind::Refused(refusal), cx);
         }
-        let is_topic_gone = cx.state.summary.eras(cx.state.table.get(slot).0.topic).is_none();
+        let is_topic_gone = cx.state.summary.eras(cx.state.table.key(slot).topic).is_none();
         let view = match follow.lease {
             Some(lease) => View::of_lease(&record, &follow.asked, lease, time),
             None => match View::of_reader(&record, &follow.asked, &cx.state.summary) {
@@ -262,7 +262,7 @@ impl Follows {
         let follow = self.follow_mut(id);
         let (slot, slack) = (follow.slot, lease_slack(cursor.lease_span) * (1 + u64::from(follow.renewals)));
         follow.renewals = follow.renewals.saturating_add(1);
-        let key = cx.state.table.get(slot).0;
+        let key = cx.state.table.key(slot);
         let renewal = Command::Renew(key, cursor.group, cursor.token, needed.saturating_add(slack));
         cx.proposals.push(renewal, now);
         true
@@ -418,7 +418,7 @@ impl Follows {
 /// Whether a record holds only messages that it would still hold after one more entry. A quiet shard's log is behind
 /// the time, and a leader without its lease may have missed a deletion that its successor has answered.
 fn is_current(slot: SlotId, record: &Record, cx: &LeaderContext) -> bool {
-    let Some(eras) = cx.state.summary.eras(cx.state.table.get(slot).0.topic) else { return false };
+    let Some(eras) = cx.state.summary.eras(cx.state.table.key(slot).topic) else { return false };
     let mut present = record.clone();
     present.settle(eras, cx.view.clock.latest(cx.now), |_| true);
     cx.has_lease() && (present.life, present.first()) == (record.life, record.first())

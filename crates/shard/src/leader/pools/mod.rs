@@ -338,7 +338,7 @@ impl Pools {
         holders: Holders,
         cx: &mut LeaderContext,
     ) {
-        let (now, key) = (both_clocks(cx), cx.state.table.get(slot).0);
+        let (now, key) = (both_clocks(cx), cx.state.table.key(slot));
         for at in 0..self.all.len() {
             let scope = &self.all[at].scope;
             if scope.covers(key) {
@@ -503,7 +503,7 @@ impl Pools {
         let (group, now) = (self.all[at].scope.group, both_clocks(cx));
         for (key, stored) in records.iter() {
             let slot = cx.state.table.peek(key);
-            let bytes = slot.map_or(stored, |slot| cx.state.table.get(slot).1);
+            let bytes = &*slot.map_or(stored.into(), |slot| cx.state.table.encoded(slot));
             let record = cx.state.summary.record(key.topic, bytes).ok();
             let candidate = record.and_then(|record| candidate(key.topic, &record, slot, group, holders, cx));
             self.all[at].waiting.set(key.name, candidate, now, true);
