@@ -4,6 +4,8 @@
 //! [`Done::Synced`] when they are durable. Everything else is a [`Job`], which the driver runs on
 //! another thread. The broker hands out a job only when all that it refers to in the log is durable.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
 use runnel_proto::{Position, id, wire};
@@ -498,7 +500,7 @@ pub struct Changes {
     /// Each at most once, in no order. A session with no bytes is removed.
     pub sessions: Vec<(SessionId, Bytes)>,
     /// New runs, each by the position of its last message, in no order.
-    pub runs: Vec<(Position, Run)>,
+    pub runs: Arc<Vec<(Position, Run)>>,
     /// New messages, in the order of the shard's log.
     pub placed: Vec<Placed>,
 }

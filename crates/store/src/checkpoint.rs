@@ -101,7 +101,7 @@ fn add(changes: Changes, earlier: &Catalog, writes: &mut Writes) -> (SpaceId, Ar
             }
         }
     }
-    for (last, run) in &changes.runs {
+    for (last, run) in changes.runs.iter() {
         writes.put_with(IndexKey::Run(space, *last), |out| encode_run(out, run));
     }
     let mut packer = Packer::default();

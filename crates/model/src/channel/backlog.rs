@@ -22,7 +22,7 @@ struct Part {
 /// The newest messages of a channel, as far as some group has yet to commit them. Those that a late
 /// group has made unread again have [an age, but no size](Backlog::reach_back).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Backlog(SmallVec<[Part; 1]>);
+pub struct Backlog(SmallVec<[Part; MAX_PARTS]>);
 
 impl Backlog {
     /// As stored, with names and headers.
@@ -135,7 +135,7 @@ mod tests {
     #[test]
     fn trimming_twice_leaves_what_trimming_once_does() {
         for bytes in 20..80 {
-            let whole = Backlog([Part { count: 20, bytes, since: 0 }].into());
+            let whole = Backlog(smallvec::smallvec![Part { count: 20, bytes, since: 0 }]);
             for (first, second) in (0..=20).flat_map(|first| (0..=first).map(move |second| (first, second))) {
                 let (mut once, mut twice) = (whole.clone(), whole.clone());
                 once.keep(second);

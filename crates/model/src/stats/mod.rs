@@ -171,6 +171,14 @@ impl Stats {
         if before == after {
             return;
         }
+        // Most sends of a stream change nothing else.
+        if let (Some(before), Some(after)) = (before, after)
+            && after.kind == EntryKind::Unread
+            && after == (Entry { unread_bytes: after.unread_bytes, ..before })
+        {
+            self.unread_bytes = self.unread_bytes.saturating_sub(before.unread_bytes) + after.unread_bytes;
+            return;
+        }
         let has_channel = |entry: Entry| entry.kind != EntryKind::Name;
         // One that was kept alive only by what has just ended is dead as soon as it is looked at.
         let is_alive =

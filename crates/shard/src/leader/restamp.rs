@@ -378,7 +378,8 @@ fn begin_restamp(topic: TopicId, cx: &LeaderContext) -> Option<Restamp> {
 fn names_to_restamp(records: &Records, cx: &LeaderContext) -> Vec<Box<[u8]>> {
     let (summary, table) = (&cx.state.summary, &cx.state.table);
     let may_split = |&(key, stored): &(Key, &[u8])| {
-        let record = summary.record(key.topic, &table.peek(key).map_or(stored.into(), |slot| table.encoded(slot)));
+        let record =
+            summary.record(key.topic, &table.peek(key).map_or(stored.into(), |slot| table.encoded(slot)));
         record.is_ok_and(|record| next_split(&record, summary, key.topic, 0).is_some())
     };
     records.iter().filter(may_split).map(|(key, _)| key.name.into()).collect()

@@ -102,7 +102,9 @@ impl State {
     ) {
         record.note_generation(self.summary.generation());
         let (position, time) = (record.position(record.last), self.summary.time);
-        self.runs.extend(run.map(|run| (position, run)));
+        if let Some(run) = run {
+            self.runs.insert(position, run);
+        }
         self.placed.push((slot, Placed { topic, position, location, time, unread: true }));
     }
 }

@@ -9,11 +9,12 @@ mod apply;
 mod decoded;
 mod recent;
 mod redating;
+mod runs;
 mod sessions;
 mod table;
 mod unsaved;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use prost::Message;
@@ -23,7 +24,7 @@ use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
 pub use recent::Recent;
-use runnel_model::channel::{Key, Record, Run};
+use runnel_model::channel::{Key, RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
 use runnel_model::command::{self, Command, Membership};
 use runnel_model::ids::{LogTime, Map, ReplicaId, SpaceId};
@@ -35,6 +36,7 @@ use runnel_model::summary::{LogEnd, Summary};
 pub use sessions::{OUTCOME_BYTES, Outcome, Recollection, Sessions, Usage, UsageSums};
 pub use table::{Eviction, HoldId, SlotId, Table};
 
+use runs::Runs;
 use unsaved::UnsavedParts;
 
 /// An entry that has been appended and not applied.
@@ -63,8 +65,8 @@ pub struct State {
     pending_bytes: u64,
     /// What the next checkpoint must store, and what the one in flight does.
     placed: Vec<(SlotId, Placed)>,
-    runs: BTreeMap<Position, Run>,
-    saving_runs: BTreeMap<Position, Run>,
+    runs: Runs,
+    saving_runs: Runs,
     /// The sum of [`Table::checkpoint_bytes`] over all slots.
     dirty_bytes: u64,
     unsaved_parts: UnsavedParts,
@@ -90,8 +92,8 @@ impl State {
             unprepared: 0,
             pending_bytes: 0,
             placed: Vec::new(),
-            runs: BTreeMap::new(),
-            saving_runs: BTreeMap::new(),
+            runs: Runs::default(),
+            saving_runs: Runs::default(),
             dirty_bytes: 0,
             unsaved_parts: UnsavedParts::default(),
             saving_index: 0,
@@ -237,9 +239,11 @@ impl State {
 
     /// The locations of some of a record's messages, as far as the index may not have them yet.
     pub fn known_locations(&self, record: &Record, first: u64, last: u64) -> Vec<(u64, Location)> {
-        let ends = record.position(first)..record.position(last + runnel_model::channel::RUN_LENGTH);
-        let runs = self.saving_runs.range(ends.clone()).chain(self.runs.range(ends));
-        let located = runs.flat_map(|(end, run)| (end.seq + 1 - run.len() as u64..).zip(run.iter().copied()));
+        let ends = (first.div_ceil(RUN_LENGTH)..=last.min(record.last).div_ceil(RUN_LENGTH))
+            .map(|run| run * RUN_LENGTH);
+        let find = |end: Position| self.runs.get(end).or_else(|| self.saving_runs.get(end));
+        let runs = ends.filter_map(|end| Some((end, find(record.position(end))?)));
+        let located = runs.flat_map(|(end, run)| (end + 1 - run.len() as u64..).zip(run.iter().copied()));
         located.chain(record.tail()).filter(|(seq, _)| (first..=last).contains(seq)).collect()
     }
 
@@ -266,7 +270,7 @@ impl State {
         let placed = self.take_placed();
         (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
         self.unsaved_parts = UnsavedParts::default();
-        self.saving_runs = std::mem::take(&mut self.runs);
+        self.saving_runs = self.runs.take();
         let (records, unread) = self.table.begin_saving();
         Changes {
             space: self.space,
@@ -274,7 +278,7 @@ impl State {
             records,
             unread,
             sessions: self.sessions.take_changed(),
-            runs: self.saving_runs.iter().map(|(end, run)| (*end, run.clone())).collect(),
+            runs: self.saving_runs.share(),
             placed,
         }
     }
@@ -301,7 +305,8 @@ impl State {
             unread: self.table.has_unread(slot) && is_unread(slot, placed.position),
             ..placed
         };
-        std::mem::take(&mut self.placed).into_iter().map(mark).collect()
+        let room = Vec::with_capacity(self.placed.len() + self.placed.len() / 4);
+        std::mem::replace(&mut self.placed, room).into_iter().map(mark).collect()
     }
 
     /// The last changes that were taken are durable.

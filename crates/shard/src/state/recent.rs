@@ -6,20 +6,21 @@
 //!
 //! A position names one message for good, so nothing here can be stale. Whatever is missing is read from disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
-use runnel_model::channel::{RUN_LENGTH, Record, Run};
+use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::message::{Address, Location, Stored};
 use runnel_model::time::Instant;
 use runnel_proto::limits::window_cost;
-use runnel_proto::{Position, wire};
+use runnel_proto::wire;
 
 use super::State;
+use super::runs::Runs;
 
 /// What an entry costs here beyond its data.
 const ENTRY_OVERHEAD: usize = 96;
-/// What a run costs in a map whose nodes are partly empty.
+/// What a run costs with its place in a hash map.
 const RUN_BYTES: usize = 256;
 
 struct Entry {
@@ -35,7 +36,7 @@ pub struct Recent {
     /// By rising index and address.
     entries: VecDeque<Entry>,
     /// The runs that checkpoints have stored, each map with the last entry that its checkpoint reflects.
-    saved_runs: VecDeque<(u64, BTreeMap<Position, Run>)>,
+    saved_runs: VecDeque<(u64, Runs)>,
     bytes: usize,
     /// The whole node's budget, which bounds one replica between two ticks.
     limit: usize,
@@ -55,9 +56,9 @@ impl Recent {
     }
 
     /// Takes the runs that a checkpoint of the entries up to `index` has stored, which locate those entries' messages.
-    pub(super) fn keep_runs(&mut self, index: u64, runs: BTreeMap<Position, Run>) {
-        if !runs.is_empty() && self.entries.front().is_some_and(|oldest| oldest.index <= index) {
-            self.bytes += RUN_BYTES * runs.len();
+    pub(super) fn keep_runs(&mut self, index: u64, runs: Runs) {
+        if runs.count() > 0 && self.entries.front().is_some_and(|oldest| oldest.index <= index) {
+            self.bytes += RUN_BYTES * runs.count();
             self.saved_runs.push_back((index, runs));
         }
     }
@@ -88,7 +89,7 @@ impl Recent {
             self.entries.pop_front();
             let first = self.entries.front().map_or(u64::MAX, |entry| entry.index);
             while let Some((_, runs)) = self.saved_runs.pop_front_if(|(index, _)| *index < first) {
-                self.bytes -= RUN_BYTES * runs.len();
+                self.bytes -= RUN_BYTES * runs.count();
             }
         }
         if self.entries.len() < self.entries.capacity() / 4 {
@@ -135,7 +136,7 @@ impl State {
         }
         let end = record.position(seq.next_multiple_of(RUN_LENGTH));
         let saved = self.recent.saved_runs.iter().rev().map(|(_, runs)| runs);
-        let run = [&self.runs, &self.saving_runs].into_iter().chain(saved).find_map(|runs| runs.get(&end))?;
+        let run = [&self.runs, &self.saving_runs].into_iter().chain(saved).find_map(|runs| runs.get(end))?;
         run.iter().nth_back((end.seq - seq) as usize).copied()
     }
 }
@@ -174,7 +175,9 @@ mod tests {
         let mut recent = Recent::default();
         Recent::trim(&mut [&mut recent], 3 * COST + RUN_BYTES, Instant::ZERO, Instant::ZERO);
         keep(&mut recent, 1);
-        recent.keep_runs(1, BTreeMap::from([(Position::new(1, 8), Run::new())]));
+        let mut runs = Runs::default();
+        runs.insert(runnel_proto::Position::new(1, 8), Default::default());
+        recent.keep_runs(1, runs);
         assert_eq!(recent.bytes(), COST + RUN_BYTES);
         (2..=9).for_each(|index| keep(&mut recent, index));
         assert_eq!((kept(&recent), recent.bytes()), (vec![5, 6, 7, 8, 9], 5 * COST));

@@ -155,6 +155,14 @@ impl UsageSums {
         *sum = *sum + usage;
     }
 
+    /// One of the subject's sessions has grown or shrunk.
+    #[inline]
+    fn replace(&mut self, subject: SubjectId, before: Usage, after: Usage) {
+        self.total = self.total + after - before;
+        let sum = self.by_subject.get_mut(&subject).expect("the session has been added");
+        *sum = *sum + after - before;
+    }
+
     #[inline]
     pub fn remove(&mut self, subject: SubjectId, usage: Usage) {
         self.total = self.total - usage;
@@ -323,8 +331,7 @@ impl Sessions {
             session.outcomes.shrink_to(2 * session.outcomes.len().max(RESERVED_OUTCOMES as usize));
         }
         if session.usage() != usage_before {
-            self.sums.add(session.subject, session.usage());
-            self.sums.remove(session.subject, usage_before);
+            self.sums.replace(session.subject, usage_before, session.usage());
         }
         if !std::mem::replace(&mut session.dirty, true) {
             self.dirty.push(origin.session);
@@ -361,6 +368,11 @@ impl Session {
     /// The call that was applied under a number, unless its outcome has been dropped.
     fn find(&self, number: u64) -> Option<Remembered> {
         let number_of = |call: &Remembered| self.last - call.distance_below(self.last);
+        // Few calls take a number and no entry, so the place can mostly be guessed.
+        let guess = self.outcomes.iter().nth_back(usize::try_from(self.last.checked_sub(number)?).ok()?);
+        if let Some(&call) = guess.filter(|call| number_of(call) == number) {
+            return Some(call);
+        }
         self.outcomes.binary_search_by_key(&number, number_of).ok().map(|at| self.outcomes[at])
     }
 

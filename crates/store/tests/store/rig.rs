@@ -233,7 +233,7 @@ impl Rig {
             .send(summary.topics[0].topic(), (summary.time, summary.time), location, &mut summary.lives)
             .unwrap();
         let position = record.position(record.last);
-        self.changes.runs.extend(run.map(|run| (position, run)));
+        std::sync::Arc::make_mut(&mut self.changes.runs).extend(run.map(|run| (position, run)));
         self.changes.placed.push(Placed {
             topic: TOPIC,
             position,
