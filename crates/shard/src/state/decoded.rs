@@ -73,3 +73,120 @@ impl<Owner: Copy> DecodedRecords<Owner> {
         self.0.iter().map(|(_, entry)| entry.owner)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use runnel_model::channel::{Eras, Key};
+    use runnel_model::command::{Action, Change, Command, Origin};
+    use runnel_model::counters::Counters;
+    use runnel_model::fingerprint::Fingerprint;
+    use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, SubjectId, TopicId};
+    use runnel_model::message::{Address, Stored};
+    use runnel_model::storage::EntryHeader;
+    use runnel_model::summary::Summary;
+    use runnel_proto::wire::{Group, Send, Topic};
+    use runnel_proto::{Position, Token};
+
+    use crate::state::{SlotId, State};
+
+    const KEY: Key = Key { topic: TopicId(0), name: b"answer" };
+
+    /// A replica whose channel is decoded whenever the table chooses, or one that has it encoded before each entry.
+    struct Replica {
+        state: State,
+        slot: SlotId,
+        keeps_decoded: bool,
+    }
+
+    impl Replica {
+        fn new(keeps_decoded: bool) -> Replica {
+            let groups = vec![Group { id: 1, name: "g".into() }];
+            let topics = vec![Eras::new(Topic { groups, idle: 2_000, history: 400, ..Topic::default() }, 0)];
+            let mut state = State::new(SpaceId(1), Summary { topics, ..Summary::default() }, 0);
+            let slot = state.table.pin(KEY);
+            state.table.loaded(KEY, &[]).unwrap();
+            let mut replica = Replica { state, slot, keeps_decoded };
+            replica.apply(1, Command::Open([1; 16], SubjectId(0)));
+            replica.call(1, Action::Change(KEY, GroupId(1), Token(0), Change::Attach));
+            replica
+        }
+
+        fn apply(&mut self, time: LogTime, command: Command) {
+            let mut data = time.to_le_bytes().to_vec();
+            command.encode(&mut data);
+            let index = self.state.summary.index + 1;
+            self.state.append(
+                EntryHeader { index, ..EntryHeader::default() },
+                Address(index << 20),
+                data.into(),
+            );
+            self.state.apply_next(index, &mut Counters::default()).unwrap();
+            if !self.keeps_decoded {
+                self.state.table.encode_all();
+            }
+        }
+
+        fn call(&mut self, time: LogTime, action: Action) {
+            let (number, fingerprint) = (self.state.summary.index, Fingerprint([0; 4]));
+            let origin = Origin { session: SessionId(1), number, awaited: 9, fingerprint, previous: 0 };
+            self.apply(time, Command::Call(origin, action));
+        }
+
+        fn send(&mut self, time: LogTime) {
+            let mut message = Vec::new();
+            Stored::encode(&mut message, KEY.topic, KEY.name, time, &Send::default());
+            self.call(time, Action::Send(&message));
+        }
+
+        fn checkpoint(&mut self) -> String {
+            let changes = self.state.take_changes();
+            self.state.saved();
+            let records = changes.records.iter().map(|(key, bytes)| changes.summary.record(key.topic, bytes));
+            format!(
+                "{:?}",
+                (Vec::from_iter(records), changes.unread, changes.sessions, changes.runs, changes.placed)
+            )
+        }
+    }
+
+    #[test]
+    fn a_stream_s_record_is_decoded_until_it_has_been_saved_and_has_fallen_quiet() {
+        let mut replica = Replica::new(true);
+        (1..20).for_each(|time| replica.send(time));
+        let before = replica.state.record(replica.slot);
+        (replica.state.table.eviction.second, replica.state.table.eviction.age) = (5, 100);
+        replica.state.table.age();
+        assert!(replica.state.table.decoded(replica.slot).is_some());
+        replica.checkpoint();
+        replica.state.table.age();
+        assert!(replica.state.table.decoded(replica.slot).is_none());
+        assert_eq!((before.last, replica.state.record(replica.slot)), (19, before));
+    }
+
+    proptest! {
+        #[test]
+        fn replicas_agree_whether_or_not_a_record_is_decoded(
+            steps in prop::collection::vec((0..40u8, 0..60u64), 0..400),
+        ) {
+            let (mut replicas, mut time) = ([true, false].map(Replica::new), 1);
+            for (kind, amount) in steps {
+                time += if kind == 0 { 100 * amount } else { amount };
+                let [one, other] = replicas.each_mut().map(|replica| {
+                    let record = replica.state.record(replica.slot);
+                    let commit = Change::Commit(Position::new(record.life, (record.last + 1).saturating_sub(amount % 4)));
+                    let change = |token, change| Action::Change(KEY, GroupId(1), Token(token), change);
+                    match kind {
+                        0..=5 => replica.call(time, change(1, commit)),
+                        6 => replica.call(time, change(2, commit)),
+                        7 => replica.call(time, change(1, Change::SuspendFor(10 * amount))),
+                        8 | 9 => return (record, replica.checkpoint()),
+                        _ => replica.send(time),
+                    }
+                    (replica.state.record(replica.slot), String::new())
+                });
+                prop_assert_eq!(one, other);
+            }
+        }
+    }
+}
