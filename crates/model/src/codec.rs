@@ -13,6 +13,13 @@ impl From<prost::DecodeError> for Malformed {
     }
 }
 
+/// Replaces a list's items by one copy of memory.
+#[inline]
+pub(crate) fn copy_all<A: smallvec::Array<Item: Copy>>(to: &mut smallvec::SmallVec<A>, from: &[A::Item]) {
+    to.clear();
+    to.extend_from_slice(from);
+}
+
 /// Appends to a buffer.
 pub trait Put {
     /// Seven bits a byte, the lowest first.

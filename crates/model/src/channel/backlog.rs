@@ -5,7 +5,7 @@
 
 use smallvec::SmallVec;
 
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Put, Reader, copy_all};
 use crate::ids::LogTime;
 
 pub(super) const MAX_PARTS: usize = 4;
@@ -22,9 +22,14 @@ struct Part {
 /// The newest messages of a channel, as far as some group has yet to commit them. Those that a late
 /// group has made unread again have [an age, but no size](Backlog::reach_back).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Backlog(SmallVec<[Part; MAX_PARTS]>);
+pub struct Backlog(SmallVec<[Part; MAX_PARTS + 1]>);
 
 impl Backlog {
+    #[inline]
+    pub(super) fn copy_from(&mut self, other: &Backlog) {
+        copy_all(&mut self.0, &other.0);
+    }
+
     /// As stored, with names and headers.
     #[inline]
     pub fn bytes(&self) -> u64 {

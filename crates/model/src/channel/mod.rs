@@ -33,6 +33,7 @@ pub use form::{decode_form, encode_form};
 pub use lease::{NO_SESSION, lease_slack};
 pub use producers::Producer;
 
+use crate::codec::copy_all;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 use crate::message::Location;
 use crate::stats::{Entry, EntryKind};
@@ -164,6 +165,39 @@ pub struct Extent {
 }
 
 impl Record {
+    /// As `clone_from`, but touches only what is in use of the record's arrays.
+    #[inline]
+    pub fn copy_from(&mut self, other: &Record) {
+        let Record {
+            era,
+            is_uncounted,
+            life,
+            last,
+            active_at,
+            cursors,
+            suspended_without_groups_until,
+            backlog,
+            aged,
+            stamps,
+            tail,
+            extras,
+            reasons,
+        } = other;
+        self.era = *era;
+        self.is_uncounted = *is_uncounted;
+        self.life = *life;
+        self.last = *last;
+        self.active_at = *active_at;
+        copy_all(&mut self.cursors, cursors);
+        self.suspended_without_groups_until = *suspended_without_groups_until;
+        self.backlog.copy_from(backlog);
+        self.aged = *aged;
+        copy_all(&mut self.stamps, stamps);
+        copy_all(&mut self.tail, tail);
+        self.extras.clone_from(extras);
+        self.reasons.clone_from(reasons);
+    }
+
     /// Reads from each part that a send changes, to bring those into the processor's cache. The result means nothing.
     #[inline]
     pub fn touch(&self) -> u64 {

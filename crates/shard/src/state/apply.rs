@@ -1,7 +1,5 @@
 //! Applying a committed entry: the one place where a shard's state changes.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
@@ -16,8 +14,8 @@ use runnel_model::summary::{Doubt, Verdict};
 use runnel_proto::wire::{Admin, Cluster, Group, Paused, admin};
 use runnel_proto::{Code, Token};
 
-use super::table::WARM_AT_ONCE;
-use super::{Outcome, Pending, SlotId, State, Table};
+use super::table::{Keep, WARM_AT_ONCE};
+use super::{Outcome, Pending, SlotId, State};
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -70,22 +68,6 @@ impl Observer for Counters {
 /// A request to erase covers so many milliseconds after its own time. That is more than two shards' logs may differ
 /// by, so it covers every deletion that was answered before the request.
 const ERASURE_MARGIN: LogTime = 1_000;
-/// The record that a call is for.
-#[derive(Clone, Copy)]
-struct Target {
-    slot: SlotId,
-    topic: TopicId,
-    /// The table keeps it decoded, so it is changed in place.
-    is_lent: bool,
-}
-
-/// What a call has done. The fields are those of [`Applied`].
-struct Effect {
-    outcome: Outcome,
-    is_birth: bool,
-    awaited_parking: bool,
-    displaced: Option<(SessionId, Token)>,
-}
 
 /// A channel whose calls come fewer milliseconds apart than this is streaming.
 const STREAMING_GAP: u64 = 250;
@@ -336,61 +318,23 @@ impl State {
                         self.table.warm_records(next);
                         observer.expect(self, next);
                     }
-                    self.apply_call(origin, action, slot, &mut record, entry, observer);
+                    let topic = self.table.read(slot, &mut record);
+                    self.summary.settle(topic, &mut record);
+                    self.apply_call(origin, action, (slot, topic, &mut record), entry, observer);
                 }
             }
         }
     }
 
-    /// `scratch` is where the record is decoded, unless the table keeps it so.
     #[inline]
     fn apply_call(
         &mut self,
         origin: Origin,
         action: Action,
-        slot: SlotId,
-        scratch: &mut Record,
+        (slot, topic, record): (SlotId, TopicId, &mut Record),
         entry: &Pending,
         observer: &mut impl Observer,
     ) {
-        let topic = self.table.key(slot).topic;
-        let is_plain = matches!(action, Action::Send(_) | Action::Change(.., Change::Commit(_)));
-        let mut lent = if is_plain { self.table.lend(slot) } else { None };
-        let target = Target { slot, topic, is_lent: lent.is_some() };
-        let record = match &mut lent {
-            Some(record) => Arc::get_mut(record).expect("it is shared only while an observer looks"),
-            None => {
-                scratch.read(&self.table.encoded(slot)).expect("a record is checked when it is loaded");
-                &mut *scratch
-            }
-        };
-        self.summary.settle(topic, record);
-        let Effect { outcome, is_birth, awaited_parking, displaced } =
-            self.run_call(origin, action, target, record, entry, observer.counters());
-        self.sessions.record(origin, outcome);
-        if let Some(record) = &lent {
-            self.table.give_back(slot, record.clone());
-        }
-        let subject = Some(Subject { slot, record: lent.as_deref().unwrap_or(scratch) });
-        let entry = &entry.data;
-        observer.call_applied(
-            self,
-            Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry },
-        );
-    }
-
-    /// Applies a call to its channel's settled record, and stores that.
-    #[inline]
-    fn run_call(
-        &mut self,
-        origin: Origin,
-        action: Action,
-        Target { slot, topic, is_lent }: Target,
-        record: &mut Record,
-        entry: &Pending,
-        counters: &mut Counters,
-    ) -> Effect {
-        let was_just_active = self.latest < record.active_at + STREAMING_GAP;
         let before = self.counted(topic, record);
         // The borrow is then refused, and so does not write the record again.
         if let Action::Change(_, group, _, Change::Borrow { .. }) = action
@@ -399,12 +343,12 @@ impl State {
             self.put(slot, record, before);
         }
         let is_absent = !record.exists();
+        let was_just_active = self.latest < record.active_at + STREAMING_GAP;
         if is_absent
-            && !is_lent
             && matches!(action, Action::Send(_))
             && Record::decode(&self.table.encoded(slot)).is_ok_and(|stored| stored.exists())
         {
-            counters.sends_meeting_expiry += 1;
+            observer.counters().sends_meeting_expiry += 1;
         }
         let cursor = match action {
             Action::Change(_, group, ..) => record.cursor(group),
@@ -420,7 +364,7 @@ impl State {
             }
             Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
             Action::Append(append) => {
-                self.apply_append(origin.session, slot, record, append, entry, counters)
+                self.apply_append(origin.session, slot, record, append, entry, observer.counters())
             }
             Action::Change(key, group, token, change) => {
                 // Any session may act for a lease.
@@ -446,18 +390,23 @@ impl State {
             Action::Admin(_) | Action::Release => unreachable!("it names no channel"),
         };
         let outcome = result.unwrap_or_else(Outcome::Refused);
-        if outcome.is_effective() && is_lent {
-            self.put_in_place(slot, record, before);
-        } else if outcome.is_effective() {
-            self.put(slot, record, before);
-            // Not at every send, or a channel that gets a few messages at once would be taken for a stream.
-            if was_just_active && matches!(action, Action::Send(_)) && record.last.is_multiple_of(RUN_LENGTH)
-            {
-                self.change_slot(slot, topic, |table| table.keep_decoded(slot, record));
-            }
+        if outcome.is_effective() {
+            let form = match action {
+                // Not at every send, or a channel that gets a few messages at once would be taken for a stream.
+                Action::Send(_) if was_just_active && record.last.is_multiple_of(RUN_LENGTH) => Keep::Decoded,
+                Action::Send(_) | Action::Change(.., Change::Commit(_)) => Keep::AsItWas,
+                _ => Keep::Encoded,
+            };
+            self.put_as(form, slot, record, before);
         }
+        self.sessions.record(origin, outcome);
+        let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
         let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
-        Effect { outcome, is_birth: is_absent && record.exists(), awaited_parking, displaced }
+        let entry = &entry.data;
+        observer.call_applied(
+            self,
+            Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry },
+        );
     }
 
     /// Keeps the stats' count of holds after `caller` has made a change. `attached` had the group's hold before it.
@@ -500,22 +449,18 @@ impl State {
     }
 
     #[inline]
-    fn put(&mut self, slot: SlotId, record: &mut Record, (topic, before): (TopicId, Option<Entry>)) {
-        self.update_stats(topic, before, record);
-        self.change_slot(slot, topic, |table| table.put(slot, record));
-    }
-
-    /// As [`State::put`], for a record that the table has lent.
-    #[inline]
-    fn put_in_place(&mut self, slot: SlotId, record: &mut Record, (topic, before): (TopicId, Option<Entry>)) {
-        self.update_stats(topic, before, record);
-        if !self.table.is_dirty(slot) || self.table.has_unread(slot) != (record.read_by_all() < record.last) {
-            self.change_slot(slot, topic, |table| table.mark_changed(slot, record));
-        }
+    fn put(&mut self, slot: SlotId, record: &mut Record, counted: (TopicId, Option<Entry>)) {
+        self.put_as(Keep::Encoded, slot, record, counted);
     }
 
     #[inline]
-    fn update_stats(&mut self, topic: TopicId, before: Option<Entry>, record: &mut Record) {
+    fn put_as(
+        &mut self,
+        form: Keep,
+        slot: SlotId,
+        record: &mut Record,
+        (topic, before): (TopicId, Option<Entry>),
+    ) {
         let now = self.summary.time;
         record.is_uncounted = false;
         if let Some(eras) = self.summary.eras_mut(topic) {
@@ -523,14 +468,9 @@ impl State {
             eras.stats.replace(before, after, now);
             self.unsaved_parts.stats_changed(eras);
         }
-    }
-
-    /// Keeps `dirty_bytes` right through a change of one slot.
-    #[inline]
-    fn change_slot(&mut self, slot: SlotId, topic: TopicId, change: impl FnOnce(&mut Table)) {
         let groups = self.summary.group_count(topic);
         self.dirty_bytes -= self.table.checkpoint_bytes(slot, groups);
-        change(&mut self.table);
+        self.table.put_as(form, slot, record);
         self.dirty_bytes += self.table.checkpoint_bytes(slot, groups);
     }
 
@@ -645,8 +585,6 @@ impl State {
         // Only the deleted topics are left in `known`. A verdict would keep one of their channels' names on the disks.
         self.summary.verdicts.retain(|verdict| !known.contains_key(&verdict.topic));
         self.summary.topics_version = cluster.version;
-        // A refused call settles a decoded record in place, which must not carry it into a new era uncounted.
-        self.table.encode_all();
         let groups = |slot| self.summary.group_count(self.table.key(slot).topic);
         self.dirty_bytes =
             self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();

@@ -3,20 +3,15 @@
 //! A decoded record takes about five times the memory, so the table keeps all others encoded. Which records are decoded
 //! differs between replicas, and must make no difference to what an entry does.
 
-use std::sync::Arc;
-
 use runnel_model::channel::Record;
 use slab::Slab;
 
 /// The most that one replica keeps, which take about 3 MiB. Further channels stream at the ordinary cost.
 const MAX_RECORDS: usize = 4_096;
 
-const LENT: &str = "a record is lent only while one call changes it";
-
 struct Entry<Owner> {
     owner: Owner,
-    /// Shared only so that the leader can look at it while it has the whole state borrowed.
-    record: Option<Arc<Record>>,
+    record: Box<Record>,
 }
 
 /// Where a record is among the decoded ones.
@@ -43,7 +38,7 @@ impl<Owner: Copy> DecodedRecords<Owner> {
 
     pub fn insert(&mut self, owner: Owner, record: Record) -> Place {
         assert!(self.has_room());
-        Place(self.0.insert(Entry { owner, record: Some(Arc::new(record)) }) as u16)
+        Place(self.0.insert(Entry { owner, record: Box::new(record) }) as u16)
     }
 
     pub fn remove(&mut self, place: Place) {
@@ -54,19 +49,13 @@ impl<Owner: Copy> DecodedRecords<Owner> {
     }
 
     #[inline]
-    pub fn get(&self, place: Place) -> &Arc<Record> {
-        self.0[place.0.into()].record.as_ref().expect(LENT)
-    }
-
-    /// Takes a record out, to be changed and given back.
-    #[inline]
-    pub fn lend(&mut self, place: Place) -> Arc<Record> {
-        self.0[place.0.into()].record.take().expect(LENT)
+    pub fn get(&self, place: Place) -> &Record {
+        &self.0[place.0.into()].record
     }
 
     #[inline]
-    pub fn give_back(&mut self, place: Place, record: Arc<Record>) {
-        self.0[place.0.into()].record = Some(record);
+    pub fn get_mut(&mut self, place: Place) -> &mut Record {
+        &mut self.0[place.0.into()].record
     }
 
     pub fn owners(&self) -> impl Iterator<Item = Owner> {
@@ -77,7 +66,7 @@ impl<Owner: Copy> DecodedRecords<Owner> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use runnel_model::channel::{Eras, Key};
+    use runnel_model::channel::{Eras, Key, Record};
     use runnel_model::command::{Action, Change, Command, Origin};
     use runnel_model::counters::Counters;
     use runnel_model::fingerprint::Fingerprint;
@@ -88,6 +77,7 @@ mod tests {
     use runnel_proto::wire::{Group, Send, Topic};
     use runnel_proto::{Position, Token};
 
+    use crate::state::table::Keep;
     use crate::state::{SlotId, State};
 
     const KEY: Key = Key { topic: TopicId(0), name: b"answer" };
@@ -122,8 +112,10 @@ mod tests {
                 data.into(),
             );
             self.state.apply_next(index, &mut Counters::default()).unwrap();
-            if !self.keeps_decoded {
-                self.state.table.encode_all();
+            if !self.keeps_decoded && self.state.table.decoded(self.slot).is_some() {
+                let mut record = Record::default();
+                self.state.table.read(self.slot, &mut record);
+                self.state.table.put_as(Keep::Encoded, self.slot, &record);
             }
         }
 

@@ -229,11 +229,9 @@ impl State {
     /// A slot's record as of the last entry that was applied.
     #[inline]
     pub fn record(&self, slot: SlotId) -> Record {
-        let mut record = match self.table.decoded(slot) {
-            Some(record) => Record::clone(record),
-            None => Record::decode(&self.table.encoded(slot)).expect("a record is checked when it is loaded"),
-        };
-        self.summary.settle(self.table.key(slot).topic, &mut record);
+        let mut record = Record::default();
+        let topic = self.table.read(slot, &mut record);
+        self.summary.settle(topic, &mut record);
         record
     }
 

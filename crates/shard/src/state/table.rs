@@ -7,7 +7,6 @@
 use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::hint::black_box;
-use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
@@ -116,6 +115,15 @@ impl Slot {
         let topic = TopicId(reader.number().expect("a slot has a topic"));
         (Key { topic, name: reader.string().expect("a slot has a name") }, reader.0)
     }
+}
+
+/// The form in which a changed record is kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Keep {
+    Encoded,
+    /// For as long as it is busy, if there is room.
+    Decoded,
+    AsItWas,
 }
 
 /// When an unused slot goes.
@@ -310,44 +318,20 @@ impl Table {
 
     /// A slot's record, if it is kept decoded. It has not been settled.
     #[inline]
-    pub(super) fn decoded(&self, id: SlotId) -> Option<&Arc<Record>> {
+    pub(super) fn decoded(&self, id: SlotId) -> Option<&Record> {
         self.slots[id.0 as usize].place().map(|place| self.decoded.get(place))
     }
 
-    /// Keeps `record`, which has just been put, decoded for as long as it is busy, if there is room.
-    pub(super) fn keep_decoded(&mut self, id: SlotId, record: &Record) {
-        if self.decoded.has_room() {
-            let slot = &mut self.slots[id.0 as usize];
-            assert!(slot.encoded().len() >= size_of::<Place>());
-            let place = self.decoded.insert(id, record.clone());
-            *slot.bytes.last_chunk_mut().expect("it has a record") = place.0.to_ne_bytes();
-            slot.slack = DECODED;
-            slot.pins += 1;
-        }
-    }
-
-    /// Takes a decoded record out, so that a send or a commit can change it in place.
+    /// Puts a slot's record, which has not been settled, into `record`, and gives its topic.
     #[inline]
-    pub(super) fn lend(&mut self, id: SlotId) -> Option<Arc<Record>> {
-        self.slots[id.0 as usize].place().map(|place| self.decoded.lend(place))
-    }
-
-    #[inline]
-    pub(super) fn give_back(&mut self, id: SlotId, record: Arc<Record>) {
-        let slot = &self.slots[id.0 as usize];
-        if cfg!(debug_assertions) {
-            // Another replica may have this record encoded.
-            let mut bytes = Vec::new();
-            record.encode(&mut bytes);
-            assert_eq!(Record::decode(&bytes).as_ref(), Ok(&*record));
-            assert!(bytes.len() <= slot.parts().1.len() + DECODED_GROWTH as usize);
+    pub(super) fn read(&self, id: SlotId, record: &mut Record) -> TopicId {
+        match self.decoded(id) {
+            Some(decoded) => record.copy_from(decoded),
+            None => record
+                .read(self.slots[id.0 as usize].encoded())
+                .expect("a record is checked when it is loaded"),
         }
-        self.decoded.give_back(slot.place().expect("it was lent"), record);
-    }
-
-    /// Encodes every decoded record, which changes its [`Table::checkpoint_bytes`].
-    pub(super) fn encode_all(&mut self) {
-        self.encode_if(|_| true);
+        self.key(id).topic
     }
 
     fn encode_if(&mut self, is_due: impl Fn(&Slot) -> bool) {
@@ -357,20 +341,29 @@ impl Table {
         }
     }
 
-    /// Stores a record encoded.
-    pub fn put(&mut self, id: SlotId, record: &Record) {
-        self.replace(id, record, |out| encode(record, out));
-        self.mark_changed(id, record);
-    }
-
     #[inline]
-    pub(super) fn is_dirty(&self, id: SlotId) -> bool {
-        self.slots[id.0 as usize].flags & DIRTY != 0
-    }
-
-    /// Has the next checkpoint store a slot, whose record is now `record`.
-    #[inline]
-    pub(super) fn mark_changed(&mut self, id: SlotId, record: &Record) {
+    pub(super) fn put_as(&mut self, form: Keep, id: SlotId, record: &Record) {
+        let slot = &self.slots[id.0 as usize];
+        if let Some(place) = slot.place().filter(|_| form != Keep::Encoded) {
+            if cfg!(debug_assertions) {
+                // Another replica may have this record encoded.
+                let mut bytes = Vec::new();
+                record.encode(&mut bytes);
+                assert_eq!(Record::decode(&bytes).as_ref(), Ok(record));
+                assert!(bytes.len() <= slot.parts().1.len() + DECODED_GROWTH as usize);
+            }
+            self.decoded.get_mut(place).copy_from(record);
+        } else {
+            self.replace(id, record, |out| encode(record, out));
+            if form == Keep::Decoded && self.decoded.has_room() {
+                let slot = &mut self.slots[id.0 as usize];
+                assert!(slot.encoded().len() >= size_of::<Place>());
+                let place = self.decoded.insert(id, record.clone());
+                *slot.bytes.last_chunk_mut().expect("it has a record") = place.0.to_ne_bytes();
+                slot.slack = DECODED;
+                slot.pins += 1;
+            }
+        }
         let slot = &mut self.slots[id.0 as usize];
         slot.flags = slot.flags & !UNREAD | if record.read_by_all() < record.last { UNREAD } else { 0 };
         if slot.flags & DIRTY == 0 {
@@ -604,14 +597,14 @@ mod tests {
             record
                 .accept(&Terms { producer, ..Terms::default() }, &Default::default(), (1, 1), &mut 0)
                 .unwrap();
-            table.put(id, &record);
+            table.put_as(Keep::Encoded, id, &record);
             assert_eq!(Record::decode(&table.encoded(id)).as_ref(), Ok(&record));
         }
         assert!((40_000..40_200).contains(&table.bytes()), "{}", table.bytes());
         table.begin_saving();
-        (0..3).for_each(|_| table.put(id, &record));
+        (0..3).for_each(|_| table.put_as(Keep::Encoded, id, &record));
         assert_eq!((table.take_bulk(), table.take_bulk()), (78, 0));
-        table.put(id, &Record::default());
+        table.put_as(Keep::Encoded, id, &Record::default());
         assert!(table.bytes() < 100);
     }
 
@@ -621,7 +614,7 @@ mod tests {
         let key = Key { topic: TopicId(1), name: b"chat" };
         let id = table.pin(key);
         table.loaded(key, &[]).unwrap();
-        table.put(id, &Record::default());
+        table.put_as(Keep::Encoded, id, &Record::default());
         table.unpin(id);
         table.eviction = Eviction { second: 9, age: 2, ..Eviction::default() };
 
@@ -639,7 +632,7 @@ mod tests {
         let key = |at: usize| Key { topic: TopicId(1), name: names[at].as_bytes() };
         let ids: Vec<SlotId> = (0..names.len()).map(|at| table.pin(key(at))).collect();
         (0..names.len()).for_each(|at| table.loaded(key(at), &[]).unwrap());
-        table.put(ids[5], &Record::default());
+        table.put_as(Keep::Encoded, ids[5], &Record::default());
         ids.iter().filter(|&&id| id != ids[9]).for_each(|&id| table.unpin(id));
 
         let mut wait = |second| {
