@@ -6,3 +6,4 @@ if ! cat requirements-test.txt pyproject.toml | cmp -s - .venv/installed; then
   cat requirements-test.txt pyproject.toml >.venv/installed
 fi
 PATH=$PWD/.venv/bin:$PATH
+python build_core.py

@@ -2,6 +2,7 @@
 
 import platform
 import re
+import sysconfig
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,8 @@ def platform_tag(program: Path) -> str:
     if platform.system() == "Darwin":
         # This is the oldest macOS that Rust supports on both processors.
         return f"macosx_11_0_{platform.machine()}"
+    if platform.system() != "Linux":
+        return re.sub(r"\W", "_", sysconfig.get_platform())
     # The program names the version of each symbol that it takes from glibc, and needs the newest of them.
     minors = [int(minor) for minor in re.findall(rb"\0GLIBC_2\.(\d+)", program.read_bytes())]
     return f"manylinux_2_{max(minors)}_{platform.machine()}" if minors else f"linux_{platform.machine()}"

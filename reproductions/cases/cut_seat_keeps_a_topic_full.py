@@ -6,7 +6,7 @@ import runnel
 from cluster import Cluster
 from links import Links, both_ways, host
 from probes import connect
-from runnel._nodes import Description
+from descriptions import Description
 from verdict import judge, require, say
 
 LIMIT_BYTES, PATIENCE = 100_000, int(os.environ.get("PATIENCE", 25))

@@ -1,7 +1,7 @@
 """All nodes lose power. One stays off, and one loses its disk. A salvage deletes two good copies of a shard, and keeps one with a bad sector."""
 import asyncio, glob, os, time
 import runnel
-from runnel._nodes import Description
+from descriptions import Description
 from cluster import addr
 from operator_steps import empty, founded_by_init, salvage
 from verdict import judge, require, say

@@ -1,7 +1,7 @@
 """All nodes lose power, and some stay off. A salvage deletes the good copies of shards whose majority survives, and keeps one with a bad sector."""
 import asyncio, glob, os, signal, time
 import runnel
-from runnel._nodes import Description
+from descriptions import Description
 from cluster import addr
 from operator_steps import founded_by_init, salvage
 from verdict import judge, require, say

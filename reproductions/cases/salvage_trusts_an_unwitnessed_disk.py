@@ -1,7 +1,7 @@
 """Three of five nodes are lost, and a survivor was rolled back. Shards that the salvage does not name lose acknowledged messages."""
 import asyncio, os, re, time
 import runnel
-from runnel._nodes import Description
+from descriptions import Description
 from cluster import addr
 from operator_steps import founded_by_init, put_back, salvage, snapshot
 from verdict import judge, require, say

@@ -1,7 +1,7 @@
 """A salvage vouches for a survivor whose disk was rolled back. Shards that it does not name lose acknowledged messages."""
 import asyncio, os, re, time
 import runnel
-from runnel._nodes import Description
+from descriptions import Description
 from cluster import addr
 from operator_steps import empty, founded_by_init, put_back, salvage, snapshot
 from verdict import judge, require, say

@@ -2,7 +2,7 @@
 import asyncio
 import runnel
 from cluster import Cluster, addr
-from runnel._nodes import Description
+from descriptions import Description
 from verdict import judge, say
 
 

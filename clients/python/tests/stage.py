@@ -11,10 +11,10 @@ import pytest
 from cluster import PATIENCE
 
 import runnel
-from runnel._connection import PREAMBLE
 from runnel.wire import runnel_pb2 as pb
 from runnel.wire.cluster_pb2 import Cluster, Member, Shard
 
+PREAMBLE = b"RUNNELC\x02"
 SHARD = 1
 TOKEN = 50
 

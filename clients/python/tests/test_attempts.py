@@ -18,10 +18,8 @@ from cluster import PATIENCE, PROGRAM, Cluster, until
 
 import runnel
 from runnel import blocking
-from runnel._isolation import Isolation
 from runnel.turns import Turn, Turns
 from runnel.turns._worker import Worker
-from runnel.wire import runnel_pb2 as pb
 
 # This worker borrows two channels and dies.
 VICTIM = """
@@ -141,17 +139,6 @@ async def test_an_overdue_isolated_channel_is_lent_beside_another(
     async with client.join(topic=topic, deadline=600) as pool:
         loans = [await asyncio.wait_for(anext(pool), PATIENCE) for _ in range(2)]
         assert {loan.channel for loan in loans} == {"a", "b"}
-
-
-def test_a_last_attempt_waits_for_earlier_borrows_and_puts_off_later_ones() -> None:
-    isolation, last = Isolation(), pb.Offer(isolated=True, last_attempt=True)
-    offers = [pb.Offer(), pb.Offer(overdue=True), pb.Offer(isolated=True, overdue=True)]
-    assert (isolation.begin("earlier", offers[0], 10), isolation.begin("last", last, 10.25)) == (0, 0.75)
-    assert [isolation.declines(offer) for offer in offers] == [True, False, True]
-    isolation.begin("overdue", offers[1], 16)
-    assert [isolation.declines(offer) for offer in offers] == [False, False, True]
-    isolation.remove("last")
-    assert not isolation.declines(last)
 
 
 async def test_a_message_that_blocks_its_server_for_a_while_is_parked(
@@ -356,7 +343,9 @@ async def test_a_server_that_wakes_to_a_new_leader_ends_no_parking(tmp_path: Pat
             turns = await Turns.open(client, max_attempts=1)
             await client.admin.set_topic("turns", backoff=0.05)
             await turns.send("c", "poison")
-            _, leader = client._engine.nodes.leaders[1]
+            location = client.locate("c")
+            assert location and location.leader
+            leader = location.leader
             serving = asyncio.create_task(turns.serve(answer, deadline=1))
             await until(is_parked)
             await asyncio.sleep(2)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import subprocess
 import sys
 
@@ -11,6 +12,7 @@ from stage import Stage, error, failure
 
 import runnel
 from runnel import Code, Unknown
+from runnel._connection import new_client_id
 
 # The child uses the client that it has inherited, on the event loop that it has inherited, while the parent
 # has deliveries waiting in its sockets. Then it makes a client of its own.
@@ -62,10 +64,12 @@ def test_a_forked_child_fails_clearly_and_leaves_its_parent_alone(cluster: Clust
     ], done.stderr
 
 
-async def test_copies_from_a_snapshot_both_store_the_same_message(cluster: Cluster) -> None:
+async def test_copies_from_a_snapshot_both_store_the_same_message(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel._client.new_client_id", functools.cache(new_client_id))
     async with cluster.client() as original:
         copy = cluster.client()
-        copy._engine.settings.dialer.client = original._engine.settings.dialer.client
         async with copy:
             sends = [await client.send("snapshot", "same") for client in (original, copy, original, copy)]
     assert [position.seq for position in sends] == [1, 2, 3, 4]

@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import dataclasses
 import time
 
 import pytest
-from cluster import until
 from stage import SHARD, TOKEN, Node, Stage, at, error, failure
 
 import runnel
@@ -189,11 +187,11 @@ def offer(node: Node, channel: bytes, shard: int = SHARD) -> None:
     node.push(offer=pb.Offer(shard=shard, member=1, channel=channel, token=40, offer=3))
 
 
-async def joined(stage: Stage, shards: int = 1) -> tuple[runnel.Client, runnel.Pool]:
+async def joined(stage: Stage, shards: int = 1, **settings: float) -> tuple[runnel.Client, runnel.Pool]:
     stage.cluster.shards.extend(
         Shard(id=n, first_hash=2**32 - 9 + n, nodes=[1]) for n in range(2, shards + 1)
     )
-    client = await stage.opened()
+    client = await stage.opened(**settings)
     pool = client.join(concurrency=1, deadline=5)
     opens, joins = shards - 1, shards
     while opens or joins:
@@ -326,8 +324,9 @@ async def test_the_other_shards_wait_for_the_first_borrow(
 ) -> None:
     client, _ = await joined(stage, shards=3)
     # Only the silent shard may be given up on, however slow the machine is.
-    monkeypatch.setattr("runnel._member.PATIENCE", 0.5 if ending == "silent" else 3600)
     began = time.monotonic()
+    if ending != "silent":
+        monkeypatch.setattr("runnel._driver.monotonic", lambda: began)
     _pool = client.join(concurrency=16)
     first = await stage.a.call("join")
     stage.a.push(offer=pb.Offer(shard=first.shard, member=2, channel=b"far"))
@@ -434,15 +433,15 @@ async def test_a_refused_detach_ends_nothing(stage: Stage) -> None:
 
 
 async def test_an_offer_is_answered_however_long_the_socket_is_full(stage: Stage) -> None:
-    client, pool = await joined(stage)
-    client._engine.settings = dataclasses.replace(client._engine.settings, timeout=0.01)
-    connection = client._engine.session(SHARD).connection
-    assert connection is not None
-    connection.pause_writing()
+    client, pool = await joined(stage, timeout=1)
+    connections = client._engine.connections.values()
+    for connection in connections:
+        connection.pause_writing()
     offer(stage.a, b"job")
-    await until(lambda: client._engine.session(SHARD)._last_number > client._engine.session(SHARD)._last_sent)
-    await until(lambda: not client.stats().queued_calls)
-    connection.resume_writing()
+    await asyncio.sleep(2)
+    assert stage.a.requests.empty()
+    for connection in connections:
+        connection.resume_writing()
     stage.a.grant(await stage.a.call("attach"))
     assert (await stage.a.call("detach")).token == TOKEN
     pool.close()

@@ -7,7 +7,6 @@ import asyncio
 import code
 import inspect
 import json
-import os
 import re
 import subprocess
 import sys
@@ -49,12 +48,10 @@ print(pathlib.Path(runnel.__file__).with_name("py.typed").resolve(strict=True))
 """
 
 
-def test_it_installs_into_a_fresh_environment_without_rust(cluster: Cluster, tmp_path: Path) -> None:
+def test_it_installs_into_a_fresh_environment(cluster: Cluster, tmp_path: Path) -> None:
     """This gets the newest protobuf, and the other tests run on the oldest that is allowed."""
     subprocess.run([sys.executable, "-m", "venv", tmp_path], check=True)
-    folders = os.environ["PATH"].split(os.pathsep)
-    path = os.pathsep.join(folder for folder in folders if not Path(folder, "cargo").exists())
-    environment = {**cluster.environment(), "PATH": path}
+    environment = cluster.environment()
     install = [str(tmp_path / "bin/pip"), "install", "--quiet", "./clients/python"]
     subprocess.run(install, cwd=ROOT, env=environment, check=True)
     python = [str(tmp_path / "bin/python"), "-W", "error", "-c", SCRIPT]

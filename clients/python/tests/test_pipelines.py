@@ -174,8 +174,8 @@ async def test_a_refusal_that_nobody_looks_at_is_logged(
     client = await stage.opened()
     await failure(client.send("seen", TOO_LARGE))
     kept = await asyncio.to_thread(client.send, "kept", TOO_LARGE)
-    await until(lambda: "'kept' was refused" in caplog.text)
-    assert "'seen'" not in caplog.text
+    await until(lambda: '"kept" failed' in caplog.text)
+    assert '"seen"' not in caplog.text
     del kept
     await until(lambda: "nobody looked at its future" in caplog.text)
 
@@ -183,4 +183,4 @@ async def test_a_refusal_that_nobody_looks_at_is_logged(
     stage.a.answer(await stage.a.call("send"), refused=error(Code.LIMIT_REACHED))
     await stage.a.settle(client)
     client.abort()
-    assert "'cancelled' was refused" in caplog.text
+    assert '"cancelled" failed' in caplog.text

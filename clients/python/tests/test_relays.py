@@ -117,9 +117,8 @@ async def test_behind_a_balancer_conversations_survive_the_loss_of_leaders_and_r
 
 
 async def test_the_direct_path_takes_over_when_it_returns(
-    cluster: Cluster, hidden: set[str], clean_loop: None, monkeypatch: pytest.MonkeyPatch
+    cluster: Cluster, hidden: set[str], clean_loop: None
 ) -> None:
-    monkeypatch.setattr("runnel._nodes.RELAYED_BACKOFF", 0.1)
     hidden.update(cluster.servers[1:])
     async with cluster.client() as client:
         converse = await conversations(client)

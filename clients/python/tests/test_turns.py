@@ -602,7 +602,9 @@ async def test_no_request_gets_another_router_s_turns(
 
     async with serving(app) as http:
         for name, routes in zip(topics, routers, strict=True):
-            await http.post(f"/{name}/c/messages", json={"content": name}, raise_for_status=True)
+            await (
+                await http.post(f"/{name}/c/messages", json={"content": name}, raise_for_status=True)
+            ).read()
             stored = await (await Turns.open(client, name)).read("c")
             assert [turn["content"] for turn in stored] == ["greeting", name]
             assert await routes.turns.read("c") == stored
@@ -619,7 +621,7 @@ async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
     async with serving(app) as http:
         for _ in range(2):
             await turns.send("c", "?")
-            await http.post("/c/stop", json={"key": "once"}, raise_for_status=True)
+            await (await http.post("/c/stop", json={"key": "once"}, raise_for_status=True)).read()
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued"]
 
 
@@ -1778,7 +1780,9 @@ async def test_answers_go_on_while_each_broker_is_killed_in_turn(tmp_path: Path,
             for conversation, device in devices.items():
                 spawn(device.watch(events_from(http, f"{a.url}/{conversation}")))
                 message = {"id": "t", "content": {"resume": True}}
-                await http.post(f"{b.url}/{conversation}/messages", json=message, raise_for_status=True)
+                await (
+                    await http.post(f"{b.url}/{conversation}/messages", json=message, raise_for_status=True)
+                ).read()
             await all_advance()
             for node in (1, 2, 3):
                 if node > 1:
@@ -1787,5 +1791,7 @@ async def test_answers_go_on_while_each_broker_is_killed_in_turn(tmp_path: Path,
                 cluster.kill(node)
                 await all_advance()
             for conversation, device in devices.items():
-                await http.post(f"{b.url}/{conversation}/stop", json={"id": "t"}, raise_for_status=True)
+                await (
+                    await http.post(f"{b.url}/{conversation}/stop", json={"id": "t"}, raise_for_status=True)
+                ).read()
                 assert writers_of((await device.sees("t", status="stopped"))["text"])

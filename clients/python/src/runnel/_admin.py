@@ -3,15 +3,13 @@
 from __future__ import annotations
 
 import asyncio
-import copy
 from collections.abc import Mapping, Sequence
 
-from ._calls import DONE, Call, Reply
+from ._calls import Call, as_cluster, as_done
 from ._engine import Engine
 from ._errors import Refused
 from ._limits import (
     DEFAULT,
-    MAX_MESSAGE_BYTES,
     MAX_UINT32,
     NUMBER_LIMIT,
     Duration,
@@ -123,7 +121,7 @@ class Admin:
 
     def describe(self, *, timeout: float | None = None) -> asyncio.Future[Cluster]:
         """The cluster's members, shards and topics as they are now. Its durations are milliseconds."""
-        return self._engine.ask(Call(pb.Call(describe=pb.Empty()), Reply("cluster", self._learn)), timeout)
+        return self._engine.ask(Call(pb.Call(describe=pb.Empty()), as_cluster), timeout)
 
     async def topics(self, *, timeout: float | None = None) -> list[Topic]:
         """The topics as they are now."""
@@ -149,14 +147,8 @@ class Admin:
         """Sets how long a node may be away before its replicas are rebuilt on others. At least 5 s."""
         return self._ask(cluster_pb2.Admin(heal_after=millis(span)), timeout)
 
-    def _learn(self, answer: pb.Answer) -> Cluster:
-        self._engine.learn_cluster(answer.cluster)
-        return copy.deepcopy(answer.cluster)
-
     def _ask(self, admin: cluster_pb2.Admin, timeout: float | None) -> asyncio.Future[None]:
-        if admin.ByteSize() > MAX_MESSAGE_BYTES:
-            raise Refused(Code.LIMIT_REACHED, "the change names too many groups")
-        return self._engine.ask(Call(pb.Call(admin=admin), DONE, admin.ByteSize()), timeout)
+        return self._engine.ask(Call(pb.Call(admin=admin), as_done), timeout)
 
 
 def _topic(name: str) -> str:

@@ -3,25 +3,26 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
-import copy
+import functools
 import math
 import os
 import socket
-from collections.abc import AsyncGenerator, Generator, Iterable, Mapping
+from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Mapping
 from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 from . import _limits as limits
+from . import _records as records
 from . import _streams as streams
 from ._admin import Admin
 from ._bearer import TokenOption, source_of
-from ._calls import CHANNEL, DONE, LISTING, PAGE, PAUSED, SENT, Budget, Call, Reply
-from ._connection import Dialer, parse_cluster_id, split_address
+from ._calls import Call, as_channel, as_cluster, as_done, as_listing, as_page, as_paused
+from ._connection import Dialer, check_cluster_id, new_client_id, split_address
 from ._engine import Engine, Settings
 from ._errors import Refused
+from ._failures import SendFuture
 from ._hold import Attaching
-from ._holding import Attach
+from ._holding import Holding
 from ._lease import Lease
 from ._limits import DEFAULT, Duration
 from ._member import Member
@@ -31,8 +32,8 @@ from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
 from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
-from ._values import ChannelInfo, Location, Message, Page, Paused, Position, Stats, held_from
-from .history import History
+from ._values import ChannelInfo, Location, Message, Page, Paused, Position, Stats, held_from, position_from
+from .history import EPOCH_NS, History
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
 from .wire.codes import Code
@@ -106,12 +107,26 @@ class Client:
         limits.integer("max_queued_calls", max_queued_calls, 1)
         limits.integer("max_queued_bytes", max_queued_bytes, 1)
         shown_as = name or f"{os.getpid()}@{socket.gethostname()[:60]}"
-        dialer = Dialer(shown_as, Tls.of(tls, tls_name), parse_cluster_id(cluster))
-        budget = Budget(max_queued_calls, max_queued_bytes)
-        recorder = history.recorder(f"{name}-{dialer.client.hex()[:12]}".lstrip("-")) if history else None
-        follows = Budget(max_queued_calls, max_queued_bytes)
-        settings = Settings(servers, dialer, timeout, window, budget, follows, recorder, source_of(token))
-        self._engine = Engine(settings)
+        client, source = new_client_id(), source_of(token)
+        start = records.start(
+            servers="\n".join(servers),
+            client=client,
+            name=shown_as,
+            cluster=check_cluster_id(cluster),
+            token=source if isinstance(source, str) else "",
+            has_provider=not isinstance(source, str),
+            timeout=timeout,
+            window=window,
+            max_queued_calls=max_queued_calls,
+            max_queued_bytes=max_queued_bytes,
+            # Lingering saves a write for each commit of a quiet client. It is off because it adds 5 ms to an
+            # awaited commit. Turn it on once commits are merged, and no longer awaited (journal 1490).
+            lingers=False,
+            epoch=EPOCH_NS / 1e9,
+            recorded_as=f"{name}-{client.hex()[:12]}".lstrip("-") if history else "",
+        )
+        self._engine = Engine(Settings(Dialer(Tls.of(tls, tls_name)), timeout, history, source))
+        self._engine.exchange(start)
         self.admin = Admin(self._engine)
 
     def send(
@@ -129,12 +144,12 @@ class Client:
         overload until its timeout. If it is refused, so is every later send to the channel until you have
         seen that refusal, so pipelined sends leave no holes.
         """
+        engine = self._engine
         try:
-            wire = limits.call_on(channel, topic)
-            size = limits.fill(wire.send, body, headers)
+            fields = (limits.topic_name(topic), limits.channel_name(channel), *limits.message(body, headers))
+            return engine.call(SendFuture(loop=engine.loop), None, timeout, records.send, *fields)
         except Refused as error:
             return self._refuse_send(channel, topic, error)
-        return self._engine.ask(Call(wire, SENT, size), timeout)
 
     def append(
         self,
@@ -175,14 +190,14 @@ class Client:
         """
         try:
             wire = limits.call_on(channel, topic)
-            size = streams.put_messages(wire.append, messages)
+            streams.put_messages(wire.append, messages)
             streams.put_form(wire.append.form, content_type, close, expires, abandon_after)
             streams.put_conditions(wire.append, mode, order, producer, expected_last)
             if expected_unread is not None:
                 limits.put_position(wire.append.expected_unread, expected_unread)
         except Refused as error:
             return self._refuse_send(channel, topic, error)
-        return self._engine.ask(streams.AppendCall(wire, streams.APPENDED, size), timeout)
+        return self._engine.ask(Call(wire, lambda answer: streams.appended_from(answer.appended)), timeout)
 
     @refuses_through_future
     def close_channel(
@@ -196,17 +211,22 @@ class Client:
         """
         wire = limits.call_on(channel, topic)
         wire.append.form.closed = True
-        return self._engine.ask(streams.AppendCall(wire, streams.CLOSED_AT), timeout)
+        return self._engine.ask(Call(wire, lambda answer: position_from(answer.appended.end)), timeout)
 
     def attach(
         self, channel: str, *, topic: str = DEFAULT, group: str | None = None, timeout: float | None = None
     ) -> Attaching:
         """Makes this client the channel's holder, in place of any other. It works before the first send."""
+        engine = self._engine
+        future: asyncio.Future[Holding] = engine.loop.create_future()
         try:
-            call = Attach(self._engine, limits.call_on(channel, topic, group))
+            wire = limits.call_on(channel, topic, group)
+            wire.attach.SetInParent()
+            convert = functools.partial(Holding, engine, wire.topic, wire.channel, wire.group)
+            engine.call(future, convert, timeout, records.call, wire.SerializeToString())
         except Refused as error:
-            return Attaching(self._engine, None, self._engine.refuse(error))
-        return Attaching(self._engine, call, self._engine.ask(call, timeout, tape=call.tape))
+            return Attaching(engine, None, engine.refuse(error))
+        return Attaching(engine, engine.last_call, future)
 
     @refuses_through_future
     def lease(
@@ -230,7 +250,7 @@ class Client:
         def convert(answer: pb.Answer) -> Lease:
             return Lease(self._engine, wire, answer.held.token, held_from(answer.held))
 
-        return self._ask(wire, Reply("held", convert), channel, topic, group, timeout)
+        return self._ask(wire, convert, channel, topic, group, timeout)
 
     def leased(self, channel: str, token: int, *, topic: str = DEFAULT, group: str | None = None) -> Lease:
         """The lease with this token, whichever client began it."""
@@ -294,13 +314,13 @@ class Client:
         The holder stops when the broker tells it to, even if it is this client. A holder that needs to
         stop at once uses its own `suspend`. `math.inf` means until a resume.
         """
-        return self._ask(pb.Call(suspend=limits.suspension(end)), PAUSED, channel, topic, group, timeout)
+        return self._ask(pb.Call(suspend=limits.suspension(end)), as_paused, channel, topic, group, timeout)
 
     def resume(
         self, channel: str, *, topic: str = DEFAULT, group: str | None = None, timeout: float | None = None
     ) -> asyncio.Future[None]:
         """As an operator, ends a suspension, a back-off or parking, for one group or all."""
-        return self._ask(pb.Call(resume=pb.Empty()), DONE, channel, topic, group, timeout)
+        return self._ask(pb.Call(resume=pb.Empty()), as_done, channel, topic, group, timeout)
 
     @refuses_through_future
     def skip(
@@ -318,7 +338,7 @@ class Client:
         """
         wire = pb.Call()
         limits.put_position(wire.skip, message)
-        return self._ask(wire, DONE, channel, topic, group, timeout)
+        return self._ask(wire, as_done, channel, topic, group, timeout)
 
     @refuses_through_future
     def read(
@@ -354,7 +374,7 @@ class Client:
         elif start is not None:
             # The field's name is a keyword in Python.
             limits.put_position(getattr(read, "from"), start)
-        return self._ask(pb.Call(read=read), PAGE, channel, topic, None, timeout)
+        return self._ask(pb.Call(read=read), as_page, channel, topic, None, timeout)
 
     @paged
     async def replay(
@@ -447,7 +467,7 @@ class Client:
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
     ) -> asyncio.Future[ChannelInfo]:
         """Describes a channel as it is now, whether it exists or not. This does not count as activity."""
-        return self._ask(pb.Call(inspect=pb.Empty()), CHANNEL, channel, topic, None, timeout)
+        return self._ask(pb.Call(inspect=pb.Empty()), as_channel, channel, topic, None, timeout)
 
     @refuses_through_future
     def delete(
@@ -455,7 +475,12 @@ class Client:
     ) -> asyncio.Future[None]:
         """Removes a channel with whatever it holds. Refused while anything is unread, unless forced."""
         return self._ask(
-            pb.Call(delete=pb.Delete(force=limits.flag("force", force))), DONE, channel, topic, None, timeout
+            pb.Call(delete=pb.Delete(force=limits.flag("force", force))),
+            as_done,
+            channel,
+            topic,
+            None,
+            timeout,
         )
 
     @paged
@@ -488,19 +513,14 @@ class Client:
                 wire.list.CopyFrom(
                     pb.List(prefix=limits.text("a prefix", prefix, 0), after=cursor, unread=unread)
                 )
-                channels, cursor = await self._engine.ask(Call(wire, LISTING), timeout)
+                channels, cursor = await self._engine.ask(Call(wire, as_listing), timeout)
                 yield channels
                 if not cursor:
                     break
 
     def locate(self, channel: str, *, topic: str = DEFAULT) -> Location | None:
         """Where a channel lives, as far as the client knows. `None` until it is `ready`."""
-        wire, nodes = limits.call_on(channel, topic), self._engine.nodes
-        if not nodes.description or (shard := nodes.description.shard_of(wire.topic, wire.channel)) is None:
-            return None
-        _, leader = nodes.leaders.get(shard, (0, 0))
-        replicas = next(each.nodes for each in nodes.description.cluster.shards if each.id == shard)
-        return Location(shard, None if nodes.description.has_removed(leader) else leader, tuple(replicas))
+        return self._engine.locate(limits.call_on(channel, topic))
 
     def stats(self) -> Stats:
         """Counts reconnects, retries and waiting calls, to tell the client's delay from the broker's."""
@@ -508,19 +528,7 @@ class Client:
 
     async def ready(self, *, timeout: float | None = None) -> Cluster:
         """The client's own copy of the cluster's description, as soon as any node has welcomed it."""
-        engine = self._engine
-        engine.abort_if_forked()
-        if not engine.has_started.is_set():
-            with contextlib.suppress(asyncio.TimeoutError):
-                patience = engine.settings.timeout if timeout is None else limits.seconds(timeout)
-                await asyncio.wait_for(engine.has_started.wait(), patience)
-        if not engine.is_running:
-            raise Refused(engine.closed_by)
-        if engine.nodes.description is None:
-            if engine.shut_out is not None:
-                raise Refused(engine.shut_out.code, engine.shut_out.message)
-            raise Refused(Code.UNAVAILABLE, engine.nodes.unavailable())
-        return copy.deepcopy(engine.nodes.description.cluster)
+        return await self._engine.ask(Call(pb.Call(), as_cluster), timeout)
 
     async def close(self) -> None:
         """Refuses new calls, detaches every hold, waits up to the timeout for calls, and disconnects.
@@ -558,7 +566,7 @@ class Client:
     def _ask(
         self,
         kind: pb.Call,
-        reply: Reply[T],
+        convert: Callable[[pb.Answer], T],
         channel: str,
         topic: str,
         group: str | None,
@@ -568,4 +576,4 @@ class Client:
             kind.MergeFrom(limits.call_on(channel, topic, group))
         except Refused as error:
             return self._engine.refuse(error)
-        return self._engine.ask(Call(kind, reply), timeout)
+        return self._engine.ask(Call(kind, convert), timeout)

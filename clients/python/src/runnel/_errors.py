@@ -10,19 +10,11 @@ from .wire.codes import Code
 if TYPE_CHECKING:
     from ._streams import Appended
 
-# The causes that the library finds by itself. A node's errors bring their own words.
+# The causes that are found outside the core, whose errors bring their own words.
 _EXPLANATIONS = {
-    Code.UNAVAILABLE: "no leader was reached by the deadline; check `runnel cluster status`",
-    Code.DEADLINE: "no answer came by the deadline; the call may or may not have taken effect",
-    Code.SESSION_FORGOTTEN: "the client was away too long to learn what became of the call",
     Code.CLOSED: "the client has been closed",
-    Code.WRONG_CLUSTER: "a restore has replaced the client's cluster; make a new client",
     Code.CLIENT_COPIED: "the client has been copied, by a fork or a snapshot; make one in each process",
     Code.HOLD_LOST: "the hold has ended; attach again if the channel is still yours",
-    Code.LOAN_ENDED: "the loan is over: the channel is caught up or paused, or has had its turn",
-    Code.OVERLOADED: "the node has more work than it can take; try again shortly",
-    Code.EARLIER_SEND_REFUSED: "an earlier send to the channel failed; deal with that one first",
-    Code.BAD_FRAME: "the node's answer does not fit the call",
 }
 
 

@@ -9,11 +9,12 @@ from datetime import datetime
 from time import monotonic
 from typing import Any, TypeVar
 
-from ._calls import DONE, PAUSED
+from . import _records as records
+from ._calls import as_done, as_paused
 from ._engine import Engine
 from ._errors import EndOfChannel, HoldLost
-from ._holding import Attach, Holding
-from ._limits import DEFAULT, Duration, failure, put_position, suspension
+from ._holding import Holding
+from ._limits import DEFAULT, Duration, failure, position_of, put_position, suspension
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
 from ._values import Finished, Held, Message, Paused, Position
@@ -110,9 +111,8 @@ class Hold:
 
         A lower position than before changes nothing. There is no need to await it before the next message.
         """
-        wire = self._holding.wire()
-        put_position(wire.commit, through)
-        return self._holding.ask(wire, DONE, timeout)
+        life, seq = position_of(through)
+        return self._holding.commit(life, seq, timeout)
 
     @refuses_through_future
     def suspend(
@@ -127,17 +127,14 @@ class Hold:
         No message comes out of the hold from this moment until then. `math.inf` means until a resume.
         `commit` takes effect together with the suspension, or not at all.
         """
-        wire = self._holding.wire()
-        wire.suspend.CopyFrom(suspension(end))
+        wire = pb.Call(suspend=suspension(end))
         if commit is not None:
             put_position(wire.suspend.commit, commit)
-        return self._pause(wire, timeout)
+        return self._holding.ask(wire, as_paused, timeout)
 
     def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Ends a suspension or a back-off, and forgets earlier failures. Parking needs an operator."""
-        wire = self._holding.wire()
-        wire.resume.SetInParent()
-        return self._holding.ask(wire, DONE, timeout)
+        return self._holding.ask(pb.Call(resume=pb.Empty()), as_done, timeout)
 
     def fail(self, reason: str = "", *, timeout: float | None = None) -> asyncio.Future[Paused]:
         """Says that the first uncommitted message could not be handled.
@@ -147,14 +144,11 @@ class Hold:
         It is refused with `WRONG_POSITION` if an operator has skipped the message meanwhile, and
         with `NOTHING_UNREAD` if the channel was deleted.
         """
-        wire = self._holding.wire()
-        wire.fail.CopyFrom(failure(reason))
-        wire.fail.round = self._holding.known_round
-        return self._pause(wire, timeout)
+        return self._holding.ask(pb.Call(fail=failure(reason)), as_paused, timeout)
 
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Ends the hold, after the calls made before. If that is unknown, the client goes on trying."""
-        future = self._holding.detach(timeout)
+        future = self._holding.ask(pb.Call(detach=pb.Empty()), as_done, timeout)
         # One that is refused on the spot has ended nothing, but a loan that is over still has its room.
         if self._holding.lost is not None:
             self.release()
@@ -196,19 +190,13 @@ class Hold:
     def _is_ordinary_end(self, code: Code) -> bool:
         return False
 
-    def _pause(self, wire: pb.Call, timeout: float | None) -> asyncio.Future[Paused]:
-        future = self._holding.ask(wire, PAUSED, timeout)
-        if not future.done():
-            self._holding.restart()
-        return future
-
 
 class Attaching:
     """An attach that has been made. Await it for the `Hold`, or use it in `async with`."""
 
     __slots__ = ("_engine", "_call", "_future", "_hold")
 
-    def __init__(self, engine: Engine, call: Attach | None, future: asyncio.Future[Holding]) -> None:
+    def __init__(self, engine: Engine, call: int | None, future: asyncio.Future[Holding]) -> None:
         self._engine, self._call, self._future = engine, call, future
         self._hold: Hold | None = None
 
@@ -239,11 +227,11 @@ class Attaching:
             self._call = None
 
 
-def _abandon(engine: Engine, call: Attach, future: asyncio.Future[Holding]) -> None:
+def _abandon(engine: Engine, call: int, future: asyncio.Future[Holding]) -> None:
     future.cancel()
     if not future.cancelled():
         if future.exception() is None:
             future.result().release()
-    elif not call.is_sent:
-        # It would only take the channel from its holder, and give it back.
-        engine.take_back(call)
+    else:
+        # An unsent attach would only take the channel from its holder, and give it back.
+        engine.queue(records.withdraw(call))

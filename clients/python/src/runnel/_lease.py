@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import Any
 
 from . import _streams as streams
-from ._calls import DONE, PAUSED, Call
+from ._calls import Call, as_done, as_paused
 from ._engine import Engine
 from ._errors import Refused
 from ._limits import NUMBER_LIMIT, Duration, failure, flag, integer, put_position, suspension
@@ -70,7 +70,7 @@ class Lease:
         """See `Hold.commit`."""
         wire = self._wire()
         put_position(wire.commit, through)
-        return self._engine.ask(Call(wire, DONE), timeout)
+        return self._engine.ask(Call(wire, as_done), timeout)
 
     @refuses_through_future
     def suspend(
@@ -84,11 +84,11 @@ class Lease:
         wire = self._wire(suspend=suspension(end))
         if commit is not None:
             put_position(wire.suspend.commit, commit)
-        return self._engine.ask(Call(wire, PAUSED), timeout)
+        return self._engine.ask(Call(wire, as_paused), timeout)
 
     def resume(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """See `Hold.resume`."""
-        return self._engine.ask(Call(self._wire(resume=pb.Empty()), DONE), timeout)
+        return self._engine.ask(Call(self._wire(resume=pb.Empty()), as_done), timeout)
 
     def fail(
         self, reason: str = "", *, round: int | None = None, timeout: float | None = None
@@ -97,11 +97,11 @@ class Lease:
         wire = self._wire(fail=failure(reason))
         if round is not None:
             wire.fail.round = integer("a round", round)
-        return self._engine.ask(Call(wire, PAUSED), timeout)
+        return self._engine.ask(Call(wire, as_paused), timeout)
 
     def detach(self, *, timeout: float | None = None) -> asyncio.Future[None]:
         """Ends the lease. If that is unknown, it lapses by itself."""
-        return self._engine.ask(Call(self._wire(detach=pb.Empty()), DONE), timeout)
+        return self._engine.ask(Call(self._wire(detach=pb.Empty()), as_done), timeout)
 
     def _wire(self, **kind: Any) -> pb.Call:
         wire = pb.Call(**kind)

@@ -15,13 +15,9 @@ from ._values import Message, Position
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
-MAX_FRAME_BYTES = 4 << 20
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_HEADERS = 64
 MAX_NAME_BYTES = 255
-MAX_AWAITED = 65_535
-# How many outcomes a shard always has room for in each session.
-RESERVED_OUTCOMES = 8
 MAX_APPENDED = 10_000
 # What each message of an append but the first counts for beside its bytes.
 APPENDED_OVERHEAD = 16
@@ -29,8 +25,6 @@ MAX_WAIT_MS = 30_000
 MAX_LEASE_MS = 3_600_000
 DEFAULT_WINDOW = 256 << 10
 MAX_WINDOW = 16 << 20
-# What a message costs its hold's window beside its bytes.
-MESSAGE_OVERHEAD = 64
 MAX_REASON_BYTES = 256
 MAX_UINT32 = (1 << 32) - 1
 # Every number on the wire but NEVER is below NUMBER_LIMIT.
@@ -99,12 +93,16 @@ def suspension(end: Duration | datetime) -> pb.Suspend:
     return pb.Suspend(duration=millis(end))
 
 
-def put_position(wire: pb.Position, of: Message | Position) -> None:
-    """Fills in a position on the wire from a `Position` or from a message's."""
+def position_of(of: Message | Position) -> tuple[int, int]:
+    """The life and the seq of a `Position` or of a message's."""
     position = of.position if isinstance(of, Message) else of
     if not isinstance(position, tuple) or len(position) != 2:
         raise Refused(Code.BAD_REQUEST, f"{of!r} is not a Position; `Position.parse` reads one from text")
-    wire.life, wire.seq = integer("a life", position[0]), integer("a seq", position[1])
+    return integer("a life", position[0]), integer("a seq", position[1])
+
+
+def put_position(wire: pb.Position, of: Message | Position) -> None:
+    wire.life, wire.seq = position_of(of)
 
 
 def data(what: str, value: object) -> bytes:
@@ -142,11 +140,17 @@ def text(what: str, name: str, shortest: int) -> bytes:
     return encoded
 
 
+def topic_name(topic: str) -> bytes:
+    return b"" if topic == DEFAULT else label("topic", topic)
+
+
+def channel_name(channel: str) -> bytes:
+    return text("a channel's name", channel, 1)
+
+
 def call_in(topic: str, group: str | None = None) -> pb.Call:
     """A call in a topic, which has no channel and no kind yet."""
-    wire = pb.Call()
-    if topic != DEFAULT:
-        wire.topic = label("topic", topic)
+    wire = pb.Call(topic=topic_name(topic))
     if group is not None:
         wire.group = label("group", group)
     return wire
@@ -155,14 +159,28 @@ def call_in(topic: str, group: str | None = None) -> pb.Call:
 def call_on(channel: str, topic: str, group: str | None = None) -> pb.Call:
     """A call on a channel, which has no kind yet."""
     wire = call_in(topic, group)
-    wire.channel = text("a channel's name", channel, 1)
+    wire.channel = channel_name(channel)
     return wire
 
 
+def message(body: object, headers: Headers) -> tuple[bytes, bytes]:
+    """A send's body and headers, as the core takes them."""
+    encoded = data("a body", body)
+    if headers == () and len(encoded) <= MAX_MESSAGE_BYTES:
+        return encoded, b""
+    send = pb.Send()
+    _put_headers(send, headers, len(encoded))
+    return encoded, send.SerializeToString()
+
+
 def fill(send: pb.Send, body: object, headers: Headers) -> int:
-    """Puts a message in a send, and returns its size. A topic's own limit is the node's to enforce."""
+    """Puts a message in a send, and returns its size."""
     send.body = encoded = data("a body", body)
-    size = len(encoded)
+    return _put_headers(send, headers, len(encoded))
+
+
+def _put_headers(send: pb.Send, headers: Headers, size: int) -> int:
+    """Takes the body's size, and returns the message's. A topic's own limit is the node's to enforce."""
     if isinstance(headers, str | BYTES) or not isinstance(headers, Iterable):
         raise Refused(Code.BAD_REQUEST, _HEADERS_RULE)
     for pair in headers.items() if isinstance(headers, Mapping) else headers:

@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import asyncio
 
+from . import _records as records
 from ._bearer import TokenOption, provide, source_of
-from ._connection import Connection, Dialer
-from ._errors import Refused, Unknown
-from ._limits import seconds
+from ._connection import Dialer, new_client_id
+from ._engine import Engine, Settings
+from ._errors import Refused
+from ._limits import MAX_UINT32, integer, seconds
 from ._tls import Tls, TlsOption
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Salvage
@@ -31,8 +33,8 @@ async def node_status(
 
     Through a load balancer, give its address, and the id of the node to ask in `node`.
     """
-    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(status=pb.StatusRequest())).ask(
-        address, node, timeout, token
+    return await _ask(
+        pb.Request(status=pb.StatusRequest()), address, node, timeout, Tls.of(tls, tls_name), token
     )
 
 
@@ -49,9 +51,7 @@ async def vouch(
 
     Vouching for a disk that was rolled back can lose acknowledged messages.
     """
-    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(vouch=pb.Empty())).ask(
-        address, node, timeout, token
-    )
+    return await _ask(pb.Request(vouch=pb.Empty()), address, node, timeout, Tls.of(tls, tls_name), token)
 
 
 async def salvage(
@@ -68,50 +68,27 @@ async def salvage(
 
     This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
     """
-    return await _Question(Dialer(tls=Tls.of(tls, tls_name)), pb.Request(salvage=order)).ask(
-        address, node, timeout, token
-    )
+    return await _ask(pb.Request(salvage=order), address, node, timeout, Tls.of(tls, tls_name), token)
 
 
-class _Question:
-    def __init__(self, dialer: Dialer, request: pb.Request) -> None:
-        self._dialer, self._request = dialer, request
-        self._is_sent = False
-        self._token = ""
-        self._answer: asyncio.Future[pb.NodeStatus] = asyncio.get_running_loop().create_future()
+async def _ask(
+    request: pb.Request, address: str, node: int | None, timeout: float, tls: Tls | None, token: TokenOption
+) -> pb.NodeStatus:
+    timeout = seconds(timeout)
+    relay_to = 0 if node is None else integer("a node's id", node, 1, MAX_UINT32)
+    try:
+        text = await asyncio.wait_for(provide(source_of(token)), timeout)
+    except Exception as error:
+        raise Refused(Code.UNAUTHENTICATED, f"no access token was provided: {error}") from error
 
-    async def ask(self, address: str, node: int | None, timeout: float, token: TokenOption) -> pb.NodeStatus:
-        timeout = seconds(timeout)
-        try:
-            self._token = await asyncio.wait_for(provide(source_of(token)), timeout)
-        except Exception as error:
-            raise Refused(Code.UNAUTHENTICATED, f"no access token was provided: {error}") from error
-        connection = Connection(self, self._dialer, address, node)
-        timer = self._answer.get_loop().call_later(
-            timeout, connection.close, "no answer came by the deadline"
+    def write(call: int, _: float, timeout: float) -> bytes:
+        return records.ask(
+            call, timeout, address, relay_to, new_client_id(), text, request.SerializeToString()
         )
-        try:
-            return await self._answer
-        finally:
-            timer.cancel()
-            connection.close("the question has been answered")
 
-    def handle_connected(self, connection: Connection) -> None:
-        connection.send(pb.Request(hello=self._dialer.hello(None, self._token, connection.node)))
-
-    def handle_event(self, connection: Connection, kind: str | None, event: pb.Event) -> None:
-        if kind == "welcome" and connection.node not in (None, event.welcome.node):
-            connection.close(f"node {event.welcome.node} answers, and knows no node {connection.node}")
-        elif kind == "welcome":
-            # Only now, since a node takes little before it knows who is asking.
-            self._is_sent = True
-            connection.send(self._request)
-        elif kind == "status" and not self._answer.done():
-            self._answer.set_result(event.status)
-
-    def handle_disconnected(self, connection: Connection, cause: Refused) -> None:
-        if not self._answer.done():
-            has_no_answer = cause.code in (Code.UNAVAILABLE, Code.BAD_FRAME)
-            is_unknown = has_no_answer and self._is_sent and not self._request.HasField("status")
-            failure = Unknown if is_unknown else Refused
-            self._answer.set_exception(failure(cause.code, f"{connection.address}: {cause.message}"))
+    engine = Engine(Settings(Dialer(tls), timeout))
+    status: asyncio.Future[pb.NodeStatus] = engine.loop.create_future()
+    try:
+        return await engine.call(status, None, None, write)
+    finally:
+        engine.abort()

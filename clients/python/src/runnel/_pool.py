@@ -9,7 +9,7 @@ import sys
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
-from ._calls import DONE
+from ._calls import as_done
 from ._errors import Error, Refused
 from ._hold import Hold
 from ._holding import Holding
@@ -62,13 +62,8 @@ class Loan(Hold):
         self, deadline: Duration | None = None, *, timeout: float | None = None
     ) -> asyncio.Future[None]:
         """Starts the deadline afresh, as a commit does. If one is given, that is the deadline from now on."""
-        holding = self._holding
-        wire = holding.wire()
-        wire.extend = holding.deadline if deadline is None else loan_deadline(deadline)
-        future = holding.ask(wire, DONE, timeout)
-        if not future.done():
-            holding.deadline = wire.extend
-        return future
+        wire = pb.Call(extend=0 if deadline is None else loan_deadline(deadline))
+        return self._holding.ask(wire, as_done, timeout)
 
     def release(self) -> None:
         """Like `detach`, but it neither waits nor fails. Leaving an `async with` does this.
@@ -145,14 +140,9 @@ class Pool:
     async def __anext__(self) -> Loan:
         member = self._member
         while not member.has_left:
-            while member.loans:
-                holding, since = member.loans.popleft()
-                if holding.lost is None:
-                    holding.is_untaken = False
-                    holding.tape = member.tape_for(holding, since)
-                    return Loan(holding)
-                holding.release()
             member.changed.clear()
+            if holding := member.take():
+                return Loan(holding)
             await member.changed.wait()
         if member.failure is not None:
             raise Refused(member.failure.code, member.failure.message)
@@ -184,7 +174,7 @@ async def _handle(
             await asyncio.sleep(0)
             if stopping.is_set():
                 raise
-        if isinstance(error, Error) and loan.lost is not None and loan._holding.given_up_after() is None:
+        if isinstance(error, Error) and loan.lost is not None and loan._holding.given_up_after is None:
             log.warning("the loan of %r ended before its handler did: %s", loan.channel, loan.lost)
             return
         log.exception("the handler of %r failed", loan.channel)
@@ -203,7 +193,7 @@ async def _fail(client: Client, loan: Loan, reason: str) -> None:
     would count nothing for a message that is failed and lent again without a pause. Any other holder keeps
     the channel, and so does a worker that has committed the message. The lease is then refused.
     """
-    committed = loan._holding.given_up_after()
+    committed = loan._holding.given_up_after
     if committed is None:
         await loan.fail(reason)
         return

@@ -8,18 +8,18 @@ import re
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Literal, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from . import _limits as limits
-from ._calls import Call, Reply
-from ._engine import Engine
-from ._errors import ConditionFailed, Refused
+from ._calls import Call
+from ._errors import Refused
 from ._limits import Duration, Headers
 from ._values import Form, Held, Message, Position, form_from, held_from, message_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
-T = TypeVar("T")
+if TYPE_CHECKING:
+    from ._engine import Engine
 
 # A body, or a body and its headers.
 Outgoing = bytes | str | tuple[bytes | str, Headers]
@@ -57,23 +57,6 @@ class Verdict(enum.Enum):
     @classmethod
     def _missing_(cls, value: object) -> Verdict:
         return cls.UNRECOGNIZED
-
-
-# The code and the message of the refusal for each verdict that is one.
-_REFUSALS = {
-    Verdict.EXISTS: (Code.CHANNEL_EXISTS, "the channel exists already, so the messages were not added"),
-    Verdict.OTHER_FORM: (Code.OTHER_FORM, "the channel has another content type, expiry or closure"),
-    Verdict.IS_CLOSED: (Code.CHANNEL_CLOSED, "the channel has been closed"),
-    Verdict.OUT_OF_ORDER: (Code.OUT_OF_ORDER, "the order does not sort above the last one accepted"),
-    Verdict.STALE_EPOCH: (
-        Code.STALE_EPOCH,
-        "the producer has begun a later epoch; stop writing with this one",
-    ),
-    Verdict.EPOCH_BEGUN_LATE: (Code.EPOCH_BEGUN_LATE, "a producer's new epoch must begin with seq 0"),
-    Verdict.GAP: (Code.GAP, "an earlier append of the producer is missing; send that first"),
-    Verdict.WRONG_POSITION: (Code.WRONG_POSITION, "the channel's last position is not the expected one"),
-    Verdict.UNRECOGNIZED: (Code.UNSPECIFIED, "the append's verdict is unknown here; upgrade the client"),
-}
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,24 +97,8 @@ class Followed:
         return self.form.closed and self.next_after == self.end
 
 
-def _appended(answer: pb.Answer) -> Appended:
-    wire = answer.appended
+def appended_from(wire: pb.Appended) -> Appended:
     return Appended(Verdict(wire.verdict), position_from(wire.end), wire.closed, wire.producer)
-
-
-class AppendCall(Call[T]):
-    """An append. It ends with `ConditionFailed` if the broker's verdict is that a condition was not met."""
-
-    __slots__ = ()
-
-    def succeed(self, answer: pb.Answer) -> None:
-        appended = _appended(answer)
-        # Creating a channel that exists in the same form is ok, unless there were messages to store.
-        is_harmless = appended.verdict is Verdict.EXISTS and not self.wire.append.messages
-        if appended.verdict in _REFUSALS and not is_harmless:
-            self.fail(ConditionFailed(*_REFUSALS[appended.verdict], appended))
-        else:
-            super().succeed(answer)
 
 
 def _followed(answer: pb.Answer) -> Followed:
@@ -146,13 +113,7 @@ def _followed(answer: pb.Answer) -> Followed:
     )
 
 
-APPENDED = Reply("appended", _appended)
-CLOSED_AT = Reply("appended", lambda answer: position_from(answer.appended.end))
-FOLLOWED = Reply("followed", _followed)
-
-
-def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) -> int:
-    """Returns their size."""
+def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) -> None:
     size = 0
     if isinstance(messages, limits.BYTES | str):
         messages = [messages]
@@ -167,7 +128,6 @@ def put_messages(append: pb.Append, messages: bytes | str | Iterable[Outgoing]) 
         if size > limits.MAX_MESSAGE_BYTES or len(append.messages) > limits.MAX_APPENDED:
             why = f"an append may have {limits.MAX_MESSAGE_BYTES} bytes in {limits.MAX_APPENDED} messages"
             raise Refused(Code.MESSAGE_TOO_LARGE, why)
-    return size
 
 
 def put_form(
@@ -240,8 +200,7 @@ def follow(
         wire.follow.at_end.SetInParent()
     elif after is not None:
         limits.put_position(wire.follow.after, after)
-    call, seconds = Call(wire, FOLLOWED), wire.follow.wait / 1000
-    call.waits_until = engine.loop.time() + seconds
+    call, seconds = Call(wire, _followed), wire.follow.wait / 1000
     return engine.ask(
         call, seconds + (engine.settings.timeout if timeout is None else limits.seconds(timeout))
     )

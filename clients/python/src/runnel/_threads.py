@@ -11,9 +11,9 @@ import threading
 from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
+from ._driver import log
 from ._engine import Engine
 from ._errors import Error, Unknown
-from ._nodes import log
 from .wire.codes import Code
 
 T = TypeVar("T")
