@@ -1,13 +1,11 @@
 //! What a node needs of whoever runs it. The server and the simulator each implement [`Driver`], and
-//! [`Node::step`] and [`Worker::step`](crate::Worker::step) alone decide in what order it is called.
+//! [`Node::step`](crate::Node::step) and [`Worker::step`](crate::Worker::step) alone decide in what order it is called.
 
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Job, Log, Mark};
 
-use crate::Node;
-
 /// A node's log, sockets and disk. `Source` is what is being stepped: the node, or one of its workers.
-pub trait Driver<Source = Node> {
+pub trait Driver<Source> {
     /// The log's open batch.
     type Log: Log;
 
@@ -37,6 +35,6 @@ pub trait Driver<Source = Node> {
     fn start_job(&mut self, job: Job, ticket: Option<Ticket>);
 }
 
-/// The node has found that its disk can't be trusted. [`Node::distrust`] says why.
+/// The node has found that its disk can't be trusted. [`Node::distrust`](crate::Node::distrust) says why.
 #[derive(Debug)]
 pub struct Distrusted;

@@ -82,7 +82,7 @@ struct ControlDriver<'a> {
     disk: &'a Disk,
 }
 
-impl Driver for ControlDriver<'_> {
+impl Driver<Node> for ControlDriver<'_> {
     type Log = LogBuffer;
 
     fn append(

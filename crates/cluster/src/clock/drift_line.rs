@@ -3,8 +3,7 @@
 //! The two may run at different rates, but sound clocks keep theirs. A wall clock that leaves the line which it has
 //! followed so far shows that one of this node's two clocks is at fault. That needs no peer, so it can break a tie.
 
-use super::drift_micros;
-use super::reading::Micros;
+use super::reading::{Micros, drift_micros};
 
 /// The error of one reading of the two clocks, which includes the wall clock's rounding to milliseconds.
 const JITTER: Micros = 3_000;

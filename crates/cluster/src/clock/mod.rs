@@ -22,23 +22,19 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use drift_line::DriftLine;
-pub use reading::Reading;
+pub use reading::{Reading, drift};
 use runnel_model::config::Boot;
 use runnel_model::ids::LogTime;
 use runnel_model::notes::Reckoning;
 use runnel_model::notes::SavedClock;
 use runnel_model::time::Instant;
 
-use reading::{Interval, Micros, micros, offset, span_micros, time};
+use reading::{Interval, JUMP, Micros, NEAR, drift_micros, micros, offset, span_micros, time};
 
 use crate::peer::Trust;
 
-/// Two clocks that differ by no more than this agree.
-const NEAR: Micros = 250_000;
 /// A step of this size is a leap, unless the monotonic clock can have drifted as far.
 const SMALLEST_LEAP: Micros = 2 * NEAR;
-/// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
-const JUMP: Micros = 100_000;
 /// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept,
 /// so this is well under [`NEAR`]. Otherwise it could carry the bounds so far that a right clock no longer fits them.
 const BLUR: Micros = 100_000;
@@ -60,16 +56,6 @@ const WIDEST_RECKONING: Micros = NEAR + JUMP;
 const RECENT: Micros = 500_000;
 /// How long a wall clock that has leapt must keep its new time before it may vote again.
 const QUARANTINE: Duration = Duration::from_secs(10 * 60);
-
-/// The most that a monotonic clock gains or loses in `span`: a tenth, and some slack.
-pub fn drift(span: Duration) -> Duration {
-    span / 8
-}
-
-/// [`drift`], for a span in microseconds.
-fn drift_micros(span: Micros) -> Micros {
-    span_micros(drift(Duration::from_micros(span.max(0) as u64)))
-}
 
 /// How far outside `bounds` a wall clock may be without having leapt, while no sound clock has a vote.
 fn leap_margin(bounds: Interval) -> Micros {

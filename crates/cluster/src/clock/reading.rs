@@ -6,7 +6,6 @@ use runnel_model::ids::LogTime;
 use runnel_model::notes::Reckoning;
 use runnel_model::time::Instant;
 
-use super::{JUMP, NEAR, drift_micros};
 use crate::peer::Trust;
 
 /// An offset, a span or a monotonic reading in microseconds. A reading from before this process began is negative.
@@ -18,6 +17,21 @@ const ROUNDING: Micros = 999;
 #[inline]
 pub fn micros(moment: Instant) -> Micros {
     moment.to_micros() as Micros
+}
+
+/// Two clocks that differ by no more than this agree.
+pub const NEAR: Micros = 250_000;
+/// A wall clock has jumped if it moves this much more than the monotonic clock's drift explains.
+pub const JUMP: Micros = 100_000;
+
+/// The most that a monotonic clock gains or loses in `span`: a tenth, and some slack.
+pub fn drift(span: Duration) -> Duration {
+    span / 8
+}
+
+/// [`drift`], for a span in microseconds.
+pub fn drift_micros(span: Micros) -> Micros {
+    span_micros(drift(Duration::from_micros(span.max(0) as u64)))
 }
 
 pub fn span_micros(span: Duration) -> Micros {

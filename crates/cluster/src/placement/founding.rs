@@ -3,8 +3,9 @@
 
 use runnel_proto::NodeId;
 
+use super::leaders;
 use super::nodes::{Node, Nodes, Row};
-use super::{Role, Site, leaders};
+use super::types::{Role, Site};
 
 /// The nodes of each data shard: the first is the preferred leader, and the second takes over from it.
 /// Every founder takes part, whatever its role.

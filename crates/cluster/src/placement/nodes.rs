@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use runnel_proto::NodeId;
 use smallvec::SmallVec;
 
-use super::{REPLICAS, Role, Site};
+use super::types::{REPLICAS, Role, Site};
 
 /// A node's number here.
 pub type Node = usize;

@@ -3,7 +3,7 @@
 use super::chains::{Board, Chain, Set};
 use super::nodes::{Node, Nodes, Row, without};
 use super::peers::{CROWDED_PRICE, MAX_PEERS, Peers};
-use super::{Limits, Placed, REPLICAS, Role};
+use super::types::{Limits, Placed, REPLICAS, Role};
 
 /// How many hops one search may price, and one answer. This keeps an answer to a few milliseconds.
 const SEARCH_EFFORT: usize = 6_000;

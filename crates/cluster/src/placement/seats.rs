@@ -4,7 +4,7 @@ use runnel_proto::NodeId;
 
 use super::founding::founders;
 use super::nodes::{Node, Nodes, Row, without};
-use super::{REPLICAS, Site};
+use super::types::{REPLICAS, Site};
 
 /// A cluster of this many nodes has [`MANY_SEATS`], and keeps them with one fewer. Any smaller one
 /// would have too few other nodes to be witnesses while most seats are down.

@@ -63,7 +63,7 @@ pub fn work(tally: &Tally, counters: &Counters) -> u64 {
 }
 
 impl Node {
-    pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+    pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         match self.checkpoints.phase {
             Phase::Idle if self.is_checkpoint_due(&self.tally) => {
                 self.write_shards(driver);
@@ -81,7 +81,7 @@ impl Node {
 
     /// Both notes tell of each replica's spaces. A replica that has moved to a new one must have written that, and
     /// its entries, before the store may drop the old one.
-    fn write_shards(&mut self, driver: &mut impl Driver) {
+    fn write_shards(&mut self, driver: &mut impl Driver<Node>) {
         self.workers.set_mark(self.witnessing.mark);
         self.workers.iter_mut().for_each(|worker| worker.write_shards(&self.view, self.now, driver));
         self.count_workers_appends();

@@ -28,8 +28,9 @@ pub struct Controller {
     /// The zones that members have asked for. They go by id, so that one which is removed meanwhile is not admitted anew.
     zones: BTreeMap<NodeId, String>,
     leads_since: Option<Instant>,
-    /// Who served at the last review, and since when that has been so.
-    serving: (Vec<(NodeId, bool)>, Instant),
+    /// Whether each node served at the last review.
+    serving: Vec<(NodeId, bool)>,
+    serving_changed_at: Instant,
     review_due: Instant,
     /// The last version and news from which nothing followed.
     reviewed: (u64, News),
@@ -243,10 +244,11 @@ impl Node {
         let [arrived, moved] = [kept, moved].map(|all| all.iter().map(|it| (it.shard, it.version)).collect());
 
         let serving: Vec<_> = nodes.iter().map(|(&node, sighting)| (node, sighting.is_serving)).collect();
-        if serving != self.controller.serving.0 {
-            self.controller.serving = (serving, now);
+        if serving != self.controller.serving {
+            self.controller.serving = serving;
+            self.controller.serving_changed_at = now;
         }
-        let is_calm = now >= self.controller.serving.1 + self.view.config.calm;
+        let is_calm = now >= self.controller.serving_changed_at + self.view.config.calm;
         let mut applicants = std::mem::take(&mut self.controller.applicants);
         let zones = std::mem::take(&mut self.controller.zones).into_iter();
         applicants.extend(

@@ -185,7 +185,7 @@ impl Node {
     ///
     /// What somebody waits for goes first. The sync takes longest, and a commit needs the other nodes' syncs too.
     /// Nobody waits for a follower to apply entries, so that comes after the sockets.
-    pub fn step(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+    pub fn step(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         self.flush(driver)?;
         driver.start_sync();
         driver.write_to_nodes(self);
@@ -202,7 +202,7 @@ impl Node {
     }
 
     /// Lets `write` append the node's own notes, which are sealed together with the disk watermark as it leaves that.
-    fn append<D: Driver, T>(
+    fn append<D: Driver<Node>, T>(
         &mut self,
         driver: &mut D,
         write: impl FnOnce(&mut Node, &mut CountedLog<D::Log>) -> T,
@@ -218,7 +218,7 @@ impl Node {
     }
 
     /// Brings the log up to date with the node. A change of the disk watermark shares its batch with its reason.
-    fn write_own_state(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+    fn write_own_state(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         self.append(driver, |node, log| {
             node.drop_outrun_replicas(log);
             // The description goes into the log ahead of anything that is done because of it.
@@ -228,7 +228,7 @@ impl Node {
     }
 
     /// Does all that has become possible, and appends to the log what that needs.
-    fn flush(&mut self, driver: &mut impl Driver) -> Result<(), Distrusted> {
+    fn flush(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         let now = self.now;
         self.write_own_state(driver)?;
         if now >= self.ticks.next_at() {
@@ -262,7 +262,7 @@ impl Node {
     }
 
     /// Several workers advance their shards by themselves, after the control step.
-    fn advance_only_worker(&mut self, driver: &mut impl Driver) -> Stepped {
+    fn advance_only_worker(&mut self, driver: &mut impl Driver<Node>) -> Stepped {
         if !self.view.health.serving || self.workers.count() > 1 {
             return Stepped::Done;
         }

@@ -12,6 +12,7 @@ use runnel_model::codec::Malformed;
 use runnel_model::ids::SpaceId;
 use runnel_model::message::{Address, Location};
 use runnel_model::storage::{EntryHeader, Log};
+use runnel_model::summary::LogEnd;
 
 use super::archive::{Archive, Block};
 
@@ -33,8 +34,8 @@ impl Remembered {
 
 #[derive(Default)]
 pub struct EntryLog {
-    /// The index and term of the entry before the first.
-    base: (u64, u64),
+    /// The entry before the first.
+    base: LogEnd,
     archive: Archive,
     /// How many entries the archive has. The others follow them.
     archived: u64,
@@ -52,12 +53,12 @@ pub struct EntryLog {
 impl EntryLog {
     /// An empty log that follows the given entry.
     pub fn after(index: u64, term: u64) -> EntryLog {
-        EntryLog { base: (index, term), ..EntryLog::default() }
+        EntryLog { base: LogEnd { term, index }, ..EntryLog::default() }
     }
 
     /// The index of the entry before the first.
     pub fn base(&self) -> u64 {
-        self.base.0
+        self.base.index
     }
 
     pub fn last(&self) -> u64 {
@@ -66,7 +67,7 @@ impl EntryLog {
 
     /// The index of the entry before the first whose place is in memory.
     fn last_archived(&self) -> u64 {
-        self.base.0 + self.archived
+        self.base.index + self.archived
     }
 
     /// The first entry whose data is in memory.
@@ -94,7 +95,7 @@ impl EntryLog {
 
     /// The size of the remembered entries after `index`. Of an archived block it counts all or nothing.
     pub fn bytes_after(&self, index: u64) -> u64 {
-        if let Some(block) = self.archive.block_of(index.max(self.base.0) + 1) {
+        if let Some(block) = self.archive.block_of(index.max(self.base.index) + 1) {
             return self.total_bytes - block.bytes_before;
         }
         let next = self.entries.get(index.saturating_sub(self.last_archived()) as usize);
@@ -135,13 +136,13 @@ impl EntryLog {
     pub fn compact(&mut self, index: u64) {
         let index = index.min(self.first_in_memory() - 1);
         while let Some(block) = self.archive.pop_through(index) {
-            self.archived -= block.last - self.base.0;
-            self.base = (block.last, block.term);
+            self.archived -= block.last - self.base.index;
+            self.base = LogEnd { term: block.term, index: block.last };
         }
         if index > self.last_archived() {
             let term = self.at(index).term;
-            self.entries.drain(..(index - self.base.0) as usize);
-            self.base = (index, term);
+            self.entries.drain(..(index - self.base.index) as usize);
+            self.base = LogEnd { term, index };
             if self.entries.capacity() > 4 * self.entries.len() + 1_024 {
                 self.entries.shrink_to(2 * self.entries.len());
             }
@@ -211,7 +212,7 @@ impl raft::Storage for EntryLog {
         max_size: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        if low <= self.base.0 {
+        if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
         let (max_size, in_memory) = (max_size.into().unwrap_or(u64::MAX), self.first_in_memory());
@@ -238,15 +239,15 @@ impl raft::Storage for EntryLog {
 
     fn term(&self, index: u64) -> raft::Result<u64> {
         match index {
-            _ if index < self.base.0 => Err(StorageError::Compacted.into()),
-            _ if index == self.base.0 => Ok(self.base.1),
+            _ if index < self.base.index => Err(StorageError::Compacted.into()),
+            _ if index == self.base.index => Ok(self.base.term),
             _ if index > self.last() => Err(StorageError::Unavailable.into()),
             _ => Ok(self.describe(index).0),
         }
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.0 + 1)
+        Ok(self.base.index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {

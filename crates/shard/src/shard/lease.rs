@@ -33,13 +33,20 @@ pub struct Leases {
     asked_until: Instant,
     /// No other leader's lease that this replica has heard of lasts beyond this moment.
     others_end_at: Instant,
-    /// The highest term in which it has granted a lease by heartbeat, and that lease's end on the leader's clock.
-    granted: (u64, u64),
+    /// The latest lease that it has granted by heartbeat.
+    granted: Grant,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Grant {
+    term: u64,
+    /// On the leader's clock.
+    until_micros: u64,
 }
 
 impl Leases {
     pub fn new(now: Instant) -> Leases {
-        Leases { length: SHORTEST_LEASE, asked_until: now, others_end_at: now, granted: (0, 0) }
+        Leases { length: SHORTEST_LEASE, asked_until: now, others_end_at: now, granted: Grant::default() }
     }
 
     /// For a replica that an earlier process has run, and that may have granted anything.
@@ -74,12 +81,12 @@ impl Leases {
     /// Grants the lease that a heartbeat asks for. `until_micros` is its end on the clock of the leader of `term`.
     pub fn grant(&mut self, term: u64, until_micros: u64, remaining: Duration, now: Instant) {
         self.hear_of(remaining, now);
-        self.granted = self.granted.max((term, until_micros));
+        self.granted = self.granted.max(Grant { term, until_micros });
     }
 
     /// The end of the lease that heartbeats have obtained for the leader of `term`, on that leader's clock, or 0.
     pub fn granted_until_micros(&self, term: u64) -> u64 {
-        if self.granted.0 == term { self.granted.1 } else { 0 }
+        if self.granted.term == term { self.granted.until_micros } else { 0 }
     }
 }
 

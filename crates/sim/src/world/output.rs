@@ -95,7 +95,7 @@ impl Driver<Worker> for Gatherer<'_> {
     }
 }
 
-impl Driver for Gatherer<'_> {
+impl Driver<Node> for Gatherer<'_> {
     type Log = Tap<LogBuffer>;
 
     fn append(

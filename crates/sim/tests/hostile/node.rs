@@ -51,7 +51,7 @@ struct Output<'a> {
     jobs: Vec<(Job, Option<Ticket>)>,
 }
 
-impl Driver for Output<'_> {
+impl Driver<runnel_engine::Node> for Output<'_> {
     type Log = LogBuffer;
 
     fn append(

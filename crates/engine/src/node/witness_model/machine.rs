@@ -62,7 +62,7 @@ impl Log for Notes {
     }
 }
 
-impl Driver for Notes {
+impl Driver<Node> for Notes {
     type Log = Notes;
 
     fn append(
