@@ -7,7 +7,8 @@
 use runnel_model::ids::LogTime;
 use runnel_model::time::Instant;
 
-/// When a timer fires. It is worked out from the shard's state whenever it is needed, so nothing is armed or cancelled.
+/// When a timer fires. A leader stores these in its queue. The replica's few other timers follow the node's view, so
+/// theirs are worked out at each tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Due {
     Never,

@@ -16,6 +16,7 @@ use super::leading::{HeldBack, Leading};
 use super::query::{Condition, Query, Wanted};
 use super::reply_to::ReplyTo;
 use super::rights::check_room_to_return;
+use super::timer_queue::Timer;
 use super::topics::confirmed_description;
 use crate::state::{Outcome, Recollection, SlotId};
 
@@ -46,6 +47,11 @@ impl Leading<'_> {
             self.cx.local.clients.send(connection, event::Kind::Closed(successor));
         }
         self.unpin(query.slot());
+    }
+
+    fn hold_back(&mut self, query: Query, since: Instant) {
+        self.parts.held_back.push(HeldBack { since, query });
+        self.cx.timers.arm(Timer::HeldBack);
     }
 
     fn unpin(&mut self, slot: Option<SlotId>) {
@@ -92,7 +98,7 @@ impl Leading<'_> {
             Query::Outcome { condition, .. } if !self.is_met(condition, since) => {
                 self.cx.local.counters.fenced_answers +=
                     u64::from(held_since.is_none() && matches!(condition, Condition::Fence));
-                return self.parts.held_back.push(HeldBack { since, query });
+                return self.hold_back(query, since);
             }
             Query::Outcome { reply_to, fingerprint, wanted, .. } => {
                 self.tell_outcome(reply_to, fingerprint, wanted)
@@ -135,7 +141,7 @@ impl Leading<'_> {
                 return self.unpin(slot);
             }
             Query::Inspect(_, slot) if self.awaits_holder(slot) => {
-                return self.parts.held_back.push(HeldBack { since, query });
+                return self.hold_back(query, since);
             }
             Query::Inspect(reply_to, slot) => self.inspect(reply_to, slot),
             Query::Describe(reply_to) => {

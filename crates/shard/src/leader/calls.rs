@@ -25,6 +25,7 @@ use super::rate_limit::{Caller, Need};
 use super::reply_to::ReplyTo;
 use super::rights::{check_rights, check_room, check_room_to_wait};
 use super::target::{Target, target, topic, topic_of_channel};
+use super::timer_queue::Timer;
 use super::topics::check_room_for_eras;
 use crate::context::Deadline;
 use crate::state::{OUTCOME_BYTES, Recollection};
@@ -123,6 +124,7 @@ impl Leading<'_> {
             return self.cx.local.clients.dismiss(connection, why);
         }
         self.spare_while_deferred(connection, call);
+        self.cx.timers.arm(Timer::DeferredCalls);
     }
 
     /// Takes the calls that have been put off, unless their clients have opened the shard again.
@@ -389,7 +391,7 @@ impl Leading<'_> {
             let time = self.cx.time();
             self.cx.proposals.note_doubt(self.cx.view.clock.doubt(time, now));
         }
-        self.cx.proposals.note_activity(now);
+        self.cx.note_activity();
         Ok(())
     }
 

@@ -12,11 +12,12 @@ use super::query::Query;
 use super::rate_limit::RateLimit;
 use super::reads::Reads;
 use super::term::Term;
+use super::timer_queue::{Timer, TimerQueue};
 use crate::context::{Context, Load, Local, NodeEvent, NodeView, Outbox, Quotas, ReadContext};
 use crate::state::State;
 
 /// What the shard has told its leader of the room on the voters' disks.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub struct VotersRoom {
     /// A voter may be keeping every entry in memory, so the shard should log as few as it can.
     pub any_is_log_only: bool,
@@ -37,6 +38,7 @@ pub struct LeaderContext<'a> {
     pub proposals: &'a mut Proposals,
     pub rate_limit: &'a mut RateLimit,
     pub reads: &'a mut Reads,
+    pub timers: &'a mut TimerQueue,
     pub voters: &'a VotersRoom,
 }
 
@@ -65,6 +67,7 @@ impl LeaderContext<'_> {
     /// Probes the other voters, so that the lease is renewed in one round trip and not with the next heartbeats.
     pub fn ask_for_lease(&mut self) {
         self.term.evidence.lease_wanted(self.now);
+        self.timers.arm(Timer::Lease);
         for &voter in &self.state.summary.voters {
             let node = ReplicaId(voter).node();
             if node != self.view.node {
@@ -129,6 +132,13 @@ impl LeaderContext<'_> {
             connection.shared.waiting.add(-1);
             connection.shared.attaching.add(-isize::from(is_attach));
         }
+    }
+
+    /// Call for each command that is more than upkeep.
+    #[inline]
+    pub fn note_activity(&mut self) {
+        self.proposals.note_activity(self.now);
+        self.timers.arm(Timer::TimeEntry);
     }
 
     /// Counts what a command that is about to be logged can add to the index against the node's room.

@@ -17,6 +17,7 @@ use runnel_proto::{Code, Error, Position, wire};
 use super::context::LeaderContext;
 use super::reads::Reading;
 use super::reply_to::{FollowId, ReplyTo};
+use super::timer_queue::Timer;
 use crate::context::{ReadKind, Turn};
 use crate::state::{HoldId, SlotId, Subject};
 
@@ -238,6 +239,7 @@ pub fn expect_read(
     let id = cx.local.jobs.expect_read(cx.shard, client, kind, is_small);
     cx.local.clients.read_started(connection, kind);
     cx.reads.insert(id, reading, is_small, cx.now);
+    cx.timers.arm(Timer::Reads);
     id
 }
 

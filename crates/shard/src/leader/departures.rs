@@ -29,6 +29,7 @@ use super::bindings::Bindings;
 use super::context::LeaderContext;
 use super::holds::Hold;
 use super::pools::Pools;
+use super::timer_queue::Timer;
 use crate::timer::Due;
 
 #[derive(Default)]
@@ -131,6 +132,7 @@ impl Departures {
             loans.map(|hold| LostLoan::new(cx.state.table.key(hold.slot), hold.group, hold.token, true));
         let dead_at = cx.now + cx.view.config.reconnect_grace;
         self.awaited.insert(session, Departure { dead_at, evidence, loans: loans.collect() });
+        cx.timers.arm(Timer::DeadWorkers);
     }
 
     /// Call as soon as a session's `Open` is read.
@@ -152,6 +154,7 @@ impl Departures {
         let due: BTreeSet<_> = unanswered.extract_if(range, |_| true).collect();
         for verdict in verdicts.iter().filter(|verdict| due.contains(&id_of(verdict))).take(due.len()) {
             self.acquittals.insert(verdict.token, verdict.clone());
+            cx.timers.arm(Timer::Acquittals);
         }
         self.log_acquittals(cx);
     }
@@ -179,6 +182,7 @@ impl Departures {
             let Vanished { since, tokens } = self.vanished.entry(connection).or_default();
             *since = cx.now;
             tokens.push(verdict.token);
+            cx.timers.arm(Timer::ReturnedWorkers);
         }
     }
 

@@ -24,6 +24,7 @@ use super::delivery::{Damaged, Fetch, Fetched, Next, Reader, fetch, take_read};
 use super::loans::Loans;
 use super::query::Wanted;
 use super::reply_to::ReplyTo;
+use super::timer_queue::Timer;
 use crate::context::Turn;
 use crate::state::{HoldId, SlotId, Subject, Table};
 use crate::timer::Due;
@@ -274,8 +275,15 @@ impl Holds {
         if let Wait::Until(time) = std::mem::replace(&mut self.hold_mut(id).wait, wait) {
             self.due.remove(&(time, id));
         }
+    }
+
+    /// Like [`Self::set_wait`], for a wait that may be for a time.
+    #[inline]
+    fn wait_for(&mut self, id: HoldId, wait: Wait, cx: &mut LeaderContext) {
+        self.set_wait(id, wait);
         if let Wait::Until(time) = wait {
             self.due.insert((time, id));
+            cx.timers.arm(Timer::Resumptions);
         }
     }
 
@@ -323,12 +331,13 @@ impl Holds {
         self.set_wait(id, Wait::Nothing);
         if cursor.lent_until != 0 {
             self.loans.take_up(id, deadline, elapsed, cx.now);
+            cx.timers.arm(Timer::Loans);
         }
 
         let mut held = record.to_held(cursor);
         held.last_attempt = held.isolated && is_last_attempt(cx.state.table.key(slot).topic, cursor, cx);
         cx.answer(reply_to.connection, reply_to.number, answer::Kind::Held(held));
-        self.watch_for_abandonment(id, record);
+        self.watch_for_abandonment(id, record, cx);
         self.wake(id, record, cx);
     }
 
@@ -446,7 +455,7 @@ impl Holds {
     fn wake(&mut self, id: HoldId, record: &Record, cx: &mut LeaderContext) {
         if matches!(self[id].wait, Wait::Nothing | Wait::Until(_)) {
             let wait = self.next_step(id, record, cx).err().unwrap_or(Wait::Turn);
-            self.set_wait(id, wait);
+            self.wait_for(id, wait, cx);
             if wait == Wait::Turn {
                 cx.local.clients.enqueue(self[id].connection, cx.shard, Turn::Hold(id));
             } else if record.is_closed() {
@@ -522,7 +531,7 @@ impl Holds {
         let record = cx.state.record(slot);
         match self.next_step(id, &record, cx) {
             Err(_) if record.is_closed() => self.rewake(id, cx),
-            Err(wait) => self.set_wait(id, wait),
+            Err(wait) => self.wait_for(id, wait, cx),
             Ok(_) if !cx.has_lease() => self.await_lease(id, cx),
             Ok(first) => {
                 let cursor = record.cursor(self[id].group).expect("a hold ends with its group");
@@ -583,9 +592,10 @@ impl Holds {
 
     /// Gives a hold a reminder if its channel can still be abandoned.
     #[inline]
-    fn watch_for_abandonment(&mut self, id: HoldId, record: &Record) {
+    fn watch_for_abandonment(&mut self, id: HoldId, record: &Record, cx: &mut LeaderContext) {
         if let Some(time) = record.abandons_at() {
             self.reminders.set(id, time);
+            cx.timers.arm(Timer::Abandonments);
         }
     }
 
@@ -597,7 +607,7 @@ impl Holds {
     ) {
         if record.abandons_at().is_some() {
             for id in self.on(&cx.state.table, slot).collect::<Vec<_>>() {
-                self.watch_for_abandonment(id, record);
+                self.watch_for_abandonment(id, record, cx);
             }
         }
     }
@@ -608,7 +618,7 @@ impl Holds {
             let Some(id) = self.reminders.next_due(cx.state.summary.time) else { break };
             self.reminders.remove(id);
             let record = cx.state.record(self[id].slot);
-            self.watch_for_abandonment(id, &record);
+            self.watch_for_abandonment(id, &record, cx);
             self.wake(id, &record, cx);
         }
         // On a quiet shard, the log's time moves only with an empty entry.

@@ -24,6 +24,7 @@ use super::bindings::Bindings;
 use super::context::LeaderContext;
 use super::holds::Holds;
 use super::sweep::Sweep;
+use super::timer_queue::Timer;
 use crate::context::{Load, ReadContext};
 use crate::state::SlotId;
 
@@ -112,6 +113,7 @@ impl Invitations {
     ) {
         if count > 0 {
             self.begin_sweeps(holds, bindings, cx);
+            cx.timers.arm(Timer::UnreadSweep);
         }
         self.deferrals.insert(session, Deferral { connection, holds: count, is_in_lane: false });
         self.continue_deferral(session, count, cx);

@@ -50,6 +50,7 @@ mod stopwatch;
 mod sweep;
 mod target;
 mod term;
+mod timer_queue;
 mod timers;
 mod topics;
 mod turn;
@@ -67,6 +68,7 @@ use proposals::Proposals;
 use rate_limit::RateLimit;
 use reads::Reads;
 use term::Term;
+use timer_queue::{Timer, TimerQueue};
 
 pub use context::VotersRoom;
 pub use leading::Leading;
@@ -81,6 +83,7 @@ pub struct Leader {
     proposals: Proposals,
     rate_limit: RateLimit,
     reads: Reads,
+    timers: TimerQueue,
     voters: VotersRoom,
     parts: Parts,
 }
@@ -94,6 +97,7 @@ impl Leader {
             proposals: Proposals::new(first_index, now),
             rate_limit: RateLimit::default(),
             reads: Reads::default(),
+            timers: TimerQueue::new(),
             voters: VotersRoom { any_is_log_only: false, subject_share: u64::MAX },
             parts: Parts::new(now),
         }
@@ -101,7 +105,7 @@ impl Leader {
 
     #[inline]
     pub fn at_work<'a>(&'a mut self, state: &'a mut State, cx: &'a mut Context) -> Leading<'a> {
-        let Leader { shard, term, proposals, rate_limit, reads, voters, parts } = self;
+        let Leader { shard, term, proposals, rate_limit, reads, timers, voters, parts } = self;
         let Context { now, view, local, quotas, out } = cx.reborrow();
         Leading {
             parts,
@@ -117,6 +121,7 @@ impl Leader {
                 proposals,
                 rate_limit,
                 reads,
+                timers,
                 voters,
             },
         }
@@ -172,16 +177,23 @@ impl Leader {
     }
 
     pub fn set_voters_room(&mut self, voters: VotersRoom) {
-        self.voters = voters;
+        if std::mem::replace(&mut self.voters, voters).any_is_log_only != voters.any_is_log_only {
+            self.timers.arm(Timer::TimeEntry);
+        }
     }
 
     /// Sets how many bytes the shard may log in each heartbeat, or `None` unless a replica's disk is nearly full.
     /// If the shortage `may_pass` by itself, calls wait for that briefly.
     pub fn set_allowance(&mut self, allowance: Option<Allowance>, may_pass: bool, cx: ReadContext) {
+        let was_full = self.rate_limit.is_disk_full();
         self.rate_limit
             .update(allowance, cx.now, |connection| cx.local.clients.all.contains_key(&connection));
         if !may_pass {
             self.rate_limit.stop_waiting();
+        }
+        if self.rate_limit.is_disk_full() != was_full {
+            self.timers.arm(Timer::DiskFull);
+            self.timers.arm(Timer::TimeEntry);
         }
     }
 

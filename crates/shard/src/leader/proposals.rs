@@ -133,6 +133,11 @@ impl Proposals {
         }
     }
 
+    /// Whether the log says, or is about to say, that a disk is nearly full.
+    pub fn says_disk_full(&self, summary: &Summary) -> bool {
+        self.logged_disk_full.unwrap_or(summary.disk_full)
+    }
+
     /// Counts what a command that is about to be added can add to the index.
     #[inline]
     pub fn promise(&mut self, bytes: u64) {
@@ -144,7 +149,6 @@ impl Proposals {
         self.promised_bytes + self.unapplied.iter().map(|entry| entry.promised_bytes).sum::<u64>()
     }
 
-    /// Call for each command that is more than upkeep.
     #[inline]
     pub fn note_activity(&mut self, now: Instant) {
         self.active_at = now;

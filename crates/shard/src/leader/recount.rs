@@ -13,6 +13,7 @@ use runnel_model::channel::{Eras, Key};
 use runnel_model::command::{Command, EVERY_GROUP};
 use runnel_model::ids::TopicId;
 use runnel_model::storage::{JobId, Records, unread_key_bytes};
+use runnel_model::summary::Summary;
 use runnel_proto::Token;
 use runnel_proto::limits::MAX_NAME_BYTES;
 
@@ -51,8 +52,11 @@ impl Recounts {
         &self.topics_with_excess_eras
     }
 
-    pub fn due(&self) -> Due {
-        Due::review(self.present.is_some())
+    pub fn due(&self, summary: &Summary) -> Due {
+        if self.present.is_some() {
+            return Due::EveryTick;
+        }
+        Due::lazy_if(summary.topics.iter().any(|eras| eras.stats.recount != 0))
     }
 
     pub fn tick(&mut self, cx: &mut LeaderContext) {

@@ -23,6 +23,7 @@ use runnel_proto::{Position, ShardId, wire};
 use super::context::LeaderContext;
 use super::delivery::{plan_read, push_read};
 use super::sweep::Sweep;
+use super::timer_queue::Timer;
 use super::topics::report_topics;
 use crate::context::{Load, Purpose};
 use crate::state::SlotId;
@@ -155,6 +156,7 @@ impl Restamps {
             let topic = TopicId(eras.topic().id);
             let unsplit = known.remove(&topic).unwrap_or(Unsplit { split_version, waiting: None });
             self.unsplit_topics.insert(topic, unsplit);
+            cx.timers.arm(Timer::Restamp);
         }
     }
 

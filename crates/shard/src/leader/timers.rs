@@ -13,6 +13,7 @@ use super::proposals::Proposals;
 use super::rate_limit::RateLimit;
 use super::reads::Reads;
 use super::term::Term;
+use super::timer_queue::{Timer, TimerQueue};
 use crate::context::ReadContext;
 use crate::state::State;
 use crate::timer::{Clocks, Due};
@@ -21,7 +22,7 @@ use crate::timer::{Clocks, Due};
 /// pauses double, so this costs next to nothing and reclaiming is never late by more than the quiet.
 const QUIET_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3_600));
 
-/// All of a leader, to be read.
+/// All of a leader, to be asked when its timers are due.
 struct Standing<'a> {
     parts: &'a Parts,
     term: &'a Term,
@@ -31,76 +32,6 @@ struct Standing<'a> {
     voters: &'a VotersRoom,
 }
 
-struct Timer {
-    /// This is asked in many turns of an idle node, so it must take constant time.
-    due: fn(&Standing, &State, ReadContext) -> Due,
-    fire: fn(&mut Leading),
-}
-
-/// In the order in which they fire. One may make a later one due in the same tick.
-const TIMERS: &[Timer] = &[
-    Timer { due: |_, _, _| Due::AnyTick, fire: |it| it.parts.topics.propose_topics(&mut it.cx) },
-    Timer {
-        due: |leader, _, _| Due::review(leader.rate_limit.is_disk_full()),
-        fire: |it| it.propose_disk_full(),
-    },
-    Timer { due: |leader, _, cx| Due::lazy_if(leader.wants_lease(cx.now)), fire: |it| it.cx.ask_for_lease() },
-    Timer {
-        due: |leader, _, _| Due::urgent_if(!leader.parts.deferred.is_empty()),
-        fire: |it| it.take_deferred(),
-    },
-    Timer {
-        due: |leader, _, _| Due::urgent_if(!leader.parts.held_back.is_empty()),
-        fire: |it| it.retry_held_back(),
-    },
-    Timer {
-        due: |leader, _, _| leader.parts.holds.resumptions_due(),
-        fire: |it| it.parts.holds.wake_due(&mut it.cx),
-    },
-    Timer { due: |leader, _, _| leader.parts.follows.due(), fire: |it| it.parts.follows.tick(&mut it.cx) },
-    Timer { due: |leader, _, _| leader.reads.review_due(), fire: |it| it.review_reads() },
-    Timer {
-        due: |leader, _, _| leader.parts.holds.reminders_due(),
-        fire: |it| it.parts.holds.tick_abandonments(&mut it.cx),
-    },
-    Timer {
-        due: |leader, _, _| Due::review(!leader.parts.holds.loans().is_empty()),
-        fire: |it| it.recall_overruns(),
-    },
-    Timer {
-        due: |leader, _, _| leader.parts.departures.deaths_due(),
-        fire: |it| it.parts.departures.abandon_loans_of_dead_workers(&mut it.cx),
-    },
-    Timer {
-        due: |leader, _, _| leader.parts.departures.returns_due(),
-        fire: |it| it.parts.departures.acquit_those_heard_again(&it.parts.bindings, &mut it.cx),
-    },
-    Timer {
-        due: |leader, _, _| leader.parts.departures.acquittals_due(),
-        fire: |it| it.parts.departures.log_acquittals(&mut it.cx),
-    },
-    Timer {
-        due: |leader, _, _| Due::urgent_if(leader.parts.invitations.is_sweeping()),
-        fire: |it| it.parts.invitations.ask_for_unread(&mut it.cx),
-    },
-    Timer {
-        due: |leader, _, _| leader.parts.pools.due(),
-        fire: |it| {
-            let (pools, holders) = it.parts.pools_and_holders();
-            pools.tick(holders, &mut it.cx)
-        },
-    },
-    Timer { due: |leader, _, _| leader.parts.recounts.due(), fire: |it| it.parts.recounts.tick(&mut it.cx) },
-    Timer { due: |leader, _, _| leader.parts.restamps.due(), fire: |it| it.parts.restamps.tick(&mut it.cx) },
-    Timer { due: |leader, _, _| leader.parts.deaths.due(), fire: |it| it.count_deaths() },
-    Timer { due: |_, _, _| Due::AnyTick, fire: |it| it.review_sessions() },
-    Timer {
-        due: |leader, state, _| leader.time_entry_due(state),
-        fire: |it| it.cx.proposals.hurry(it.cx.now),
-    },
-    Timer { due: |_, _, _| Due::AnyTick, fire: |it| it.pass_erasure_cutoff() },
-];
-
 impl Leader {
     /// Whether some timer would be late if there were no tick until the heartbeat at `heartbeat_at`.
     pub fn needs_tick_before(&self, heartbeat_at: Instant, state: &State, cx: ReadContext) -> bool {
@@ -108,18 +39,63 @@ impl Leader {
         let Leader { parts, term, proposals, rate_limit, reads, voters, .. } = self;
         let standing = Standing { parts, term, proposals, rate_limit, reads, voters };
         let heartbeat = Clocks { instant: heartbeat_at, log_time };
-        TIMERS.iter().any(|timer| (timer.due)(&standing, state, cx).needs_tick_before(heartbeat))
+        let is_needed = |due: Due| due.needs_tick_before(heartbeat);
+        standing.assert_armed(&self.timers, is_needed, state);
+        let next = |after| self.timers.next(after, is_needed);
+        std::iter::successors(next(None), |&timer| next(Some(timer)))
+            .any(|timer| is_needed(standing.due(timer, state)))
     }
 }
 
 impl Standing<'_> {
+    fn due(&self, timer: Timer, state: &State) -> Due {
+        let Standing { parts, proposals, .. } = self;
+        match timer {
+            // These follow the node's view, whose changes arm nothing.
+            Timer::Topics | Timer::Sessions | Timer::Erasure => Due::AnyTick,
+            Timer::DiskFull if self.rate_limit.is_disk_full() => Due::EveryTick,
+            Timer::DiskFull => Due::lazy_if(proposals.says_disk_full(&state.summary)),
+            Timer::Lease => Due::lazy_if(proposals.oldest_lease_asked().is_some() || self.is_lease_awaited()),
+            Timer::DeferredCalls => Due::urgent_if(!parts.deferred.is_empty()),
+            Timer::HeldBack => Due::urgent_if(!parts.held_back.is_empty()),
+            Timer::Resumptions => parts.holds.resumptions_due(),
+            Timer::Follows => parts.follows.due(),
+            Timer::Reads => self.reads.review_due(),
+            Timer::Abandonments => parts.holds.reminders_due(),
+            Timer::Loans => Due::urgent_if(!parts.holds.loans().is_empty()),
+            Timer::DeadWorkers => parts.departures.deaths_due(),
+            Timer::ReturnedWorkers => parts.departures.returns_due(),
+            Timer::Acquittals => parts.departures.acquittals_due(),
+            Timer::UnreadSweep => Due::urgent_if(parts.invitations.is_sweeping()),
+            Timer::Pools => parts.pools.due(),
+            Timer::Recount => parts.recounts.due(&state.summary),
+            Timer::Restamp => parts.restamps.due(),
+            Timer::DeathCount => parts.deaths.due(),
+            Timer::TimeEntry => self.time_entry_due(state),
+        }
+    }
+
+    /// In development builds, and so in the simulator: the queue has every timer whose deadline `has_come`.
+    fn assert_armed(&self, queue: &TimerQueue, has_come: impl Fn(Due) -> bool, state: &State) {
+        for timer in Timer::ALL {
+            debug_assert!(
+                has_come(queue.deadline(timer)) || !has_come(self.due(timer, state)),
+                "the timer {timer:?} has work, and has not been armed"
+            );
+        }
+    }
+
     /// Whether the lease should be renewed by a probe, and not only by the next entry or heartbeat.
     fn wants_lease(&self, now: Instant) -> bool {
         // With slow disks, an entry commits only after the lease that it asked for has ended.
         let is_short = |until: Instant| until < now + 2 * TICK;
         let has_slow_entry = self.proposals.oldest_lease_asked().is_some_and(is_short);
-        let is_awaited = self.parts.holds.any_awaits_lease() || self.term.evidence.awaits_lease();
-        has_slow_entry && is_short(self.term.lease_until()) || is_awaited
+
+        has_slow_entry && is_short(self.term.lease_until()) || self.is_lease_awaited()
+    }
+
+    fn is_lease_awaited(&self) -> bool {
+        self.parts.holds.any_awaits_lease() || self.term.evidence.awaits_lease()
     }
 
     /// When to log an entry that holds only the time.
@@ -144,10 +120,50 @@ impl Leading<'_> {
             return;
         }
         let tick = Clocks { instant: self.cx.now, log_time: self.cx.time() };
-        for timer in TIMERS {
-            if (timer.due)(&self.standing(), self.cx.state, self.cx.read()).fires_at(tick) {
-                (timer.fire)(self);
+        let has_come = |due: Due| due.fires_at(tick);
+        self.standing().assert_armed(self.cx.timers, has_come, self.cx.state);
+        let mut last = None;
+        while let Some(timer) = self.cx.timers.next(last, has_come) {
+            if has_come(self.standing().due(timer, self.cx.state)) {
+                self.fire(timer);
             }
+            let due = self.standing().due(timer, self.cx.state);
+            self.cx.timers.store(timer, due);
+            last = Some(timer);
+        }
+    }
+
+    fn fire(&mut self, timer: Timer) {
+        let Leading { parts, cx } = self;
+        match timer {
+            Timer::Topics => parts.topics.propose_topics(cx),
+            Timer::DiskFull => self.propose_disk_full(),
+            Timer::Lease => {
+                if self.standing().wants_lease(self.cx.now) {
+                    self.cx.ask_for_lease();
+                }
+            }
+            Timer::DeferredCalls => self.take_deferred(),
+            Timer::HeldBack => self.retry_held_back(),
+            Timer::Resumptions => parts.holds.wake_due(cx),
+            Timer::Follows => parts.follows.tick(cx),
+            Timer::Reads => self.review_reads(),
+            Timer::Abandonments => parts.holds.tick_abandonments(cx),
+            Timer::Loans => self.recall_overruns(),
+            Timer::DeadWorkers => parts.departures.abandon_loans_of_dead_workers(cx),
+            Timer::ReturnedWorkers => parts.departures.acquit_those_heard_again(&parts.bindings, cx),
+            Timer::Acquittals => parts.departures.log_acquittals(cx),
+            Timer::UnreadSweep => parts.invitations.ask_for_unread(cx),
+            Timer::Pools => {
+                let (pools, holders) = parts.pools_and_holders();
+                pools.tick(holders, cx);
+            }
+            Timer::Recount => parts.recounts.tick(cx),
+            Timer::Restamp => parts.restamps.tick(cx),
+            Timer::DeathCount => parts.deaths.update(cx),
+            Timer::Sessions => self.review_sessions(),
+            Timer::TimeEntry => cx.proposals.hurry(cx.now),
+            Timer::Erasure => self.pass_erasure_cutoff(),
         }
     }
 

@@ -154,7 +154,7 @@ impl Topics {
     fn log_topics(&mut self, topics: &Cluster, cx: &mut LeaderContext) {
         cx.proposals.push(Command::Topics(&topics.encode_to_vec()), cx.now);
         self.proposed_version = topics.version;
-        cx.proposals.note_activity(cx.now);
+        cx.note_activity();
     }
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
     pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool, cx: &mut LeaderContext) {

@@ -6,6 +6,7 @@ use runnel_proto::ShardId;
 use runnel_proto::wire::{Route, event};
 
 use super::leading::Leading;
+use super::timer_queue::Timer;
 use crate::consensus::Consensus;
 
 impl Leading<'_> {
@@ -31,6 +32,8 @@ impl Leading<'_> {
             // Whatever has put a command into the entry, its room is promised by now.
             let unpromised = self.cx.proposals.proposed(index, for_index, lease_until, now);
             self.cx.quotas.room.promise(unpromised);
+            self.cx.timers.arm(Timer::Lease);
+            self.cx.timers.arm(Timer::TimeEntry);
         }
     }
 

@@ -10,6 +10,7 @@ use runnel_proto::{Code, Token};
 use super::Leader;
 use super::answers::to_answer;
 use super::leading::{Leading, Parts};
+use super::timer_queue::Timer;
 use super::topics::report_topics;
 use crate::context::Context;
 use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
@@ -86,6 +87,7 @@ impl Observer for Watch<'_> {
         let Leading { parts, cx } = &mut leader.at_work(state, &mut self.cx);
         parts.follows.topics_changed();
         parts.restamps.note_unsplit_topics(cx);
+        cx.timers.arm(Timer::Recount);
         report_topics(cx);
         if !groups.is_empty() {
             for hold in parts.holds.in_groups(groups) {
@@ -125,6 +127,7 @@ impl Leading<'_> {
         if outcome.is_effective() {
             if is_birth {
                 self.cx.local.counters.births += 1;
+                self.cx.timers.arm(Timer::TimeEntry);
                 self.parts.follows.born(subject.slot, &self.cx);
                 self.parts.holds.watch_new_life_for_abandonment(subject, &mut self.cx);
             }

@@ -4,7 +4,7 @@
 //!   it, and [`Shard::advance`] then does them.
 //! - At every tick, a leader looks at its followers and a follower at its leader. [`Shard::role_deadline`] says how long
 //!   that can wait.
-//! - Everything else happens at a tick, and is a row of [`TIMERS`] or of the same table in the leader's `timers` module.
+//! - Everything else happens at a tick, and is a row of [`TIMERS`] or a timer in the leader's queue.
 //!
 //! To add a timer, add a row. Its [`Due`] both fires it and keeps an idle node ticking for it.
 

@@ -26,6 +26,7 @@ use super::context::LeaderContext;
 use super::delivery::{Fetch, Fetched, Next, Reader, fetch, take_read, too_late};
 use super::query::Query;
 use super::reply_to::{FollowId, ReplyTo};
+use super::timer_queue::Timer;
 use crate::state::{SlotId, Subject};
 use crate::timer::Due;
 use parking::{Concern, Parking, Spot};
@@ -208,6 +209,7 @@ impl Follows {
         };
         if !messages.is_empty() && self.all[&id].asked.wait != 0 {
             self.parking.linger(slot, &mut cx.state.table, now);
+            cx.timers.arm(Timer::Follows);
         }
         let followed = view.answer(&record, messages, &cx.state.summary);
         self.answer(id, answer::Kind::Followed(Box::new(followed)), cx);
@@ -231,6 +233,7 @@ impl Follows {
         }
         self.follow_mut(id).wait = Wait::Parked(spot);
         self.parking.park(id, spot, &mut cx.state.table);
+        cx.timers.arm(Timer::Follows);
     }
 
     fn go_behind_log(&mut self, id: FollowId, cx: &mut LeaderContext) {

@@ -25,6 +25,7 @@ use super::holders::Holders;
 use super::holds::is_last_attempt;
 use super::query::{JoinCall, Scope};
 use super::sweep::Sweep;
+use super::timer_queue::Timer;
 use crate::state::SlotId;
 use crate::timer::Due;
 use members::{MemberId, Members};
@@ -266,6 +267,7 @@ impl Pools {
                 pool.founder = founder;
             }
             pool.members.join(id, room, keeps_alive, cx.local.random() as u32);
+            cx.timers.arm(Timer::Pools);
         }
         Ok(())
     }
