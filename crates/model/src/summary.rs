@@ -338,8 +338,8 @@ impl Summary {
     #[inline]
     fn has_owner(&self, cursor: &Cursor) -> bool {
         match cursor.is_leased() {
-            true => cursor.token.0 > self.tokens_at_salvage,
-            false => self.has_session(cursor.session),
+            true => cursor.token().0 > self.tokens_at_salvage,
+            false => self.has_session(cursor.session()),
         }
     }
 

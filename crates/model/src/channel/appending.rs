@@ -78,7 +78,7 @@ impl Record {
     pub fn is_by_borrower(&self, terms: &Terms, session: SessionId) -> bool {
         terms.producer.is_some_and(|producer| {
             let hold = (Token(producer.epoch), session);
-            self.cursors.iter().any(|cursor| cursor.lent_until != 0 && (cursor.token, cursor.session) == hold)
+            self.cursors.iter().any(|cursor| cursor.is_lent() && (cursor.token(), cursor.session()) == hold)
                 && producer.is_of_a_loan()
         })
     }

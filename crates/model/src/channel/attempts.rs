@@ -95,7 +95,7 @@ impl Record {
         now: LogTime,
     ) -> bool {
         let is_that_loan =
-            |cursor: &&mut Cursor| cursor.group == group && cursor.token == token && cursor.lent_until != 0;
+            |cursor: &&mut Cursor| cursor.group == group && cursor.token() == token && cursor.is_lent();
         let Some(cursor) = self.cursors.iter_mut().find(is_that_loan) else { return false };
         if cursor.worker_deaths > 0 {
             cursor.back_off(topic, now);

@@ -9,21 +9,21 @@
 //! cursor  group | last - committed | token | session | lease | served? | before? | skip? | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
 //! served  10 | active_at - served_at, only if served_at is not 0
-//! before  11 | active_at - served_before_loan, likewise
+//! before  11 | active_at - served_before, likewise
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         with 8 in place of 4 if that is for every group,
-//!         or for a loan 3 | round | lent_until | attempts
+//!         or for a loan 3 | round | until | attempts
 //! run     (address - previous address | length)*
 //! ```
 
 use runnel_proto::Token;
 
 use super::form::Extras;
-use super::{Cursor, NO_SESSION, RUN_LENGTH, Record, Run, Stamp};
+use super::{Cursor, Lease, Loan, NO_SESSION, Owner, RUN_LENGTH, Record, Run, Stamp, Tenure};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, SessionId};
 use crate::message::{Address, Location};
@@ -40,7 +40,7 @@ const SKIP: u8 = 7;
 const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
 /// Precedes a cursor's `served_at`.
 const SERVED: u8 = 10;
-/// Precedes a cursor's `served_before_loan`.
+/// Precedes a loan's `served_before`.
 const SERVED_BEFORE_LOAN: u8 = 11;
 /// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
 const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
@@ -102,20 +102,19 @@ impl Record {
         for cursor in &self.cursors {
             out.number(cursor.group.0);
             out.number(self.last - cursor.committed);
-            out.number(cursor.token.0);
-            out.number(cursor.session.0);
-            if cursor.is_leased() {
-                [cursor.lease_span.into(), cursor.lapses_at]
-                    .into_iter()
-                    .for_each(|number: u64| out.number(number));
+            out.number(cursor.token().0);
+            out.number(cursor.session().0);
+            if let Some(lease) = cursor.lease() {
+                out.number(lease.span);
+                out.number(lease.lapses_at);
             }
             if cursor.served_at != 0 {
                 out.push(SERVED);
                 out.number(self.active_at - cursor.served_at);
             }
-            if cursor.served_before_loan != 0 {
+            if let Some(loan) = cursor.loan().filter(|loan| loan.served_before != 0) {
                 out.push(SERVED_BEFORE_LOAN);
-                out.number(self.active_at - cursor.served_before_loan);
+                out.number(self.active_at - loan.served_before);
             }
             if cursor.round_after_skip != 0 {
                 out.push(SKIP);
@@ -129,9 +128,9 @@ impl Record {
                 out.string(reason.as_bytes());
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
-            if cursor.lent_until != 0 {
+            if let Some(loan) = cursor.loan() {
                 out.push(LOAN);
-                [cursor.round, cursor.lent_until, cursor.attempts.into()]
+                [cursor.round, loan.until, cursor.attempts.into()]
                     .into_iter()
                     .for_each(|number| out.number(number));
             } else if rare[0] | rare[1] | rare[2] | rare[3] == 0 && !cursor.parked {
@@ -211,23 +210,18 @@ impl Record {
             let mut cursor = Cursor {
                 group: GroupId(reader.number()?),
                 committed: below(record.last, reader)?,
-                token: Token(reader.number()?),
-                session: SessionId(reader.number()?),
+
                 ..Cursor::default()
             };
-            if cursor.token != Token(0) && cursor.session == NO_SESSION {
-                (cursor.lease_span, cursor.lapses_at) = (reader.number()?, reader.number()?);
-                if !cursor.is_leased() {
-                    return Err(Malformed);
-                }
-            }
+            cursor.owner = read_owner(reader)?;
             let mut paused = reader.number::<u8>()?;
             if paused == SERVED {
                 cursor.served_at = below(record.active_at, reader)?;
                 paused = reader.number()?;
             }
+            let mut served_before = 0;
             if paused == SERVED_BEFORE_LOAN {
-                cursor.served_before_loan = below(record.active_at, reader)?;
+                served_before = below(record.active_at, reader)?;
                 paused = reader.number()?;
             }
             if paused == SKIP {
@@ -244,7 +238,9 @@ impl Record {
                 paused = reader.number()?;
             }
             if paused == LOAN {
-                (cursor.round, cursor.lent_until) = (reader.number()?, reader.number()?);
+                cursor.round = reader.number()?;
+                let loan = Loan { session: cursor.session(), until: reader.number()?, served_before };
+                cursor.owner.as_mut().ok_or(Malformed)?.tenure = Tenure::Loan(loan);
                 cursor.attempts = reader.number()?;
             } else if paused != 0 {
                 (cursor.round, cursor.suspended_until) = (reader.number()?, reader.number()?);
@@ -274,6 +270,20 @@ impl Record {
         let seq = below(self.last, reader)?;
         Ok(Stamp { seq, time: if self.last == 0 { 0 } else { below(self.active_at, reader)? }, bytes: 0 })
     }
+}
+
+/// A loan looks like an attach here. A later tag tells them apart.
+#[inline]
+fn read_owner(reader: &mut Reader) -> Result<Option<Owner>, Malformed> {
+    let (token, session) = (Token(reader.number()?), SessionId(reader.number()?));
+    if token == Token(0) {
+        return Ok(None);
+    }
+    if session != NO_SESSION {
+        return Ok(Some(Owner { token, tenure: Tenure::Attached(session) }));
+    }
+    let lease = Lease { span: reader.number()?, lapses_at: reader.number()? };
+    if lease.span == 0 { Err(Malformed) } else { Ok(Some(Owner { token, tenure: Tenure::Lease(lease) })) }
 }
 
 fn below(base: u64, reader: &mut Reader) -> Result<u64, Malformed> {

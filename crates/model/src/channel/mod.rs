@@ -14,6 +14,7 @@ mod eras;
 mod form;
 mod generations;
 mod lease;
+mod owner;
 mod producers;
 mod rules;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 pub use form::{decode_form, encode_form};
 pub use lease::{NO_SESSION, lease_slack};
+pub use owner::{Lease, Loan, Owner, Tenure};
 pub use producers::Producer;
 
 use crate::codec::copy_all;
@@ -93,10 +95,8 @@ pub struct Cursor {
     pub group: GroupId,
     /// The last committed message of the present life.
     pub committed: u64,
-    /// The newest attach, until it is detached. 0 if there is none.
-    pub token: Token,
-    /// Who made that attach. The token lapses with the session, so an idle hold needs no renewing.
-    pub session: SessionId,
+    /// Who has made the newest attach, until its hold ends.
+    pub owner: Option<Owner>,
     /// How often that hold has had its uncommitted messages handed back.
     pub round: u64,
     /// The round that began when an operator last took a message from that hold, by a skip or a deletion, or 0.
@@ -124,17 +124,9 @@ pub struct Cursor {
     pub awaits_parking: bool,
     /// Waits for `resume` or `skip`.
     pub parked: bool,
-    /// If the hold is a loan, the last message that it may have. Otherwise 0.
-    pub lent_until: u64,
     /// The group's latest attach or commit, which decides the channel's place in a new pool's queue.
     /// It is 0 once every group has read everything, so a dormant record does not pay for it.
     pub served_at: LogTime,
-    /// If the hold is a loan, what `served_at` was before it. Otherwise 0.
-    pub served_before_loan: LogTime,
-    /// If the hold is a lease, how many milliseconds it lasts unused. Otherwise 0.
-    pub lease_span: u32,
-    /// When that lease ends.
-    pub lapses_at: LogTime,
 }
 
 /// Who asks for a suspension, or for its end.
@@ -228,7 +220,7 @@ impl Record {
     /// When the last of its leases lapses, or 0 if it has none.
     #[inline]
     pub fn leased_until(&self) -> LogTime {
-        self.cursors.iter().map(|cursor| cursor.lapses_at).max().unwrap_or(0)
+        self.cursors.iter().filter_map(Cursor::lease).map(|lease| lease.lapses_at).max().unwrap_or(0)
     }
 
     /// Whether the name has a channel, a suspension or a lease. Such a name counts towards the topic's
@@ -288,7 +280,7 @@ impl Record {
 
     /// Whether any group has a token.
     pub fn has_holder(&self) -> bool {
-        self.cursors.iter().any(|cursor| cursor.token != Token(0))
+        self.cursors.iter().any(|cursor| cursor.owner.is_some())
     }
 
     /// What a settled record adds to its topic's stats, if it is counted.
@@ -326,15 +318,15 @@ impl Record {
     /// The last message that a group's holder may have now. A loan is for only so many.
     #[inline]
     pub fn last_for(&self, cursor: &Cursor) -> u64 {
-        if cursor.lent_until == 0 { self.last } else { self.last.min(cursor.lent_until) }
+        cursor.loan().map_or(self.last, |loan| self.last.min(loan.until))
     }
 
     /// What a holder is told of its hold. Only the topic can say whether a loan is the last attempt.
     pub fn to_held(&self, cursor: &Cursor) -> wire::Held {
         let committed = self.exists().then(|| self.position(cursor.committed));
-        let isolated = cursor.lent_until != 0 && cursor.needs_isolation();
+        let isolated = cursor.is_lent() && cursor.needs_isolation();
         wire::Held {
-            token: cursor.token.0,
+            token: cursor.token().0,
             committed,
             round: cursor.round,
             paused: Some(cursor.paused()),
@@ -358,12 +350,6 @@ impl Cursor {
     /// The time from which the group may get deliveries.
     pub fn open_at(&self) -> LogTime {
         if self.parked { runnel_proto::NEVER } else { self.suspended_until.max(self.retry_at) }
-    }
-
-    /// Whether a client's session has the hold, which is so for every hold but a lease.
-    #[inline]
-    pub fn is_held_by_session(&self) -> bool {
-        self.token != Token(0) && !self.is_leased()
     }
 
     /// What clients are told of it.

@@ -9,7 +9,7 @@
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, NEVER, Position, Token};
 
-use super::{Cursor, Era, Eras, Extent, NO_SESSION, RUN_LENGTH, Record, Requester, Run, Stamp};
+use super::{Cursor, Era, Eras, Extent, Loan, Owner, RUN_LENGTH, Record, Requester, Run, Stamp, Tenure};
 use crate::ids::{GroupId, LogTime, SessionId};
 use crate::message::Location;
 
@@ -53,8 +53,8 @@ impl Record {
         self.era = eras.number();
         self.age(eras.topic(), now);
         for cursor in &mut self.cursors {
-            if cursor.token != Token(0)
-                && (cursor.is_leased() && cursor.lapses_at <= now || !has_owner(cursor))
+            if cursor.owner.is_some()
+                && (cursor.lease().is_some_and(|lease| lease.lapses_at <= now) || !has_owner(cursor))
             {
                 cursor.release();
             }
@@ -137,19 +137,14 @@ impl Record {
     /// Only the holds remain.
     fn end_life(&mut self) {
         let hold = |cursor: &Cursor| {
-            let Cursor { group, token, session, round, lease_span, lapses_at, .. } = *cursor;
-            let Cursor { round_after_skip, may_fail_late, .. } = *cursor;
-            Cursor {
-                group,
-                token,
-                session,
-                round,
-                round_after_skip,
-                may_fail_late,
-                lease_span,
-                lapses_at,
-                ..Cursor::default()
+            let Cursor { group, mut owner, round, round_after_skip, may_fail_late, .. } = *cursor;
+            if let Some(Owner { tenure, .. }) = &mut owner
+                && let Tenure::Loan(loan) = *tenure
+            {
+                // The end of its turn is a message of the life that is over.
+                *tenure = Tenure::Attached(loan.session);
             }
+            Cursor { group, owner, round, round_after_skip, may_fail_late, ..Cursor::default() }
         };
         let cursors = self.cursors.iter().map(hold).collect();
         *self = Record { era: self.era, is_uncounted: self.is_uncounted, cursors, ..Record::default() };
@@ -325,10 +320,14 @@ impl Record {
         session: SessionId,
         now: LogTime,
     ) -> Result<(), Code> {
+        self.give_to(group, Owner { token, tenure: Tenure::Attached(session) }, now)
+    }
+
+    pub(super) fn give_to(&mut self, group: GroupId, owner: Owner, now: LogTime) -> Result<(), Code> {
         let cursor =
             self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
         cursor.release();
-        (cursor.token, cursor.session) = (token, session);
+        cursor.owner = Some(owner);
         if self.exists() {
             self.note_service(group, now);
         }
@@ -346,22 +345,19 @@ impl Record {
         let (group, token, session) = hold;
         let cursor = self.cursor(group).ok_or(Code::UnknownGroup)?;
         // The absent holder's session may have been forgotten since, which leaves no token at all.
-        let is_free = cursor.token == offered && !cursor.is_leased() || cursor.token == Token(0);
+        let is_free = cursor.token() == offered && !cursor.is_leased() || cursor.owner.is_none();
         if !is_free || cursor.committed == self.last || cursor.open_at() != 0 {
             return Err(Code::NotAvailable);
         }
-        let served_at = cursor.served_at;
-        self.attach(group, token, session, now)?;
-        let cursor = self.check_fencing_token(group, token, session)?;
-        cursor.served_before_loan = served_at;
-        cursor.lent_until = cursor.committed.saturating_add(turn.max(1));
-        Ok(())
+        let until = cursor.committed.saturating_add(turn.max(1));
+        let tenure = Tenure::Loan(Loan { session, until, served_before: cursor.served_at });
+        self.give_to(group, Owner { token, tenure }, now)
     }
 
     /// Ends a loan that has overrun its deadline, unless it has ended already.
     pub fn recall(&mut self, group: GroupId, token: Token) {
         let is_it =
-            |cursor: &&mut Cursor| (cursor.group, cursor.token) == (group, token) && cursor.lent_until != 0;
+            |cursor: &&mut Cursor| (cursor.group, cursor.token()) == (group, token) && cursor.is_lent();
         self.cursors.iter_mut().filter(is_it).for_each(Cursor::release);
     }
 
@@ -374,8 +370,8 @@ impl Record {
     ) -> Result<&mut Cursor, Code> {
         let cursor =
             self.cursors.iter_mut().find(|cursor| cursor.group == group).ok_or(Code::UnknownGroup)?;
-        match cursor.token {
-            present if present == token && cursor.session == session => Ok(cursor),
+        match cursor.token() {
+            present if present == token && cursor.session() == session => Ok(cursor),
             present if present > token => Err(Code::Displaced),
             _ => Err(Code::HoldLost),
         }
@@ -407,7 +403,7 @@ impl Record {
                 }
                 cursor.clear_attempts();
             }
-            if cursor.lent_until != 0 && cursor.committed >= cursor.lent_until.min(last) {
+            if cursor.loan().is_some_and(|loan| cursor.committed >= loan.until.min(last)) {
                 cursor.release();
             }
             self.note_service(hold.0, now);
@@ -464,10 +460,10 @@ impl Cursor {
     /// Only a hold has rounds. A count without one would be lost on a replica that has dropped the
     /// record as vacant, and kept on another. A loan ends instead, so that its member can take another.
     pub(super) fn hand_back(&mut self) {
-        if self.lent_until != 0 {
+        if self.is_lent() {
             self.release();
         }
-        self.round += u64::from(self.token != Token(0));
+        self.round += u64::from(self.owner.is_some());
     }
 
     /// Like [`Cursor::hand_back`], when the message that the holder was working on is gone.
@@ -475,7 +471,7 @@ impl Cursor {
         self.hand_back();
         self.round_after_skip = self.round;
         // Nothing has been delivered since the `fail` that parked a channel, so no other is due.
-        self.may_fail_late |= was_unread && self.token != Token(0) && !self.parked;
+        self.may_fail_late |= was_unread && self.owner.is_some() && !self.parked;
     }
 
     /// Ends a suspension, a back-off and parking. A holder is refused while an operator's suspension lasts, and
@@ -494,16 +490,17 @@ impl Cursor {
 
     /// Ends the hold at its holder's wish. An `untaken` loan does not count as the channel's turn.
     pub fn detach(&mut self, untaken: bool) {
-        if untaken && self.lent_until != 0 {
-            self.served_at = self.served_before_loan;
+        if untaken && let Some(loan) = self.loan() {
+            self.served_at = loan.served_before;
         }
         self.release();
     }
 
     /// Ends the hold.
     pub fn release(&mut self) {
-        *self = Cursor { token: Token(0), session: NO_SESSION, round: 0, lent_until: 0, ..*self };
-        (self.round_after_skip, self.may_fail_late, self.lease_span, self.lapses_at) = (0, false, 0, 0);
-        self.served_before_loan = 0;
+        self.owner = None;
+        self.round = 0;
+        self.round_after_skip = 0;
+        self.may_fail_late = false;
     }
 }

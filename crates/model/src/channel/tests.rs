@@ -107,7 +107,7 @@ impl Shard {
         let (mut record, mut settings, now) = (self.record(), self.eras.topic().clone(), self.now);
         let place = a as usize % record.cursors.len().max(1);
         let cursor = record.cursors.get(place).copied().unwrap_or_default();
-        let (hold, next_token) = ((cursor.group, cursor.token, cursor.session), Token(self.tokens + 1));
+        let (hold, next_token) = ((cursor.group, cursor.token(), cursor.session()), Token(self.tokens + 1));
         self.tokens += 1;
         match kind {
             0 => self.now += a,
@@ -124,7 +124,7 @@ impl Shard {
             }
             12 | 13 => record.attach(cursor.group, next_token, SESSION, now)?,
             14 => record.lease(cursor.group, next_token, b as u32, now)?,
-            15 => record.borrow((cursor.group, next_token, SESSION), cursor.token, b, now)?,
+            15 => record.borrow((cursor.group, next_token, SESSION), cursor.token(), b, now)?,
             16 | 17 => record.commit(hold, record.position(record.last * b / 80), now, self.lives)?,
             18 if b.is_multiple_of(2) => {
                 record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(now + 1 + 9 * b))
@@ -179,8 +179,8 @@ impl goldenscript::Runner for Shard {
         };
         for cursor in &record.cursors {
             line += &format!(", group {} at {}", cursor.group, cursor.committed);
-            if cursor.is_leased() {
-                line += &format!(" leased as {} until {}", cursor.token, cursor.lapses_at);
+            if let Some(lease) = cursor.lease() {
+                line += &format!(" leased as {} until {}", cursor.token(), lease.lapses_at);
             }
             line += &match cursor.open_at() {
                 0 => String::new(),
@@ -222,9 +222,9 @@ fn a_late_recall_does_not_end_the_next_loan() {
     }
     let mut record = shard.record();
     record.recall(GroupId(1), Token(1));
-    assert_eq!(record.cursors[0].token, Token(2));
+    assert_eq!(record.cursors[0].token(), Token(2));
     record.recall(GroupId(1), Token(2));
-    assert_eq!(record.cursors[0].token, Token(0));
+    assert_eq!(record.cursors[0].token(), Token(0));
 }
 
 #[test]

@@ -218,8 +218,8 @@ impl Leading<'_> {
             let cursor = record.cursor(wanted.group)?;
             // A client can forge a fingerprint, and so pass off a call to any channel as a retry. Only the fencing token
             // proves that the first call was to this one.
-            let may_see = !wanted.is_forbidden || cursor.token == token;
-            let (held, is_lent) = (Held { token: token.0, ..record.to_held(cursor) }, cursor.lent_until != 0);
+            let may_see = !wanted.is_forbidden || cursor.token() == token;
+            let (held, is_lent) = (Held { token: token.0, ..record.to_held(cursor) }, cursor.is_lent());
             may_see.then_some((wanted, record, held, is_lent))
         });
         let Some((wanted, mut record, held, is_lent)) = found else {
@@ -261,7 +261,12 @@ impl Leading<'_> {
     fn awaits_holder(&self, slot: SlotId) -> bool {
         let is_awaited =
             |session| self.parts.bindings.is_awaited(session, self.cx.view.config.absence, self.cx.now);
-        self.cx.state.record(slot).cursors.iter().any(|it| it.is_held_by_session() && is_awaited(it.session))
+        self.cx
+            .state
+            .record(slot)
+            .cursors
+            .iter()
+            .any(|it| it.is_held_by_session() && is_awaited(it.session()))
     }
 
     fn inspect(&mut self, reply_to: ReplyTo, slot: SlotId) {

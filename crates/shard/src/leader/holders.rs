@@ -34,8 +34,8 @@ impl Holders<'_> {
             return Some(self.holds[id].connection);
         }
         // The client's last reattaches may still be waiting for their records.
-        let binding = self.bindings.get(cursor.session);
+        let binding = self.bindings.get(cursor.session());
         let returning = binding.filter(|it| cx.now < it.expected_until).and_then(|it| it.connection);
-        self.invitations.connection_of(cursor.session).or(returning).filter(|_| cursor.is_held_by_session())
+        self.invitations.connection_of(cursor.session()).or(returning).filter(|_| cursor.is_held_by_session())
     }
 }

@@ -318,18 +318,18 @@ impl Holds {
         // Any other token's hold ended when this one's attach was applied, and any other
         // connection's when this one opened the shard.
         let found = self.find(&cx.state.table, slot, group);
-        let id = found.unwrap_or_else(|| self.insert(slot, group, reply_to.connection, cursor.token, cx));
+        let id = found.unwrap_or_else(|| self.insert(slot, group, reply_to.connection, cursor.token(), cx));
         let hold = self.hold_mut(id);
         assert_eq!(
             (hold.connection, hold.token),
-            (reply_to.connection, cursor.token),
+            (reply_to.connection, cursor.token()),
             "a group has one hold"
         );
         hold.round = cursor.round;
         hold.credit = window as i32;
         hold.delivered = taken.min(record.position(record.last));
         self.set_wait(id, Wait::Nothing);
-        if cursor.lent_until != 0 {
+        if cursor.is_lent() {
             self.loans.take_up(id, deadline, elapsed, cx.now);
             cx.timers.arm(Timer::Loans);
         }
@@ -369,8 +369,8 @@ impl Holds {
             next = self.after(id);
             let hold = self.hold_mut(id);
             let cursor = record.cursor(hold.group).expect("a hold ends with its group");
-            if cursor.token != hold.token {
-                let displaced = cursor.token > hold.token;
+            if cursor.token() != hold.token {
+                let displaced = cursor.token() > hold.token;
                 cx.local.counters.displacements += u64::from(displaced);
                 let loan_end = loan_end.filter(|_| self.loans.contains(id));
                 self.end(id, displaced.then_some(Code::Displaced).or(loan_end), cx);

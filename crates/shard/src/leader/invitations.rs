@@ -202,7 +202,7 @@ impl Invitations {
     ) {
         for cursor in &record.cursors {
             if cursor.is_held_by_session() && holds.find(&cx.state.table, slot, cursor.group).is_none() {
-                self.name_now(cursor.session, cursor.token, bindings, cx);
+                self.name_now(cursor.session(), cursor.token(), bindings, cx);
             }
         }
     }
@@ -305,7 +305,7 @@ impl Invitations {
         for cursor in &record.cursors {
             let hold = slot.and_then(|slot| holds.find(&cx.state.table, slot, cursor.group));
             if cursor.is_held_by_session() && cursor.committed < record.last && hold.is_none() {
-                self.name_later(cursor.session, cursor.token, bindings, cx);
+                self.name_later(cursor.session(), cursor.token(), bindings, cx);
             }
         }
     }

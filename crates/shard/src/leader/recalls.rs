@@ -132,7 +132,7 @@ impl Leading<'_> {
             .state
             .record(slot)
             .check_fencing_token(group, token, reply_to.session)
-            .map(|cursor| cursor.lent_until != 0);
+            .map(|cursor| cursor.is_lent());
         // Without a hold, the client is about to present its token, and names the deadline again then.
         let hold = self.parts.holds.find(&self.cx.state.table, slot, group).filter(|_| is_loan == Ok(true));
         let is_in_time = hold

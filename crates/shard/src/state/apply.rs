@@ -226,7 +226,7 @@ impl State {
                     {
                         self.put(slot, &mut record, before);
                         self.summary.add_verdict(Verdict {
-                            session: loan.session.0,
+                            session: loan.session().0,
                             token: token.0,
                             topic: key.topic.0,
                             channel: key.name.into(),
@@ -356,8 +356,8 @@ impl State {
         };
         let awaited_parking = cursor.is_some_and(|it| it.awaits_parking);
         let holder = cursor.filter(|it| it.is_held_by_session());
-        let attached = holder.filter(|cursor| cursor.lent_until == 0).map(|cursor| cursor.session);
-        let holder = holder.map(|cursor| (cursor.session, cursor.token));
+        let attached = holder.filter(|cursor| !cursor.is_lent()).map(|cursor| cursor.session());
+        let holder = holder.map(|cursor| (cursor.session(), cursor.token()));
         let result = match action {
             _ if origin.previous != 0 && !self.sessions.has_succeeded(origin.session, origin.previous) => {
                 Err(Code::EarlierSendRefused)

@@ -11,7 +11,7 @@ mod view;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use runnel_model::channel::{Cursor, Key, Record, lease_slack};
+use runnel_model::channel::{Cursor, Key, Lease, Record, lease_slack};
 use runnel_model::command::Command;
 use runnel_model::config::TICK;
 use runnel_model::ids::{ConnectionId, GroupId};
@@ -183,7 +183,8 @@ impl Follows {
             );
         }
         if let Some(cursor) = view.cursor
-            && self.renew_lease(id, &cursor, if waits { deadline } else { now }, cx)
+            && let Some(lease) = cursor.lease()
+            && self.renew_lease(id, &cursor, lease, if waits { deadline } else { now }, cx)
         {
             return self.go_behind_log(id, cx);
         }
@@ -251,22 +252,23 @@ impl Follows {
         &mut self,
         id: FollowId,
         cursor: &Cursor,
+        lease: Lease,
         moment: Instant,
         cx: &mut LeaderContext,
     ) -> bool {
         let now = cx.now;
         let latest = cx.view.clock.latest(now).max(cx.time());
-        let ahead = moment.since(now).as_millis() as u64 + u64::from(cursor.lease_span);
+        let ahead = moment.since(now).as_millis() as u64 + u64::from(lease.span);
         let needed = latest.saturating_add(ahead);
-        if cursor.lapses_at > needed {
+        if lease.lapses_at > needed {
             return false;
         }
         // If the log is so slow that the slack is used up on the way, the next has more.
         let follow = self.follow_mut(id);
-        let (slot, slack) = (follow.slot, lease_slack(cursor.lease_span) * (1 + u64::from(follow.renewals)));
+        let (slot, slack) = (follow.slot, lease_slack(lease.span) * (1 + u64::from(follow.renewals)));
         follow.renewals = follow.renewals.saturating_add(1);
         let key = cx.state.table.key(slot);
-        let renewal = Command::Renew(key, cursor.group, cursor.token, needed.saturating_add(slack));
+        let renewal = Command::Renew(key, cursor.group, cursor.token(), needed.saturating_add(slack));
         cx.proposals.push(renewal, now);
         true
     }

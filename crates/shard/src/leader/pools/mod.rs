@@ -532,10 +532,10 @@ fn candidate(
         true => Isolation::Isolated,
     };
     let (patience, age) = (cursor.patience(), Age { since: record.waits_since(cursor), life: record.life });
-    if cursor.is_leased() {
-        let open_at = cursor.open_at().max(cursor.lapses_at);
+    if let Some(lease) = cursor.lease() {
+        let open_at = cursor.open_at().max(lease.lapses_at);
         return Some(Candidate {
-            token: cursor.token,
+            token: cursor.token(),
             session: None,
             absent_until: Instant::ZERO,
             open_at,
@@ -545,11 +545,11 @@ fn candidate(
         });
     }
     // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
-    let left = cx.view.config.absence.saturating_sub(holders.bindings.away_for(cursor.session, cx.now));
-    let absent_until = if cursor.token == Token(0) { Instant::ZERO } else { cx.now + left };
-    let session = cursor.is_held_by_session().then_some(cursor.session);
+    let left = cx.view.config.absence.saturating_sub(holders.bindings.away_for(cursor.session(), cx.now));
+    let absent_until = if cursor.owner.is_none() { Instant::ZERO } else { cx.now + left };
+    let session = cursor.is_held_by_session().then_some(cursor.session());
     Some(Candidate {
-        token: cursor.token,
+        token: cursor.token(),
         session,
         absent_until,
         open_at: cursor.open_at(),
