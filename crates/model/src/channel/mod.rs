@@ -21,7 +21,7 @@ mod rules;
 mod tests;
 
 use runnel_proto::wire::Topic;
-use runnel_proto::{Position, Token, wire};
+use runnel_proto::{Position, wire};
 use smallvec::SmallVec;
 
 pub use appending::{Terms, is_accepted};
@@ -36,7 +36,7 @@ pub use owner::{Lease, Loan, Owner, Tenure};
 pub use producers::Producer;
 
 use crate::codec::copy_all;
-use crate::ids::{GroupId, LogTime, SessionId, TopicId};
+use crate::ids::{GroupId, LogTime, TopicId};
 use crate::message::Location;
 use crate::stats::{Entry, EntryKind};
 
@@ -193,7 +193,7 @@ impl Record {
     /// Reads from each part that a send changes, to bring those into the processor's cache. The result means nothing.
     #[inline]
     pub fn touch(&self) -> u64 {
-        let cursor = self.cursors.first().map_or(0, |it| it.committed ^ it.lapses_at ^ it.suspended_until);
+        let cursor = self.cursors.first().map_or(0, |it| it.committed ^ it.token().0 ^ it.suspended_until);
         let stamp = self.stamps.last().map_or(0, |stamp| stamp.seq);
         let location = self.tail.last().map_or(0, |location| location.address.0);
         self.last ^ cursor ^ stamp ^ location ^ self.backlog.since().unwrap_or(0)

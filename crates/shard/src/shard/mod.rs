@@ -14,6 +14,8 @@ mod message_repair;
 mod recovery;
 mod repair;
 mod room;
+#[cfg(test)]
+mod stories;
 mod timers;
 mod transfer;
 
