@@ -32,6 +32,13 @@ impl Remembered {
     }
 }
 
+/// The data of older entries, for the moment in which they are sent.
+#[derive(Default)]
+pub(super) struct Fetched {
+    pub first_index: u64,
+    pub data: Vec<Bytes>,
+}
+
 #[derive(Default)]
 pub struct EntryLog {
     /// The entry before the first.
@@ -45,8 +52,7 @@ pub struct EntryLog {
     data_bytes: usize,
     /// The size of all entries so far, with their overhead, including those that have been forgotten.
     total_bytes: u64,
-    /// Older data, from this index on, for the moment in which it is sent.
-    pub(super) fetched: (u64, Vec<Bytes>),
+    pub(super) fetched: Fetched,
     pub(super) initial: RaftState,
 }
 
@@ -220,7 +226,9 @@ impl raft::Storage for EntryLog {
         for index in low..high {
             let data = match index.checked_sub(in_memory) {
                 Some(at) => self.data.get(at as usize),
-                None => index.checked_sub(self.fetched.0).and_then(|at| self.fetched.1.get(at as usize)),
+                None => index
+                    .checked_sub(self.fetched.first_index)
+                    .and_then(|at| self.fetched.data.get(at as usize)),
             };
             let Some(data) = data else { break };
             total += data.len() as u64 + ENTRY_OVERHEAD;

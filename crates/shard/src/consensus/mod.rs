@@ -61,8 +61,8 @@ pub struct Follower {
 /// Writes that are not durable yet, and what waits for them.
 struct Unsynced {
     address: Address,
-    /// The index and term of the last entry among them.
-    entry: Option<(u64, u64)>,
+    /// The last entry among them.
+    entry: Option<LogEnd>,
     /// A note of the replica's identity is among them.
     note: bool,
     /// It has a new vote. A lone voter leads before its vote is durable, and must not be heard until then.
@@ -431,9 +431,9 @@ impl Consensus {
     /// Sends a follower entries that have been read back, from `first` on.
     pub fn send_fetched(&mut self, follower: ReplicaId, first: u64, data: Vec<Bytes>) {
         if self.leads() && self.raft.prs().get(follower.0).is_some() {
-            self.log_mut().fetched = (first, data);
+            self.log_mut().fetched = log::Fetched { first_index: first, data };
             self.raft.send_append(follower.0);
-            self.log_mut().fetched = (0, Vec::new());
+            self.log_mut().fetched = log::Fetched::default();
         }
     }
 
@@ -466,9 +466,10 @@ impl Consensus {
             let address = log.append_entry(header, &entry.data);
             raft_log.store.push(header, address, entry.data.clone());
             appended(header, address, entry.data.clone());
-            (last_address, last_entry) = (Some(address), Some((entry.index, entry.term)));
+            last_address = Some(address);
+            last_entry = Some(LogEnd { index: entry.index, term: entry.term });
         }
-        if let Some((index, term)) = last_entry {
+        if let Some(LogEnd { index, term }) = last_entry {
             raft_log.stable_entries(index, term);
         }
         if let Some(address) = last_address {
@@ -497,7 +498,7 @@ impl Consensus {
     pub fn synced(&mut self, end: Address) {
         while let Some(mut write) = self.unsynced.pop_front_if(|write| write.address < end) {
             self.released.append(&mut write.messages);
-            if let Some((index, term)) = write.entry {
+            if let Some(LogEnd { index, term }) = write.entry {
                 self.raft.on_persist_entries(index, term);
             }
         }

@@ -38,7 +38,7 @@ pub struct Departures {
     awaited: BTreeMap<SessionId, Departure>,
     /// The session and fencing token of each verdict that this leader has not been asked to take back. It is built when
     /// first needed. Without it, each of a flood of requests would search all verdicts, and log the same acquittals.
-    unanswered: Option<BTreeSet<(u64, u64)>>,
+    unanswered: Option<BTreeSet<(SessionId, Token)>>,
     /// By the lost loan's fencing token, the verdicts that will be taken back once the disks have room for that.
     acquittals: BTreeMap<u64, Verdict>,
     /// The connections whose machines seemed to have vanished. Anything that arrives later takes their verdicts back.
@@ -115,8 +115,8 @@ pub fn end_of_loan(key: Key, group: GroupId, token: Token, death: Option<Evidenc
     }
 }
 
-fn id_of(verdict: &Verdict) -> (u64, u64) {
-    (verdict.session, verdict.token)
+fn id_of(verdict: &Verdict) -> (SessionId, Token) {
+    (SessionId(verdict.session), Token(verdict.token))
 }
 
 impl Departures {
@@ -141,16 +141,10 @@ impl Departures {
     }
 
     /// Takes back the attempts that a session's death has cost its loans with fencing tokens from `first` to `last`.
-    pub fn acquit(
-        &mut self,
-        SessionId(session): SessionId,
-        first: Bound<u64>,
-        last: u64,
-        cx: &mut LeaderContext,
-    ) {
+    pub fn acquit(&mut self, session: SessionId, first: Bound<u64>, last: u64, cx: &mut LeaderContext) {
         let verdicts = &cx.state.summary.verdicts;
         let unanswered = self.unanswered.get_or_insert_with(|| verdicts.iter().map(id_of).collect());
-        let range = (first.map(|token| (session, token)), Bound::Included((session, last)));
+        let range = (first.map(|token| (session, Token(token))), Bound::Included((session, Token(last))));
         let due: BTreeSet<_> = unanswered.extract_if(range, |_| true).collect();
         for verdict in verdicts.iter().filter(|verdict| due.contains(&id_of(verdict))).take(due.len()) {
             self.acquittals.insert(verdict.token, verdict.clone());

@@ -33,10 +33,16 @@ const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Progress {
     applied_index: u64,
     applied_at: Option<Instant>,
-    /// An entry that has not been applied, and since when it has waited.
-    awaited: Option<(u64, Instant)>,
+    awaited: Option<Awaited>,
     /// Since when every sample has found a committed entry that is not applied.
     behind_commit_since: Option<Instant>,
+}
+
+/// An entry that has not been applied.
+#[derive(Clone, Copy)]
+struct Awaited {
+    index: u64,
+    since: Instant,
 }
 
 impl Progress {
@@ -46,9 +52,11 @@ impl Progress {
             self.applied_at = Some(now);
         }
         // A new leader may have cut the awaited entry from the log.
-        let awaited = self.awaited.map(|(index, since)| (index.min(wanted_index), since));
-        let is_pending = |&(index, _): &(u64, Instant)| index > applied_index;
-        self.awaited = awaited.filter(is_pending).or(Some((wanted_index, now)).filter(is_pending));
+        let awaited = self.awaited.map(|it| Awaited { index: it.index.min(wanted_index), ..it });
+        let is_pending = |awaited: &Awaited| awaited.index > applied_index;
+        self.awaited = awaited
+            .filter(is_pending)
+            .or(Some(Awaited { index: wanted_index, since: now }).filter(is_pending));
     }
 
     /// Call after [`Progress::sample`].
@@ -74,7 +82,7 @@ impl Progress {
         committed: u64,
         now: Instant,
     ) -> Option<Service> {
-        let sampled_at = self.awaited.filter(|&(index, _)| index > applied).map(|(_, since)| since);
+        let sampled_at = self.awaited.filter(|it| it.index > applied).map(|it| it.since);
         let proposed_at = leader.and_then(|leader| leader.first_proposed_after(applied));
         let is_stalled = sampled_at.into_iter().chain(proposed_at).any(|since| now >= since + STALL);
         is_stalled.then_some(if committed > applied { Service::NotApplying } else { Service::NotCommitting })

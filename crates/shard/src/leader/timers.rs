@@ -20,7 +20,8 @@ use crate::timer::{Clocks, Due};
 
 /// A quiet shard appends the time now and then, since the disk is reclaimed by its log's time. The
 /// pauses double, so this costs next to nothing and reclaiming is never late by more than the quiet.
-const QUIET_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3_600));
+const SHORTEST_QUIET_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_QUIET_PAUSE: Duration = Duration::from_secs(3_600);
 
 /// All of a leader, to be asked when its timers are due.
 struct Standing<'a> {
@@ -108,7 +109,9 @@ impl Standing<'_> {
         } else {
             self.proposals.quiet_before_last()
         };
-        Due::AnyTickFrom(self.proposals.last_proposed_at() + quiet.clamp(QUIET_PAUSES.0, QUIET_PAUSES.1))
+        Due::AnyTickFrom(
+            self.proposals.last_proposed_at() + quiet.clamp(SHORTEST_QUIET_PAUSE, LONGEST_QUIET_PAUSE),
+        )
     }
 }
 

@@ -27,7 +27,8 @@ use super::Shard;
 use crate::context::{Context, CopyRequest, NodeEvent, Purpose, ReadContext};
 
 /// The pause after a pass that has repaired nothing doubles from the first of these to the second.
-const PAUSES: (Duration, Duration) = (HEARTBEAT, Duration::from_secs(30));
+const SHORTEST_PAUSE: Duration = HEARTBEAT;
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// A batch goes on without the answers that take longer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 /// For how long a disk counts as unfit for a leader.
@@ -179,7 +180,7 @@ impl Shard {
                 let is_urgent = repair.is_pass_wanted || !sources.is_subset(&repair.asked);
                 let pause = match is_urgent {
                     _ if cx.now < repair.cannot_store_until => PAUSE_AFTER_A_FAILURE,
-                    true => repair.pause.min(PAUSES.0),
+                    true => repair.pause.min(SHORTEST_PAUSE),
                     false => repair.pause,
                 };
                 if cx.now >= repair.last_pass_ended_at + pause {
@@ -341,7 +342,7 @@ impl Shard {
         repair.last_pass_ended_at = cx.now;
         repair.pause = match pass.has_repaired {
             true => Duration::ZERO,
-            false => (2 * repair.pause).clamp(PAUSES.0, PAUSES.1),
+            false => (2 * repair.pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE),
         };
         if !pass.is_incomplete {
             repair.has_suspects = false;

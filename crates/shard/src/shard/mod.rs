@@ -54,7 +54,8 @@ use room::Demand;
 use transfer::Transfer;
 
 /// How many entries' places are archived together. It is the number that stay in memory, within these bounds.
-const BLOCK_ENTRIES: (u64, u64) = (8, 4_096);
+const MIN_BLOCK_ENTRIES: u64 = 8;
+const MAX_BLOCK_ENTRIES: u64 = 4_096;
 /// The archive keeps one block for so many of the entries that stay in memory. While a member is catching up it
 /// keeps one for each, because a transfer is in vain if the log has moved on by the time that it ends.
 const ENTRIES_PER_KEPT_BLOCK: u64 = 4;
@@ -353,7 +354,7 @@ impl Shard {
     /// Moves the places of the entries beyond those that it may keep in memory to the node's log.
     fn archive_entries(&mut self, log: &mut impl Log) {
         let excess = self.consensus.last_index().saturating_sub(self.retained).min(self.state.saved_index());
-        let block_entries = self.retained.clamp(BLOCK_ENTRIES.0, BLOCK_ENTRIES.1);
+        let block_entries = self.retained.clamp(MIN_BLOCK_ENTRIES, MAX_BLOCK_ENTRIES);
         self.consensus.log_mut().archive_through(excess, block_entries, log);
     }
 

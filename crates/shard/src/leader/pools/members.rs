@@ -33,10 +33,24 @@ struct Member {
     turn: u64,
 }
 
+impl Member {
+    fn rank(&self, id: MemberId) -> Rank {
+        Rank { unanswered: self.unanswered, turn: self.turn, id }
+    }
+}
+
+/// The member with the lowest gets the next offer.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    unanswered: u32,
+    turn: u64,
+    id: MemberId,
+}
+
 #[derive(Default)]
 pub struct Members {
     all: Map<MemberId, Member>,
-    with_room: BTreeSet<(u32, u64, MemberId)>,
+    with_room: BTreeSet<Rank>,
     turns: u64,
 }
 
@@ -55,7 +69,7 @@ impl Members {
 
     /// The members that have room for an offer. The first is the one whose turn it is.
     pub fn in_turn(&self) -> impl Iterator<Item = MemberId> + '_ {
-        self.with_room.iter().map(|&(_, _, id)| id)
+        self.with_room.iter().map(|rank| rank.id)
     }
 
     pub fn takes(&self, id: MemberId, kind: Isolation, now: Instant) -> bool {
@@ -81,7 +95,7 @@ impl Members {
         }
         let member = Member { room, keeps_alive, turn: random.into(), ..Member::default() };
         self.all.insert(id, member);
-        self.with_room.insert((0, member.turn, id));
+        self.with_room.insert(member.rank(id));
     }
 
     pub fn offered(&mut self, id: MemberId) {
@@ -97,18 +111,18 @@ impl Members {
 
     pub fn remove(&mut self, id: MemberId) {
         if let Some(member) = self.all.remove(&id) {
-            self.with_room.remove(&(member.unanswered, member.turn, id));
+            self.with_room.remove(&member.rank(id));
         }
     }
 
     fn change(&mut self, id: MemberId, change: impl FnOnce(&mut Member)) {
         let Some(member) = self.all.get_mut(&id) else { return };
-        self.with_room.remove(&(member.unanswered, member.turn, id));
+        self.with_room.remove(&member.rank(id));
         change(member);
         self.turns += 1;
         member.turn = u64::from(u32::MAX) + self.turns;
         if member.unanswered < member.room {
-            self.with_room.insert((member.unanswered, member.turn, id));
+            self.with_room.insert(member.rank(id));
         }
     }
 }
