@@ -12,6 +12,8 @@ follow the view too. So this is a queue for the leader, and not yet for the whol
 
 **The risk is a forgotten `arm`,** which would now stop a timer for good, where in 1311 it made one late. So development builds work out every deadline as before, and assert that the queue has it.
 That failed in 25 of the first 300 seeds. I had armed the timer for full disks when the allowance changed, but a disk also comes to count as full when calls stop waiting for room, one line later.
+The other 275 traces were unchanged. With that mended, those 25 seeds and 320 new ones passed.
 
-**The record's owner.** Six fields of a cursor told an attach, a loan and a lease apart by zeros. They are now `Option<Owner>`, with the same bytes. The round stays in the cursor, because it is encoded apart from the token.
+**The record's owner.** Five fields of a cursor told an attach, a loan and a lease apart by zeros. They are now `Option<Owner>`, with the same bytes. The round stays in the cursor, because it is encoded apart from the token.
+I had moved `served_before_loan` into the loan too, but a pinned record has it without a loan, and stored bytes must come back whole. So that stays as well.
 Writing the type showed one rule that had been implicit: a loan that outlasts its channel's life becomes an attach. That is kept, since entries of format 5 must mean the same.

@@ -9,7 +9,7 @@
 //! cursor  group | last - committed | token | session | lease | served? | before? | skip? | failure? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
 //! served  10 | active_at - served_at, only if served_at is not 0
-//! before  11 | active_at - served_before, likewise
+//! before  11 | active_at - served_before_loan, likewise
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
@@ -40,7 +40,7 @@ const SKIP: u8 = 7;
 const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
 /// Precedes a cursor's `served_at`.
 const SERVED: u8 = 10;
-/// Precedes a loan's `served_before`.
+/// Precedes a cursor's `served_before_loan`.
 const SERVED_BEFORE_LOAN: u8 = 11;
 /// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
 const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
@@ -112,9 +112,9 @@ impl Record {
                 out.push(SERVED);
                 out.number(self.active_at - cursor.served_at);
             }
-            if let Some(loan) = cursor.loan().filter(|loan| loan.served_before != 0) {
+            if cursor.served_before_loan != 0 {
                 out.push(SERVED_BEFORE_LOAN);
-                out.number(self.active_at - loan.served_before);
+                out.number(self.active_at - cursor.served_before_loan);
             }
             if cursor.round_after_skip != 0 {
                 out.push(SKIP);
@@ -219,9 +219,8 @@ impl Record {
                 cursor.served_at = below(record.active_at, reader)?;
                 paused = reader.number()?;
             }
-            let mut served_before = 0;
             if paused == SERVED_BEFORE_LOAN {
-                served_before = below(record.active_at, reader)?;
+                cursor.served_before_loan = below(record.active_at, reader)?;
                 paused = reader.number()?;
             }
             if paused == SKIP {
@@ -239,7 +238,7 @@ impl Record {
             }
             if paused == LOAN {
                 cursor.round = reader.number()?;
-                let loan = Loan { session: cursor.session(), until: reader.number()?, served_before };
+                let loan = Loan { session: cursor.session(), until: reader.number()? };
                 cursor.owner.as_mut().ok_or(Malformed)?.tenure = Tenure::Loan(loan);
                 cursor.attempts = reader.number()?;
             } else if paused != 0 {

@@ -127,6 +127,8 @@ pub struct Cursor {
     /// The group's latest attach or commit, which decides the channel's place in a new pool's queue.
     /// It is 0 once every group has read everything, so a dormant record does not pay for it.
     pub served_at: LogTime,
+    /// If the hold is a loan, what `served_at` was before it. Otherwise 0.
+    pub served_before_loan: LogTime,
 }
 
 /// Who asks for a suspension, or for its end.

@@ -32,8 +32,6 @@ pub struct Loan {
     pub session: SessionId,
     /// The last message that it may have.
     pub until: u64,
-    /// What the cursor's `served_at` was before the loan.
-    pub served_before: LogTime,
 }
 
 /// A hold that belongs to no session.

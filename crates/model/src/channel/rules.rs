@@ -350,8 +350,10 @@ impl Record {
             return Err(Code::NotAvailable);
         }
         let until = cursor.committed.saturating_add(turn.max(1));
-        let tenure = Tenure::Loan(Loan { session, until, served_before: cursor.served_at });
-        self.give_to(group, Owner { token, tenure }, now)
+        let served_at = cursor.served_at;
+        self.give_to(group, Owner { token, tenure: Tenure::Loan(Loan { session, until }) }, now)?;
+        self.check_fencing_token(group, token, session)?.served_before_loan = served_at;
+        Ok(())
     }
 
     /// Ends a loan that has overrun its deadline, unless it has ended already.
@@ -490,8 +492,8 @@ impl Cursor {
 
     /// Ends the hold at its holder's wish. An `untaken` loan does not count as the channel's turn.
     pub fn detach(&mut self, untaken: bool) {
-        if untaken && let Some(loan) = self.loan() {
-            self.served_at = loan.served_before;
+        if untaken && self.is_lent() {
+            self.served_at = self.served_before_loan;
         }
         self.release();
     }
@@ -501,6 +503,7 @@ impl Cursor {
         self.owner = None;
         self.round = 0;
         self.round_after_skip = 0;
+        self.served_before_loan = 0;
         self.may_fail_late = false;
     }
 }

@@ -254,7 +254,7 @@ fn the_times_at_which_a_cursor_was_served() {
     let stored = [&before[..], &cursor, &[0x07, 0x09]].concat();
     let (record, mut bytes) = (Record::decode(&stored).unwrap(), Vec::new());
     let cursor = record.cursor(GroupId(2)).unwrap();
-    assert_eq!((cursor.served_at, cursor.loan().unwrap().served_before), (995, 700));
+    assert_eq!((cursor.served_at, cursor.served_before_loan), (995, 700));
     record.encode(&mut bytes);
     assert_eq!(bytes, stored);
 }
