@@ -110,6 +110,13 @@ impl ReadAhead {
         parts.counters.segment_reads.add(self.present.places);
         parts.counters.span_reads.add(1);
         self.bytes = parts.segments.read_quietly(self.present.location);
+        // Otherwise the device would be idle while the caller works through a large span.
+        if self.unread_of_batch == 0
+            && u64::from(self.present.location.length) > MAX_GAP_BYTES
+            && let Some(next) = self.unread.front()
+        {
+            parts.segments.prefetch(next.location);
+        }
     }
 }
 
