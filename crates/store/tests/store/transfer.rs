@@ -449,7 +449,7 @@ fn exports_of_any_pace_share_one_reading_of_the_log_and_the_size_of_four_chunks(
     (0..1_000).for_each(|at| _ = rig.send(["a", "b"][at % 2], 200));
     rig.checkpoint().unwrap();
     let (store, mut pulled) = (interleaved(&rig), COPIES.map(|_| Vec::new()));
-    let turns = [0, 0, 0, 1, 2, 3, 4, 5];
+    let turns = [0, 1, 2, 3, 4, 5, 0, 1, 2, 3, 0, 1, 2, 0, 1, 0, 1, 0, 0, 0];
     while turns.map(|at| pull(&store, COPIES[at], &mut pulled[at])).contains(&true) {}
     pulled.iter().for_each(|chunks| assert_whole(&rig, chunks));
     assert_eq!(counter(&store, "exports_scanned") as usize, COPIES.len() * rig.check());
