@@ -78,6 +78,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [217](217-the-places-of-old-entries.md) The places of old entries are archived in the log, so that a node which was long away needs no transfer.
 - [1350](1350-fair-reads.md) Fair reads: memory, small reads, shares, slices and deadlines, each measured by itself.
 - [1351](1351-short-pages.md) A page is short only if its caller allows it, and a disk that crawls is judged by its pace.
+- [1470](1470-reads-at-the-disks-speed.md) Prefetching, threads and merged reads reach the disk's limit. Rewriting by channel goes beyond it, and costs too much.
+- [1471](1471-a-rebuild-in-the-logs-order.md) A sender reads its log once for all of its transfers.
 - [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
 
 ## Latency and CPU
