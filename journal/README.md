@@ -89,6 +89,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [064](064-gathering.md) A batching delay that grows with the load, and what it trades between latency and CPU.
 - [192](192-when-the-engine-sleeps.md) The engine no longer sleeps to batch work, unless it has to wait for a core.
 - [193](193-zeros-ahead-of-the-log.md) The log is written ahead with zeros again, in small pieces, which halves the time of a sync.
+- [1450](1450-one-sync-for-each-batch.md) One sync for each batch: hashes of a recycled file's old sectors do the work of filler.
 - [194](194-a-thrifty-leader.md) At light load a leader sends an entry at once to only one follower.
 - [195](195-the-tail-of-dense.md) Three attempts on the tail latency of `dense`, and what is left to try.
 - [196](196-the-index-is-synced-in-pieces.md) A checkpoint delayed the log through the disk, so the index is synced in small pieces.

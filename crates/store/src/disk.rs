@@ -1,7 +1,8 @@
 //! The folder of segment files, as little of it as the store needs.
 //!
 //! The store assumes only this: a write is durable after its file's `sync`, a change of names after
-//! `sync_names`, a rename is atomic, and a crash leaves each 512-byte sector either old or new.
+//! `sync_names`, a rename is atomic, and a crash leaves each 512-byte sector either old or new. Where a file
+//! has never been written, old means zeros.
 
 use std::fs;
 use std::io;
@@ -26,8 +27,6 @@ pub trait Disk: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Gives a file an unused name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Says that what a file holds will not be read again.
-    fn disregard(&self, _name: &str) {}
     /// Removes a name.
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes all creations, renames and removals durable.
@@ -59,10 +58,16 @@ pub trait File: Send + Sync {
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_at(bytes, offset)
     }
+    /// Cuts the file short, or lengthens it by zeros that take no room until they are written.
+    fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
     /// Lets the system drop the file from its page cache, from `offset` to the end.
     fn uncache_from(&self, _offset: u64) {}
+    /// False if the system says that a read at `offset` would have to wait for the device.
+    fn is_cached(&self, _offset: u64) -> bool {
+        true
+    }
 
     /// In bytes.
     fn length(&self) -> io::Result<u64>;
@@ -123,13 +128,6 @@ impl Disk for Directory {
         self.1.retry(|| fs::rename(self.0.join(from), self.0.join(to)))
     }
 
-    #[cfg(target_os = "linux")]
-    fn disregard(&self, name: &str) {
-        if let Ok(file) = fs::File::open(self.0.join(name)) {
-            let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
-        }
-    }
-
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.0.join(name))
     }
@@ -177,6 +175,17 @@ impl File for PatientFile {
 
     fn try_write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.1.retry(|| self.0.set_len(length))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn is_cached(&self, offset: u64) -> bool {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        preadv2(&self.0, &mut [io::IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT)
+            != Err(Errno::AGAIN)
     }
 
     fn sync(&self) -> io::Result<()> {

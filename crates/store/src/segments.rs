@@ -16,6 +16,8 @@ use runnel_proto::id;
 use crate::disk::{Disk, File, files_to_keep_open};
 use crate::error::{Error, Fault, is_bad_sector};
 
+/// The end of each [`SegmentId::sums_name`].
+pub const SUMS_ENDING: &str = ".sums";
 /// The most segments that are open for reading at once.
 const MAX_OPEN_FILES: usize = 128;
 
@@ -48,6 +50,11 @@ impl SegmentId {
             Some(number) => format!("{number:010}.kept"),
             None => format!("{:010}.log", self.0),
         }
+    }
+
+    /// The file that says [what the segment's file held](crate::log::OldSectors) before it was recycled.
+    pub fn sums_name(self) -> String {
+        format!("{:010}{SUMS_ENDING}", self.0)
     }
 
     pub fn from_file_name(name: &str) -> Option<SegmentId> {

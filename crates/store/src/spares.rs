@@ -1,8 +1,9 @@
 //! Reclaimed files that wait to become the log's next segment.
 //!
-//! A sync is cheaper in a file whose blocks exist already, since no metadata changes.
-//! A spare holds nothing of value, the log never waits for one, and a start removes them all.
+//! Overwriting blocks changes no metadata, and frees none that the device would have to discard, so it can be twice as
+//! fast as writing a new file. A spare holds nothing of value, the log never waits for one, and a start removes them all.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -11,76 +12,150 @@ use parking_lot::Mutex;
 
 use crate::counters::Counters;
 use crate::disk::{Disk, File};
+use crate::error::is_bad_sector;
+use crate::log::{OldSectors, Secret, Throughput};
+use crate::options::Options;
+use crate::reserve::is_out_of_room;
 use crate::segments::SegmentId;
 
 /// Reclaiming comes in bursts, so one is too few to last until the next.
 const MAX_READY: usize = 4;
+/// A busy log needs those of a few seconds, since a burst follows each checkpoint.
+const MAX_READY_WHEN_BUSY: usize = 64;
+/// It gets them only if so many times their size is free, since nothing else counts on the room that spares hold.
+const AMPLE_ROOM: u64 = 4;
 const ENDING: &str = ".spare";
 
-/// Whether a file is a spare.
+/// Whether a file is a spare, or belongs to one.
 pub fn is_spare(name: &str) -> bool {
     name.ends_with(ENDING)
+}
+
+/// A file that is not a segment yet.
+pub struct Spare {
+    name: String,
+    /// The durable copy of `old`, if the file has been recycled.
+    sums_name: Option<String>,
+    pub old: OldSectors,
+}
+
+impl Spare {
+    /// Makes the file into a segment, which is durable after the next [`Disk::sync_names`].
+    pub fn rename(self, disk: &dyn Disk, segment: SegmentId) -> io::Result<()> {
+        if let Some(sums_name) = &self.sums_name {
+            disk.rename(sums_name, &segment.sums_name())?;
+        }
+        disk.rename(&self.name, &segment.file_name())
+    }
 }
 
 /// See the module.
 pub struct Spares {
     disk: Arc<dyn Disk>,
     counters: Arc<Counters>,
-    segment_bytes: u32,
-    ready: Mutex<Vec<String>>,
+    options: Options,
+    secret: Secret,
+    throughput: Arc<Throughput>,
+    /// The oldest is used first, so that none keeps its old messages for long.
+    ready: Mutex<VecDeque<Spare>>,
     paused: AtomicBool,
     /// The newest segment that has been given a recycled file. It changes only while `ready` is locked.
     newest_recycled: AtomicU32,
 }
 
 impl Spares {
-    pub fn new(disk: Arc<dyn Disk>, counters: Arc<Counters>, segment_bytes: u32) -> Spares {
-        Spares {
-            disk,
-            counters,
-            segment_bytes,
-            ready: Mutex::default(),
-            paused: AtomicBool::new(false),
-            newest_recycled: AtomicU32::new(0),
-        }
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        counters: Arc<Counters>,
+        options: Options,
+        secret: Secret,
+        throughput: Arc<Throughput>,
+    ) -> Spares {
+        let (ready, paused, newest_recycled) = Default::default();
+        Spares { disk, counters, options, secret, throughput, ready, paused, newest_recycled }
     }
 
-    /// Gives the log a file for a new segment, with the name that it has until the log renames it.
-    pub fn take(&self, segment: SegmentId) -> io::Result<(String, Arc<dyn File>)> {
-        let spare = self.ready.lock().pop().inspect(|_| self.newest_recycled.store(segment.0, Relaxed));
+    /// Gives the log a file for a new segment.
+    pub fn take(&self, segment: SegmentId) -> io::Result<(Spare, Arc<dyn File>)> {
+        let spare = self.ready.lock().pop_front().inspect(|_| self.newest_recycled.store(segment.0, Relaxed));
         match spare {
-            Some(name) => {
+            Some(spare) => {
                 self.counters.segments_from_spares.add(1);
-                self.disk.open(&name).map(|file| (name, file))
+                self.disk.open(&spare.name).map(|file| (spare, file))
             }
             None => {
                 self.counters.segments_fresh.add(1);
                 let name = format!("new-{segment}{ENDING}");
-                self.disk.create(&name).map(|file| (name, file))
+                let file = self.disk.create(&name)?;
+                Ok((Spare { name, sums_name: None, old: OldSectors::default() }, file))
             }
         }
     }
 
     /// Recycles or removes the file of a segment that is no longer needed. Without a `length` the file has a bad
-    /// sector, and is never recycled.
+    /// sector, and is never recycled. Nothing may write to the file once this has begun.
     pub fn take_back(&self, segment: SegmentId, length: Option<u32>) -> io::Result<()> {
-        let fits = length.is_some_and(|length| length.abs_diff(self.segment_bytes) <= self.segment_bytes / 4);
-        if !fits || self.paused.load(Relaxed) || self.ready.lock().len() >= MAX_READY {
-            return self.disk.remove(&segment.file_name());
+        let usual = self.options.segment_bytes;
+        let fits = length.is_some_and(|length| length.abs_diff(usual) <= usual / 4);
+        let is_wanted = fits && self.most_ready()? > self.ready.lock().len();
+        if is_wanted && let Some(spare) = self.recycle(segment)? {
+            self.counters.segments_recycled.add(1);
+            self.ready.lock().push_back(spare);
+            return Ok(());
         }
-        self.counters.segments_recycled.add(1);
+        self.disk.remove(&segment.file_name())
+    }
+
+    /// Records what a segment's file holds and makes it a spare, unless that fails or does not pay.
+    fn recycle(&self, segment: SegmentId) -> io::Result<Option<Spare>> {
+        let file = self.disk.open(&segment.file_name())?;
+        // Reading each file back from the device would take as much of its bandwidth as the log does.
+        if self.throughput.is_busy() && !file.is_cached(file.length()? / 2) {
+            return Ok(None);
+        }
+        // The hashes must be of what a power cut would leave.
+        file.sync()?;
+        let old = match OldSectors::of(&*file, self.secret) {
+            Err(error) if is_bad_sector(&error) => return Ok(None),
+            old => old?,
+        };
+        let sums_name = format!("recycled-{segment}.sums{ENDING}");
+        let sums = self.disk.create(&sums_name)?;
+        match sums.try_write_at(&old.0, 0) {
+            Err(error) if is_out_of_room(&error) => return self.disk.remove(&sums_name).map(|()| None),
+            written => written?,
+        }
+        sums.sync()?;
+
         let name = format!("recycled-{segment}{ENDING}");
         self.disk.rename(&segment.file_name(), &name)?;
         // Large writes have left large pages in the system's cache, and every small one would dirty a whole such page.
-        self.disk.disregard(&name);
-        self.ready.lock().push(name);
-        Ok(())
+        file.uncache_from(0);
+        Ok(Some(Spare { name, sums_name: Some(sums_name), old }))
+    }
+
+    /// How many spares are worth their room now.
+    fn most_ready(&self) -> io::Result<usize> {
+        if self.is_paused() {
+            return Ok(0);
+        }
+        let ample = AMPLE_ROOM * MAX_READY_WHEN_BUSY as u64 * u64::from(self.options.segment_bytes);
+        let needs_many = self.throughput.is_busy() && self.disk.free_bytes()? >= ample;
+        Ok(if needs_many { MAX_READY_WHEN_BUSY } else { MAX_READY })
+    }
+
+    fn remove_all_but(&self, count: usize) -> io::Result<()> {
+        let mut ready = self.ready.lock();
+        let excess = ready.len().saturating_sub(count);
+        let removed: Vec<_> = ready.drain(..excess).collect();
+        drop(ready);
+        let mut names = removed.iter().flat_map(|spare| spare.sums_name.iter().chain([&spare.name]));
+        names.try_for_each(|name| self.disk.remove(name))
     }
 
     /// Removes the spares, which have old messages in them. Gives the newest segment that has had one since the start.
     pub fn discard(&self) -> io::Result<SegmentId> {
-        let names = std::mem::take(&mut *self.ready.lock());
-        names.iter().try_for_each(|name| self.disk.remove(name))?;
+        self.remove_all_but(0)?;
         Ok(SegmentId(self.newest_recycled.load(Relaxed)))
     }
 
@@ -89,10 +164,10 @@ impl Spares {
         self.paused.load(Relaxed)
     }
 
-    /// While the disk is short of room, or the node has been drained, there are no spares.
+    /// While the disk is short of room, or the node has been drained, there are no spares. This also removes those
+    /// that only a busy log needs.
     pub fn pause(&self, paused: bool) -> io::Result<()> {
         self.paused.store(paused, Relaxed);
-        let names = if paused { std::mem::take(&mut *self.ready.lock()) } else { Vec::new() };
-        names.iter().try_for_each(|name| self.disk.remove(name))
+        self.remove_all_but(self.most_ready()?)
     }
 }

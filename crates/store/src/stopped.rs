@@ -142,6 +142,10 @@ impl File for Original {
         Ok(())
     }
 
+    fn set_length(&self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         Ok(())
     }

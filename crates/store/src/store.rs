@@ -17,7 +17,7 @@ use crate::index::{Index, Reach};
 use crate::kept::Kept;
 use crate::keys::Writes;
 use crate::ledger::{Ledger, View};
-use crate::log::{self, LogBuffer, LogWriter, Secret};
+use crate::log::{self, LogBuffer, LogWriter, Secret, Throughput};
 use crate::options::Options;
 use crate::parts::Parts;
 use crate::reclaim::{Gauge, Reclaimer, measure_room};
@@ -95,7 +95,8 @@ impl Store {
 
         let buffer = LogBuffer::new(replay.next_segment(), replay.number + 1, options.segment_bytes);
         let segments = Segments::new(disk.clone(), replay.lengths);
-        let spares = Spares::new(disk.clone(), counters.clone(), options.segment_bytes);
+        let throughput = Arc::new(Throughput::new(&options));
+        let spares = Spares::new(disk.clone(), counters.clone(), options, secret, throughput.clone());
         let parts = Arc::new(Parts {
             options,
             disk,
@@ -108,7 +109,13 @@ impl Store {
         });
         Ok(Opened {
             buffer,
-            writer: LogWriter::new(parts.clone(), secret, replay.number + 1, replay.ends.last().copied()),
+            writer: LogWriter::new(
+                parts.clone(),
+                secret,
+                throughput,
+                replay.number + 1,
+                replay.ends.last().copied(),
+            ),
             recovered: Recovered { mark: replay.mark, spaces, log: replay.log },
             store: Arc::new(Store {
                 parts,

@@ -29,7 +29,7 @@ impl World {
     /// The names of the files in which a node has its log and its messages.
     pub fn segments(&self, id: NodeId) -> Vec<String> {
         let names = self.nodes[id.0 as usize - 1].drive.files().into_iter().map(|(name, _)| name);
-        names.filter(|name| !name.ends_with(".spare")).collect()
+        names.filter(|name| !name.ends_with(".spare") && !name.ends_with(".sums")).collect()
     }
 
     /// The name and the bytes of each file on a node's disk that can be read. The index is not among them.
@@ -46,7 +46,7 @@ impl World {
 
     /// What the files on a node's disk take.
     pub fn used_bytes(&self, id: NodeId) -> u64 {
-        self.nodes[id.0 as usize - 1].drive.files().iter().map(|(_, length)| length).sum()
+        self.nodes[id.0 as usize - 1].drive.used_bytes()
     }
 
     /// What is left of the size of a node's disk.
@@ -142,9 +142,6 @@ impl World {
             Ok(()) => {
                 let node = self.node(id);
                 let delay = node.sync_delay * (node.drive.syncs() - syncs_before) as u32;
-                if work == Work::Sync {
-                    storage(node).writer.record_duration(delay);
-                }
                 self.disk_later(id, delay, DiskEvent::Report(work, done))
             }
             Err(error) => self.store_failed(id, work, error),

@@ -212,7 +212,7 @@ impl Node {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.drive.files().iter().map(|(_, length)| length).sum()
+        self.drive.used_bytes()
     }
 
     pub fn request(&mut self, connection: ConnectionId, kind: request::Kind) {

@@ -45,7 +45,8 @@ impl Reader {
 
 /// Fills C's disk, and sends much more than it has room for.
 fn leave_c_behind(world: &mut World, crowd: &mut Crowd) -> Reader {
-    crowd.send(world, DISK / 16);
+    // This sets the size of C's disk, which must hold a copy once the messages have been deleted.
+    crowd.send(world, DISK / 13);
     world.leave_free(C, RESERVE);
     crowd.send(world, DISK / 2);
     let client = world.add_client();

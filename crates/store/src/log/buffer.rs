@@ -1,4 +1,8 @@
 //! Gathers appends in memory, and gives each the address that it will have on disk.
+//!
+//! Threads take turns at appending, so an append only copies. The writer computes all checksums.
+
+use std::ops::Range;
 
 use runnel_model::message::Address;
 use runnel_model::storage::{EntryHeader, Log, MAX_ENTRY_BYTES, Mark};
@@ -8,7 +12,7 @@ use crate::segments::{SegmentId, offset_of};
 
 /// An offset has 32 bits. The broker holds back new work long before this.
 const MAX_BATCH_BYTES: usize = 1 << 30;
-/// The next batch's buffer starts as large as the last batch was, up to this.
+/// The next batch's buffer starts as large as the last batch was, up to this. A larger one is kept only while it is needed.
 const MAX_RESERVED_BYTES: usize = 4 << 20;
 
 /// A segment that is ended early has at least its usual size divided by this, so that there are not too many.
@@ -22,6 +26,8 @@ pub struct LogBuffer {
     number: u64,
     /// Room for the header, then the appends.
     bytes: Vec<u8>,
+    /// The entries among the appends, and where in `bytes` their data lies.
+    entries: Vec<(EntryHeader, Range<usize>)>,
     /// The memory of a batch that has been written, which the next batch reuses.
     spare: Vec<u8>,
     /// The segment ends with this batch, if it then has so many bytes.
@@ -35,6 +41,7 @@ pub struct Batch {
     pub(super) number: u64,
     pub(super) mark: Mark,
     pub(super) bytes: Vec<u8>,
+    pub(super) entries: Vec<(EntryHeader, Range<usize>)>,
 }
 
 impl LogBuffer {
@@ -44,6 +51,7 @@ impl LogBuffer {
             address: segment.at(0),
             number,
             bytes: vec![0; HEADER_BYTES],
+            entries: Vec::new(),
             spare: Vec::new(),
             ends_at: None,
         }
@@ -70,7 +78,9 @@ impl LogBuffer {
         bytes.reserve((2 * length).min(MAX_RESERVED_BYTES));
         bytes.resize(HEADER_BYTES, 0);
         std::mem::swap(&mut bytes, &mut self.bytes);
-        let batch = Batch { address: self.address, number: self.number, mark, bytes };
+        let next_entries = Vec::with_capacity(self.entries.len());
+        let entries = std::mem::replace(&mut self.entries, next_entries);
+        let batch = Batch { address: self.address, number: self.number, mark, bytes, entries };
 
         // The next batch's place is fixed before its size is known, so this one's stands in for it.
         let (segment, end) = (SegmentId::of(self.address), offset_of(self.address) + length as u32);
@@ -83,7 +93,7 @@ impl LogBuffer {
 
     /// Takes back the memory of a batch that has been written.
     pub fn recycle(&mut self, batch: Batch) {
-        if batch.bytes.capacity() <= MAX_RESERVED_BYTES {
+        if batch.bytes.capacity() <= MAX_RESERVED_BYTES.max(4 * self.len()) {
             self.spare = batch.bytes;
         }
     }
@@ -98,6 +108,7 @@ impl LogBuffer {
 impl Log for LogBuffer {
     fn append_entry(&mut self, header: EntryHeader, data: &[u8]) -> Address {
         let start = frame::put_entry(&mut self.bytes, &header, data);
+        self.entries.push((header, start..start + data.len()));
         self.placed(start, data.len())
     }
 

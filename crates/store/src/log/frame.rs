@@ -2,14 +2,17 @@
 //!
 //! ```text
 //! batch   header | append* | zeros, at least one, up to a multiple of 512
-//! header  address (8) | number (8) | run (8) | writes (8) | length (4) | crc32 of appends (4) | tag (8)
+//! header  offset (4) | segment (4) | number (8) | run (8) | writes (8) | length (4) | crc32 of appends (4) | tag (8)
 //! append  0 | length | note
 //!         1 + membership | space | index | term | commit | length | data | crc32 (4)
-//! filler  a hash of the sector's address (16), 32 times
+//! filler  a hash of the sector's address (16), 32 times; a receipt is the same with another seed
 //! ```
 //!
-//! A header names its own address, so the batches that a recycled file still holds are never taken for new ones.
-//! Its tag and the filler are hashed with the disk's [`Secret`], so no message's body can pass for either.
+//! A batch that reaches beyond the filler has `2^31 + old sectors` in place of its segment, and its address in the seed
+//! of its tag. So every header belongs to one address, and the batches that a recycled file still holds are never taken
+//! for new ones. Tags, filler and receipts are hashed with the disk's [`Secret`], so no message's body can pass for one.
+
+use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use runnel_model::codec::{Malformed, Put, Reader};
@@ -19,10 +22,14 @@ use runnel_model::storage::{EntryHeader, Logged, Mark};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use crate::disk::SECTOR_BYTES;
+use crate::segments::{SegmentId, offset_of};
 
 pub const HEADER_BYTES: usize = 48;
 /// An entry's own checksum follows its data, so that it can be read back alone.
 pub const ENTRY_TRAILER_BYTES: u32 = 4;
+
+/// Marks a header that counts old sectors. No segment of the log has this bit.
+const BEYOND_FILLER: u32 = 1 << 31;
 
 const NOTE: u8 = 0;
 const ENTRY: u8 = 1;
@@ -53,12 +60,29 @@ impl Secret {
         bytes[..bytes.len().min(SECTOR_BYTES)].as_chunks().0.contains(&self.filler_word(address))
     }
 
+    /// Makes the sector that says that the batch which ends at `address` has been synced.
+    pub fn receipt(self, address: Address) -> [u8; SECTOR_BYTES] {
+        let mut sector = [0; SECTOR_BYTES];
+        Secret(!self.0).fill(&mut sector, address);
+        sector
+    }
+
+    /// Whether `bytes` start with the [receipt](Secret::receipt) of `address`.
+    pub fn is_receipt(self, bytes: &[u8], address: Address) -> bool {
+        Secret(!self.0).is_filler(bytes, address)
+    }
+
+    pub fn hash_sector(self, sector: &[u8; SECTOR_BYTES]) -> [u8; 4] {
+        (xxh3_64_with_seed(sector, self.0) as u32).to_le_bytes()
+    }
+
     fn filler_word(self, address: Address) -> [u8; 16] {
         xxh3_128_with_seed(&address.0.to_le_bytes(), self.0).to_le_bytes()
     }
 
-    fn tag(self, fields: &[u8]) -> u64 {
-        xxh3_64_with_seed(fields, self.0)
+    /// `implied` is the header's address, unless `fields` have it.
+    fn tag(self, fields: &[u8], implied: Option<Address>) -> u64 {
+        xxh3_64_with_seed(fields, self.0 ^ implied.map_or(0, |address| address.0))
     }
 }
 
@@ -73,18 +97,23 @@ pub struct Header {
     pub length: u32,
     /// Of the appends.
     pub checksum: u32,
+    /// If the batch reaches beyond the filler: how many of its sectors happen to equal the [old
+    /// ones](super::OldSectors) in their places. A batch that is found with more of them is torn.
+    pub old_sectors: Option<u32>,
 }
 
 impl Header {
     pub fn encode(&self, mut out: &mut [u8], secret: Secret) {
         let mut fields = [0; HEADER_BYTES - 8];
         let last = u64::from(self.checksum) << 32 | u64::from(self.length);
-        let numbers = [self.address.0, self.number, self.mark.run, self.mark.writes, last];
+        let counted =
+            self.old_sectors.map(|count| SegmentId(BEYOND_FILLER | count).at(offset_of(self.address)));
+        let numbers = [counted.unwrap_or(self.address).0, self.number, self.mark.run, self.mark.writes, last];
         for (field, number) in fields.chunks_exact_mut(8).zip(numbers) {
             field.copy_from_slice(&number.to_le_bytes());
         }
         out.put_slice(&fields);
-        out.put_u64_le(secret.tag(&fields));
+        out.put_u64_le(secret.tag(&fields, counted.and(Some(self.address))));
     }
 
     /// The header that was written at `address`, if `bytes` start with it.
@@ -92,11 +121,21 @@ impl Header {
         let (fields, tag) = bytes.get(..HEADER_BYTES)?.split_last_chunk()?;
         let reader = &mut Reader(fields);
         let mut wide = || reader.array().ok().map(u64::from_le_bytes);
-        if wide()? != address.0 || secret.tag(fields) != u64::from_le_bytes(*tag) {
+        let named = Address(wide()?);
+        let old_sectors = SegmentId::of(named).0.checked_sub(BEYOND_FILLER);
+        let is_here = named == address || old_sectors.is_some() && offset_of(named) == offset_of(address);
+        if !is_here || secret.tag(fields, old_sectors.and(Some(address))) != u64::from_le_bytes(*tag) {
             return None;
         }
         let (number, mark, last) = (wide()?, Mark { run: wide()?, writes: wide()? }, wide()?);
-        Some(Header { address, number, mark, length: last as u32, checksum: (last >> 32) as u32 })
+        Some(Header {
+            address,
+            number,
+            mark,
+            length: last as u32,
+            checksum: (last >> 32) as u32,
+            old_sectors,
+        })
     }
 
     /// The appends, if `bytes` start with the whole of this header's batch.
@@ -114,7 +153,7 @@ pub fn put_note(out: &mut Vec<u8>, note: &[u8]) -> usize {
     out.len() - note.len()
 }
 
-/// Appends an entry, and says where in `out` its data starts.
+/// Appends an entry, and says where in `out` its data starts. Its checksum is left to [`put_entry_trailer`].
 pub fn put_entry(out: &mut Vec<u8>, header: &EntryHeader, data: &[u8]) -> usize {
     out.push(if header.membership { MEMBERSHIP_ENTRY } else { ENTRY });
     for number in [header.space.0.into(), header.index, header.term, header.commit] {
@@ -122,8 +161,14 @@ pub fn put_entry(out: &mut Vec<u8>, header: &EntryHeader, data: &[u8]) -> usize 
     }
     out.string(data);
     let start = out.len() - data.len();
-    out.extend_from_slice(&entry_checksum(header, data).to_le_bytes());
+    out.extend_from_slice(&[0; ENTRY_TRAILER_BYTES as usize]);
     start
+}
+
+/// Completes the entry whose data [`put_entry`] has put at `data` in `out`.
+pub fn put_entry_trailer(out: &mut [u8], header: &EntryHeader, data: Range<usize>) {
+    let (before, mut trailer) = out.split_at_mut(data.end);
+    trailer.put_u32_le(entry_checksum(header, &before[data]));
 }
 
 /// It covers which entry this is, so another's data does not pass.
@@ -182,10 +227,12 @@ mod tests {
         #[test]
         fn a_header_round_trips_only_unharmed_and_at_its_own_address(
             address: u64, number: u64, run: u64, writes: u64, length: u32, checksum: u32,
+            old_sectors in prop::option::of(0..BEYOND_FILLER),
             secret: u64, bit in 0..HEADER_BYTES * 8,
         ) {
             let secret = Secret(secret);
-            let header = Header { address: Address(address), number, mark: Mark { run, writes }, length, checksum };
+            let (address, mark) = (address >> 1, Mark { run, writes });
+            let header = Header { address: Address(address), number, mark, length, checksum, old_sectors };
             let mut bytes = [0; HEADER_BYTES];
             header.encode(&mut bytes, secret);
             prop_assert_eq!(Header::decode(&bytes, header.address, secret), Some(header));
@@ -202,6 +249,7 @@ mod tests {
             let header = EntryHeader { space: SpaceId(space), index, term, commit, membership };
             let mut bytes = Vec::new();
             let starts = [put_note(&mut bytes, &note), put_entry(&mut bytes, &header, &data)];
+            put_entry_trailer(&mut bytes, &header, starts[1]..starts[1] + data.len());
             let appends = decode_appends(Address(0), &bytes.clone().into()).unwrap();
             let [(first, Logged::Note(got_note)), (second, Logged::Entry(got_header, _, got_data))] = &appends[..] else {
                 panic!("{appends:?}");

@@ -1,7 +1,7 @@
 //! Reads the log back at a start, and tells a torn tail from damage.
 //!
 //! The [writer](super::writer) sees to it that the newest segment always ends in filler, or in a batch that still has
-//! a sector of filler in it and so was never reported as durable. Any other end is damage, however the last batch
+//! a sector as it was before, and so was never reported as durable. Any other end is damage, however the last batch
 //! looks: it may have held a vote or an acknowledged message. So is a gap in the batches' numbers, a later batch behind
 //! the end, and an end before the one that a checkpoint saw. After damage nothing on the disk is changed.
 
@@ -13,13 +13,13 @@ use runnel_model::message::Address;
 use runnel_model::notes;
 use runnel_model::storage::{Logged, Mark};
 
-use super::EMPTY_LOG;
 use super::frame::{self, Header, Secret};
-use super::writer::close_segment;
+use super::writer::{close_segment, write_receipt};
+use super::{EMPTY_LOG, OldSectors};
 use crate::catalog::Catalog;
 use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::{Error, is_bad_sector};
-use crate::segments::{SegmentId, offset_of};
+use crate::segments::{SUMS_ENDING, SegmentId, offset_of};
 use crate::spares::is_spare;
 
 /// What the segment files held. All of it is durable.
@@ -37,15 +37,17 @@ pub struct Replay {
     pub torn: bool,
     /// Where the batches end in each segment that has been read.
     pub ends: Vec<Address>,
-    /// Whether the last of those ends has filler to show that no durable batch followed.
-    ends_in_filler: bool,
+    /// Whether what follows the last of those ends shows that no durable batch did.
+    is_end_proven: bool,
+    /// Whether that segment has a batch that reached beyond the filler.
+    needs_receipt: bool,
     last_batch: Option<(Address, Vec<u8>)>,
     /// The files that a crash has left over.
     leftovers: Vec<String>,
 }
 
-/// All the bytes of a segment's file, with zeros for any sector that the disk can't read.
-fn read_file(disk: &dyn Disk, name: &str, length: u64) -> Result<Vec<u8>, Error> {
+/// All the bytes of a segment's file, with noise for any sector that the disk can't read. Zeros could pass for a tear.
+fn read_file(disk: &dyn Disk, name: &str, length: u64, secret: Secret) -> Result<Vec<u8>, Error> {
     let (file, mut bytes) = (disk.open(name)?, vec![0; length as usize]);
     match file.read_at(&mut bytes, 0) {
         Err(error) if is_bad_sector(&error) => {}
@@ -53,11 +55,59 @@ fn read_file(disk: &dyn Disk, name: &str, length: u64) -> Result<Vec<u8>, Error>
     }
     for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES)) {
         match file.read_at(sector, offset) {
-            Err(error) if is_bad_sector(&error) => sector.fill(0),
+            Err(error) if is_bad_sector(&error) => secret.fill(sector, SegmentId::FIRST_KEPT.at(0)),
             result => result?,
         }
     }
     Ok(bytes)
+}
+
+/// A segment's file as a start finds it.
+struct Found {
+    segment: SegmentId,
+    bytes: Vec<u8>,
+    old: OldSectors,
+    secret: Secret,
+}
+
+impl Found {
+    fn header_at(&self, offset: usize) -> Option<Header> {
+        Header::decode(self.bytes.get(offset..)?, self.segment.at(offset as u32), self.secret)
+    }
+
+    fn sector_at(&self, offset: usize) -> Option<&[u8; SECTOR_BYTES]> {
+        self.bytes.get(offset..)?.first_chunk()
+    }
+
+    fn is_filler(&self, offset: usize) -> bool {
+        self.secret.is_filler(self.bytes.get(offset..).unwrap_or_default(), self.segment.at(offset as u32))
+    }
+
+    fn is_receipt(&self, offset: usize) -> bool {
+        self.secret.is_receipt(self.bytes.get(offset..).unwrap_or_default(), self.segment.at(offset as u32))
+    }
+
+    fn is_old(&self, offset: usize) -> bool {
+        self.sector_at(offset).is_some_and(|sector| self.old.has(sector, offset, self.secret))
+    }
+
+    /// Whether no batch has been durable at `end`, where the whole batches end with `last`.
+    fn is_end_proven(&self, end: usize, last: Option<Header>) -> bool {
+        let mut rest = (end..self.bytes.len()).step_by(SECTOR_BYTES);
+        let Some(next) = self.header_at(end) else {
+            // A crash may have torn off only the filler behind the last batch. Nothing was written after that.
+            let may_lack_filler = last.is_some_and(|last| last.old_sectors.is_some()) && self.is_old(end);
+            return self.is_filler(end)
+                || self.is_receipt(end)
+                || may_lack_filler
+                    && rest.all(|at| self.is_old(at) || self.is_filler(at) || self.sector_at(at).is_none());
+        };
+        let next_end = self.bytes.len().min(end + frame::batch_bytes(next.length as usize));
+        let has_filler = (end..next_end).step_by(SECTOR_BYTES).any(|at| self.is_filler(at));
+        let old_sectors = self.old.count_in(&self.bytes[end..next_end], end, self.secret);
+        let has_old_sector = next.old_sectors.is_some_and(|expected| old_sectors > expected);
+        has_filler || has_old_sector && !rest.any(|at| self.is_receipt(at))
+    }
 }
 
 impl Replay {
@@ -66,15 +116,9 @@ impl Replay {
         self.lengths.range(..SegmentId::FIRST_KEPT).next_back().map_or(SegmentId(1), |(last, _)| last.next())
     }
 
-    fn read_segment(
-        &mut self,
-        segment: SegmentId,
-        bytes: &[u8],
-        from: Address,
-        secret: Secret,
-    ) -> Result<(), Error> {
-        let header_at =
-            |offset: usize| Header::decode(bytes.get(offset..)?, segment.at(offset as u32), secret);
+    fn read_segment(&mut self, found: &Found, from: Address) -> Result<(), Error> {
+        let Found { segment, ref bytes, .. } = *found;
+        let header_at = |offset: usize| found.header_at(offset);
         let damaged = |offset: usize| {
             Error::Damaged(format!("{} lacks a batch that was durable, at {offset}", segment.file_name()))
         };
@@ -93,6 +137,7 @@ impl Replay {
         }
 
         let mut last = None;
+        self.needs_receipt = false;
         while let Some(header) = header_at(offset) {
             if header.number != self.number.wrapping_add(1) {
                 return Err(damaged(offset));
@@ -103,19 +148,17 @@ impl Replay {
                 |_| Error::Unreadable(format!("the batch at {offset} of {}", segment.file_name()));
             let wanted = appends.map_err(unreadable)?.into_iter().filter(|(at, _)| *at >= from);
             self.log.extend(wanted.map(|(_, logged)| logged));
-            (self.mark, self.number, last) = (header.mark, header.number, Some(offset));
+            (self.mark, self.number, last) = (header.mark, header.number, Some(header));
+            self.needs_receipt |= header.old_sectors.is_some();
             offset += frame::batch_bytes(header.length as usize);
         }
 
-        let next_bytes =
-            header_at(offset).map_or(SECTOR_BYTES, |header| frame::batch_bytes(header.length as usize));
-        let mut next_sectors = (offset..bytes.len().min(offset + next_bytes)).step_by(SECTOR_BYTES);
-        self.ends_in_filler = next_sectors.any(|at| secret.is_filler(&bytes[at..], segment.at(at as u32)));
+        self.is_end_proven = found.is_end_proven(offset, last);
         if (offset..bytes.len()).step_by(SECTOR_BYTES).skip(1).any(|later| header_at(later).is_some()) {
             return Err(damaged(offset));
         }
         if let Some(last) = last {
-            self.last_batch = Some((segment.at(last as u32), bytes[last..offset].to_vec()));
+            self.last_batch = Some((last.address, bytes[offset_of(last.address) as usize..offset].to_vec()));
         }
         self.torn = header_at(offset).is_some();
         self.lengths.insert(segment, offset as u32);
@@ -132,7 +175,7 @@ pub fn find_replay_start(disk: &dyn Disk, secret: Secret) -> Result<Address, Err
         let Some(segment) = SegmentId::from_file_name(&name).filter(|segment| !segment.is_kept()) else {
             continue;
         };
-        let (bytes, mut offset, mut found) = (read_file(disk, &name, length)?, 0, None);
+        let (bytes, mut offset, mut found) = (read_file(disk, &name, length, secret)?, 0, None);
         while offset < bytes.len() {
             let header = Header::decode(&bytes[offset..], segment.at(offset as u32), secret);
             if let Some(header) = header
@@ -165,6 +208,7 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
     let mut files = disk.list()?;
     files.sort();
     let was_never_written = files.iter().any(|(name, _)| name == EMPTY_LOG);
+    let mut sums: BTreeMap<_, _> = files.extract_if(.., |(name, _)| name.ends_with(SUMS_ENDING)).collect();
     for (name, length) in files {
         let Some(segment) = SegmentId::from_file_name(&name) else {
             replay.leftovers.extend(Some(name).filter(|name| is_spare(name)));
@@ -173,7 +217,12 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
         let length =
             u32::try_from(length).map_err(|_| Error::Damaged(format!("{name} is too long for a segment")))?;
         if !segment.is_kept() && segment >= SegmentId::of(from) {
-            replay.read_segment(segment, &read_file(disk, &name, length.into())?, from, secret)?;
+            let bytes = read_file(disk, &name, length.into(), secret)?;
+            let old = match sums.get_key_value(&segment.sums_name()) {
+                Some((name, &length)) => OldSectors(read_file(disk, name, length, secret)?),
+                None => OldSectors::default(),
+            };
+            replay.read_segment(&Found { segment, bytes, old, secret }, from)?;
         } else if let Some(&needed) = catalog.segments.get(&segment) {
             replay.lengths.insert(segment, needed.min(length));
         } else {
@@ -181,12 +230,17 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
         }
     }
 
-    if let Some(&end) = replay.ends.last().filter(|_| !replay.ends_in_filler) {
+    if let Some(&end) = replay.ends.last().filter(|_| !replay.is_end_proven) {
         let (name, offset) = (SegmentId::of(end).file_name(), offset_of(end));
         return Err(Error::Damaged(format!(
             "the log's end, from {offset} of {name} on, is damaged or missing"
         )));
     }
+    // The next start may have to judge the same torn tail again.
+    if let Some(&end) = replay.ends.last() {
+        sums.remove(&SegmentId::of(end).sums_name());
+    }
+    replay.leftovers.extend(sums.into_keys());
     match (replay.ends.is_empty(), was_never_written) {
         (true, false) => return Err(Error::Damaged("the log is missing".into())),
         (false, true) => replay.leftovers.push(EMPTY_LOG.into()),
@@ -213,6 +267,10 @@ pub fn recover(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Rep
         let file = disk.open(&SegmentId::of(address).file_name())?;
         file.write_at(&bytes, offset_of(address).into())?;
         file.sync()?;
+        if replay.needs_receipt {
+            write_receipt(&*file, Address(address.0 + bytes.len() as u64), secret)
+                .and_then(|()| file.sync())?;
+        }
     }
     // The first segment's name may not be durable yet, and a power cut must not take both that and its stand-in.
     if replay.leftovers.iter().any(|name| name == EMPTY_LOG) {

@@ -1,30 +1,34 @@
 //! Makes batches durable, one at a time, in such a way that recovery can tell a torn batch from a damaged one.
 //!
-//! The writer keeps [filler](Secret::fill) ahead of the log, and never lets a header reach the disk unless every sector
-//! of its batch is either durable or lies over durable filler. So whatever a crash leaves unfinished still has filler in
-//! it, and a batch that fails its checksum without any filler was once whole. There are three ways to write a batch:
+//! A crash leaves each sector old or new. So a batch is torn exactly if one of its sectors still has what it had before,
+//! and the writer sees to it that recovery knows what that was:
 //!
-//! - Nearly all batches fit into the filler, and take one sync. That sync also adds filler when it runs low.
-//! - A batch that does not fit is synced without its first sector, which follows in a second sync.
-//! - A segment's first batch is synced before the file gets its name. Then the filler at the end of the previous
-//!   segment is overwritten, so that the loss of the newest file is noticed too.
+//! - Each batch is followed by at least one sector of [filler](Secret::fill), so the next header lies over filler.
+//! - Beyond the filler lie the file's [old sectors](OldSectors): zeros, or hashed ones if it has been recycled.
+//! - The file's durable length stays ahead of the log, so a file that ends too soon is damaged.
+//! - Damage can make zeros too. So once a batch beyond the filler is synced, a [receipt](Secret::receipt) is written
+//!   behind it. That needs no sync of its own to outlast the process.
 //!
-//! The filler also makes syncs cheap. One that makes a file longer must write the file system's own records as
-//! well, and takes about twice as long as one that overwrites.
+//! A batch takes one sync, with two exceptions. One that is far larger than those before it may have to sync the file's
+//! length first. And a segment's first batch is synced before the file gets its name, after which the filler is cut off
+//! the previous segment, so that the loss of the newest file is noticed too.
+//!
+//! A sync that allocates blocks takes about twice as long as one that overwrites. So in a new file, a log that is not
+//! [busy](Throughput) writes filler well ahead. Journal 1450 has the figures.
 
 use std::borrow::BorrowMut;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use runnel_model::message::Address;
 use runnel_model::storage::Done;
 
-use super::EMPTY_LOG;
 use super::buffer::Batch;
 use super::frame::{self, HEADER_BYTES, Header, Secret};
+use super::{EMPTY_LOG, OldSectors, Throughput};
 use crate::disk::{Disk, File, SECTOR_BYTES};
 use crate::error::Error;
+use crate::folder::if_present;
 use crate::parts::Parts;
 use crate::reserve::is_out_of_room;
 use crate::segments::{SegmentId, offset_of};
@@ -34,72 +38,81 @@ const PAGE_BYTES: usize = 4096;
 const REFILL_BYTES: usize = 512 << 10;
 /// Filler is added when less than this is left.
 const LOW_FILLER_BYTES: usize = 128 << 10;
-/// No filler is added with a larger batch than this. Large batches mean that the disk's bandwidth is the limit, and
-/// filler would double what is written.
+/// No filler is added with a larger batch than this, since too few syncs would gain from it.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
-/// Batches also grow when each sync is slow, and a second sync would then double every wait. That is taken to be the
-/// case after a batch that took this long, at fewer bytes a second than any sound disk can write.
-const SLOW_BATCH: Duration = Duration::from_millis(100);
-const SLOW_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
-/// While syncs are slow, the filler has room for so many batches like the present one, within a limit.
-const BATCHES_OF_FILLER: usize = 4;
-const MAX_FILLER_BYTES: usize = 16 << 20;
+/// When the filler runs out, the file's length leaves room for so many batches like the present one,
+const BATCHES_AHEAD: usize = 4;
+/// and at least for a segment's size divided by this.
+const AHEAD_DIVISOR: usize = 8;
 
 /// The end of the log.
 pub struct LogWriter {
     parts: Arc<Parts>,
     secret: Secret,
+    throughput: Arc<Throughput>,
     number: u64,
     /// Where the last batch ends, unless the log is empty.
     end: Option<Address>,
+    /// Whether that batch reached beyond the filler.
+    was_beyond_filler: bool,
     /// The file of that batch, if this writer wrote it.
     file: Option<Arc<dyn File>>,
+    /// What `file` held before.
+    old: OldSectors,
     /// The offset in `file` up to which the filler is durable.
     filled_to: usize,
-    /// What the last batch wrote, with its filler. Otherwise the filler itself would keep a disk looking slow.
-    last_written_bytes: usize,
-    are_syncs_slow: bool,
+    /// The durable length of `file` is at least this.
+    length: usize,
 }
 
 impl LogWriter {
-    pub(crate) fn new(parts: Arc<Parts>, secret: Secret, number: u64, end: Option<Address>) -> LogWriter {
-        LogWriter {
-            parts,
-            secret,
-            number,
-            end,
-            file: None,
-            filled_to: 0,
-            last_written_bytes: 0,
-            are_syncs_slow: false,
-        }
+    pub(crate) fn new(
+        parts: Arc<Parts>,
+        secret: Secret,
+        throughput: Arc<Throughput>,
+        number: u64,
+        end: Option<Address>,
+    ) -> LogWriter {
+        let (was_beyond_filler, file, old, filled_to, length) = Default::default();
+        LogWriter { parts, secret, throughput, number, end, was_beyond_filler, file, old, filled_to, length }
     }
 
-    /// Tells the writer, which has no clock, how long the last [`LogWriter::write`] took.
-    pub fn record_duration(&mut self, took: Duration) {
-        self.are_syncs_slow = took >= SLOW_BATCH
-            && (self.last_written_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
+    /// Whether the log writes so much that bytes matter more than the time of one sync.
+    pub fn is_busy(&self) -> bool {
+        self.throughput.is_busy()
     }
 
     /// Writes and syncs a batch, and gives [`Done::Synced`]. A caller that only lends the batch can reuse its memory.
     pub fn write(&mut self, mut batch: impl BorrowMut<Batch>) -> Result<Done, Error> {
-        let Batch { address, number, mark, ref mut bytes } = *batch.borrow_mut();
+        let Batch { address, number, mark, ref mut bytes, ref mut entries } = *batch.borrow_mut();
         assert_eq!(number, self.number, "a batch was skipped, or the log was used after an error");
-        let (header, appends) = bytes.split_at_mut(HEADER_BYTES);
+        for (header, data) in entries.drain(..) {
+            frame::put_entry_trailer(bytes, &header, data);
+        }
+        let appends = &bytes[HEADER_BYTES..];
         let (length, checksum) = (appends.len() as u32, crc32fast::hash(appends));
-        Header { address, number, mark, length, checksum }.encode(header, self.secret);
-        let batch_bytes = frame::batch_bytes(length as usize);
+        let (offset, batch_bytes) = (offset_of(address) as usize, frame::batch_bytes(length as usize));
         bytes.resize(batch_bytes, 0);
         let end = Address(address.0 + batch_bytes as u64);
+        self.throughput.add(batch_bytes);
 
-        self.last_written_bytes = batch_bytes;
-        match self.file.clone().filter(|_| self.end == Some(address)) {
-            None => self.begin_segment(address, bytes)?,
-            Some(file) if (offset_of(end) as usize) < self.filled_to => self.store(&*file, address, bytes)?,
-            Some(file) => self.store_header_last(&*file, address, bytes)?,
+        let file = self.file.clone().filter(|_| self.end == Some(address));
+        let is_beyond_filler = file.is_some() && offset + batch_bytes >= self.filled_to;
+        let old_sectors = is_beyond_filler.then(|| self.old.count_in(bytes, offset, self.secret));
+        Header { address, number, mark, length, checksum, old_sectors }.encode(bytes, self.secret);
+        if let Some(file) = file {
+            self.make_way(&*file, offset + batch_bytes + SECTOR_BYTES)?;
+            self.store(&*file, address, bytes)?;
+            // Zeros in place of this batch could also pass for a tear in the filler behind the last one.
+            if is_beyond_filler || self.was_beyond_filler {
+                write_receipt(&*file, end, self.secret)?;
+            }
+        } else {
+            self.begin_segment(address, bytes)?;
         }
 
         (self.number, self.end) = (number + 1, Some(end));
+        self.was_beyond_filler = is_beyond_filler;
         self.parts.counters.log_bytes.add(batch_bytes);
         self.parts.counters.log_syncs.add(1);
         self.parts.segments.extend_to(end);
@@ -109,32 +122,29 @@ impl LogWriter {
     /// Stores the first batch of a segment.
     fn begin_segment(&mut self, address: Address, batch: &mut Vec<u8>) -> Result<(), Error> {
         let segment = SegmentId::of(address);
-        let (spare, file) = self.parts.spares.take(segment)?;
+        let (mut spare, file) = self.parts.spares.take(segment)?;
         self.filled_to = 0;
+        self.length = file.length()? as usize;
+        self.old = std::mem::take(&mut spare.old);
         self.store(&*file, address, batch)?;
-        let disk = &self.parts.disk;
-        disk.rename(&spare, &segment.file_name())?;
+        let disk = &*self.parts.disk;
+        spare.rename(disk, segment)?;
         disk.sync_names()?;
         self.file = Some(file);
 
         match self.end {
-            Some(previous_end) => close_segment(&**disk, previous_end),
+            Some(previous_end) => close_segment(disk, previous_end),
             None => Ok(disk.remove(EMPTY_LOG).and_then(|()| disk.sync_names())?),
         }
     }
 
-    /// Stores a batch that reaches beyond the durable filler.
-    fn store_header_last(
-        &mut self,
-        file: &dyn File,
-        address: Address,
-        batch: &mut Vec<u8>,
-    ) -> io::Result<()> {
-        let first_sector = batch[..SECTOR_BYTES].to_vec();
-        self.secret.fill(&mut batch[..SECTOR_BYTES], address);
-        self.store(file, address, batch)?;
-        file.write_at(&first_sector, offset_of(address).into())?;
-        file.sync()
+    /// Sees to it that the file durably has `length` bytes, which it nearly always has already.
+    fn make_way(&mut self, file: &dyn File, length: usize) -> io::Result<()> {
+        if self.length < length {
+            file.set_length(length as u64).and_then(|()| file.sync())?;
+            self.length = length;
+        }
+        Ok(())
     }
 
     /// Writes a batch and syncs it, and sees to it that at least one sector of filler follows.
@@ -151,27 +161,25 @@ impl LogWriter {
         let filled_to = self.filled_to.max(written_end);
         let wanted = self.filler_wanted(length, filled_to - end);
         let added = self.add_filler(file, segment.at(filled_to as u32), wanted)?;
+        self.length = self.length.max(filled_to + added);
+        let ahead = (BATCHES_AHEAD * length).clamp(self.segment_end() / AHEAD_DIVISOR, self.segment_end());
+        if filled_to + added < end + LOW_FILLER_BYTES && self.length < end + ahead {
+            self.length = (written_end + 2 * ahead).next_multiple_of(SECTOR_BYTES);
+            file.set_length(self.length as u64)?;
+        }
         file.sync()?;
         if added > 0 {
             // The filler lies in large pages of the system's cache, and every small write would dirty a whole such page.
             file.uncache_from(written_end as u64);
         }
         self.filled_to = filled_to + added;
-        self.last_written_bytes += added;
         Ok(())
     }
 
     /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.
     fn filler_wanted(&self, length: usize, left: usize) -> usize {
-        if self.are_syncs_slow {
-            let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES - REFILL_BYTES);
-            // A little with every batch would make every sync lengthen the file.
-            ahead.saturating_sub(left).next_multiple_of(REFILL_BYTES)
-        } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
-            REFILL_BYTES
-        } else {
-            0
-        }
+        let pays = self.old.0.is_empty() && length <= SMALL_BATCH_BYTES && !self.is_busy();
+        if pays && left < LOW_FILLER_BYTES { REFILL_BYTES } else { 0 }
     }
 
     /// Writes filler at `address`, up to the end of the segment at most, and returns how much. This filler only saves
@@ -199,13 +207,21 @@ impl LogWriter {
     }
 }
 
-/// Overwrites the filler, or the torn batch's header, at the `end` of a segment, so that recovery requires a later
-/// segment. That one must be durable by now.
+/// Records that the batch before `end` is durable. A full disk that can't even overwrite a sector goes without.
+pub(super) fn write_receipt(file: &dyn File, end: Address, secret: Secret) -> io::Result<()> {
+    match file.try_write_at(&secret.receipt(end), offset_of(end).into()) {
+        Err(error) if is_out_of_room(&error) => Ok(()),
+        result => result,
+    }
+}
+
+/// Cuts a segment off at its `end`. Without the filler there, recovery requires a later segment, which must be durable
+/// by now. This also rids a recycled file of the last of its old messages.
 pub(super) fn close_segment(disk: &dyn Disk, end: Address) -> Result<(), Error> {
-    let name = SegmentId::of(end).file_name();
+    let (segment, length) = (SegmentId::of(end), offset_of(end).into());
+    let name = segment.file_name();
     let file = disk.open(&name).map_err(|error| Error::reading(&name, error))?;
-    // The rest of a recycled file has old messages, and erasure relies on their going now.
-    let rest = file.length()?.saturating_sub(offset_of(end).into()) as usize;
-    file.write_at(&vec![0; rest.max(SECTOR_BYTES)], offset_of(end).into())?;
-    Ok(file.sync()?)
+    file.set_length(length).and_then(|()| file.sync())?;
+    if_present(disk.remove(&segment.sums_name()))?;
+    Ok(())
 }

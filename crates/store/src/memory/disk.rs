@@ -16,6 +16,8 @@ type Inode = Arc<Mutex<Data>>;
 struct Data {
     visible: Vec<u8>,
     durable: Vec<u8>,
+    /// How much at the end of `visible` has never been written, and takes no room.
+    hole: usize,
     /// The sectors that have been written since the last sync.
     dirty: BTreeSet<usize>,
     /// The sectors that can't be read.
@@ -23,9 +25,21 @@ struct Data {
 }
 
 impl Data {
+    fn used_bytes(&self) -> usize {
+        self.visible.len().saturating_sub(self.hole)
+    }
+
+    /// Makes `change` to the length or the contents, after which the first `written` bytes take room too.
+    fn change(&mut self, written: usize, change: impl FnOnce(&mut Data)) {
+        let used = self.used_bytes().max(written);
+        change(self);
+        self.hole = self.visible.len().saturating_sub(used);
+    }
+
     /// Makes a length durable, and those of the dirty sectors that `reaches` picks.
     fn persist(&mut self, length: usize, mut reaches: impl FnMut() -> bool) {
         self.durable.resize(length, 0);
+        let length = length.min(self.visible.len());
         for sector in std::mem::take(&mut self.dirty).into_iter().filter(|_| reaches()) {
             let bytes = (sector * SECTOR_BYTES).min(length)..((sector + 1) * SECTOR_BYTES).min(length);
             self.durable[bytes.clone()].copy_from_slice(&self.visible[bytes]);
@@ -33,17 +47,19 @@ impl Data {
     }
 
     fn crash(&mut self, random: &mut dyn FnMut() -> u64) {
-        if self.dirty.is_empty() {
+        let (old, new) = (self.durable.len(), self.visible.len());
+        if self.dirty.is_empty() && old == new {
             return;
         }
-        let (old, new) = (self.durable.len(), self.visible.len());
         match random() % 4 {
             0 => self.persist(old, || false),
             1 => self.persist(new, || true),
             2 => self.persist(new, || random().is_multiple_of(2)),
-            _ => self.persist(old + random() as usize % (new - old + 1), || !random().is_multiple_of(8)),
+            _ => self.persist(old.min(new) + random() as usize % (new.abs_diff(old) + 1), || {
+                !random().is_multiple_of(8)
+            }),
         }
-        self.visible.clone_from(&self.durable);
+        self.change(0, |data| data.visible.clone_from(&data.durable));
     }
 }
 
@@ -56,13 +72,19 @@ struct State {
     capacity: u64,
     /// How many times a file or the names have been synced.
     syncs: u64,
+    /// What `syncs` was at the last power cut.
+    syncs_at_crash: Option<u64>,
     /// No sector can be read, of any file.
     fails_reads: bool,
 }
 
 impl State {
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|file| file.lock().used_bytes() as u64).sum()
+    }
+
     fn free_bytes(&self) -> u64 {
-        self.capacity.saturating_sub(self.names.values().map(|file| file.lock().visible.len() as u64).sum())
+        self.capacity.saturating_sub(self.used_bytes())
     }
 
     fn rename(&mut self, file: Inode, name: Option<&str>) -> io::Result<()> {
@@ -103,6 +125,7 @@ impl MemoryDisk {
                 renames,
                 capacity: u64::MAX,
                 syncs: 0,
+                syncs_at_crash: None,
                 fails_reads: false,
             })),
         }
@@ -127,6 +150,7 @@ impl MemoryDisk {
             renames: state.renames.iter().map(|(file, name)| (copy(file), name.clone())).collect(),
             capacity: state.capacity,
             syncs: state.syncs,
+            syncs_at_crash: state.syncs_at_crash,
             fails_reads: state.fails_reads,
         };
         MemoryDisk { fuse, state: Arc::new(Mutex::new(state)) }
@@ -137,12 +161,22 @@ impl MemoryDisk {
         for change in state.renames.drain(..).filter(|_| random().is_multiple_of(2)) {
             apply(&mut state.durable_names, change);
         }
+        state.syncs_at_crash = Some(state.syncs);
         state.names.clone_from(&state.durable_names);
         state.names.values().for_each(|file| file.lock().crash(random));
     }
 
+    pub fn is_without_power(&self) -> bool {
+        let state = self.state.lock();
+        state.syncs_at_crash == Some(state.syncs)
+    }
+
     pub fn set_capacity(&self, bytes: u64) {
         self.state.lock().capacity = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.state.lock().used_bytes()
     }
 
     pub fn syncs(&self) -> u64 {
@@ -158,7 +192,7 @@ impl MemoryDisk {
     pub fn alter(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
         let file = self.state.lock().find(name).expect("the file to damage exists");
         let data = &mut *file.lock();
-        change(&mut data.visible);
+        data.change(0, |data| change(&mut data.visible));
         data.durable.clone_from(&data.visible);
         data.dirty.clear();
     }
@@ -271,14 +305,20 @@ impl File for MemoryFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.fuse.spend()?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
-        let growth = (end as u64).saturating_sub(self.length()?);
+        let growth = end.saturating_sub(self.data.lock().used_bytes()) as u64;
         if growth > 0 && growth > self.disk.free_bytes()? {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let data = &mut *self.data.lock();
-        data.visible.resize(data.visible.len().max(end), 0);
+        data.change(end, |data| data.visible.resize(data.visible.len().max(end), 0));
         data.visible[start..end].copy_from_slice(bytes);
         data.dirty.extend(start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
+        Ok(())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.disk.fuse.spend()?;
+        self.data.lock().change(0, |data| data.visible.resize(length as usize, 0));
         Ok(())
     }
 

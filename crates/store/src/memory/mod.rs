@@ -65,6 +65,11 @@ impl Drive {
         self.fail_after(None);
     }
 
+    /// Whether the power has been cut, and no start has synced anything since.
+    pub fn is_without_power(&self) -> bool {
+        self.disk.is_without_power()
+    }
+
     /// Lets so many more changes succeed and fails all later ones, or with `None` fails none. A
     /// write, a sync and a change of name count one each. A change of the index counts two, and
     /// has taken effect if only the second fails.
@@ -75,6 +80,11 @@ impl Drive {
     /// How many bytes the files may hold together. The index does not count.
     pub fn set_capacity(&self, bytes: u64) {
         self.disk.set_capacity(bytes);
+    }
+
+    /// What the files take. Where one has been lengthened and not yet written, it takes nothing.
+    pub fn used_bytes(&self) -> u64 {
+        self.disk.used_bytes()
     }
 
     /// How many times a file, or the files' names, have been synced.
@@ -103,6 +113,14 @@ impl Drive {
                 sector.fill(0);
             }
         });
+    }
+
+    /// Gives the sector at an offset what it had in an `earlier` copy of this drive, or zeros if the file was shorter.
+    pub fn revert_sector(&self, file: &str, offset: u64, earlier: &Drive) {
+        let sector = offset as usize..offset as usize + SECTOR_BYTES;
+        let mut old = earlier.contents(file).expect("the earlier drive has the file");
+        old.resize(sector.end, 0);
+        self.disk.alter(file, |bytes| bytes[sector.clone()].copy_from_slice(&old[sector]));
     }
 
     /// All the bytes of a file.

@@ -1,6 +1,6 @@
 //! Recovery gives back all that was synced, in order, or says that the disk is damaged.
 
-use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use proptest::prelude::*;
@@ -159,39 +159,142 @@ fn a_flipped_bit_is_damage_or_loses_nothing() {
     assert!([None, Some(0)].iter().all(|outcome| outcomes.contains(outcome)));
 }
 
-/// Harms each sector of the newest segment in each way, and requires that no synced batch goes unnoticed.
-fn assert_that_the_end_is_guarded(drive: &Drive, written: &Written) {
-    let harms: [fn(&Drive, &str, u64); 5] = [
-        Drive::zero_sector,
-        Drive::spoil_sector,
-        Drive::truncate,
-        |drive, file, offset| drive.flip_bit(file, (offset + 20) * 8),
-        |drive, file, _| drive.lose(file),
+/// Synced batches that a start has dropped without reporting damage.
+#[derive(Debug)]
+struct Loss {
+    harm: &'static str,
+    offset: u64,
+    batches: usize,
+}
+
+/// Harms each sector of the newest segment in each way.
+fn unnoticed_losses(drive: &Drive, written: &Written) -> Vec<Loss> {
+    type Harm = fn(&Drive, &str, u64);
+    let harms: [(&str, Harm); 6] = [
+        ("zeros", Drive::zero_sector),
+        ("a bad sector", Drive::spoil_sector),
+        ("a cut", Drive::truncate),
+        ("a flip", |drive, file, offset| drive.flip_bit(file, (offset + 20) * 8)),
+        ("noise", |drive, file, offset| {
+            (offset..offset + 512).step_by(15).for_each(|at| drive.flip_bit(file, at * 8))
+        }),
+        ("a lost file", |drive, file, _| drive.lose(file)),
     ];
-    let (file, length) = segments(drive).pop().unwrap();
+    let ((file, length), mut losses) = (segments(drive).pop().unwrap(), Vec::new());
     for offset in (0..length).step_by(512) {
-        for (kind, harm) in harms.iter().enumerate() {
+        for (harm, act) in harms {
             let copy = drive.clone();
-            harm(&copy, &file, offset);
-            let count = recovered_batches(&copy, written);
-            assert!(count.is_none_or(|count| count == written.synced), "harm {kind} at {offset} of {file}");
+            act(&copy, &file, offset);
+            let batches = recovered_batches(&copy, written).map_or(0, |count| written.synced - count);
+            losses.extend((batches > 0).then_some(Loss { harm, offset, batches }));
         }
+    }
+    losses
+}
+
+fn assert_that_the_end_is_guarded(drive: &Drive, written: &Written) {
+    let losses = unnoticed_losses(drive, written);
+    assert!(losses.is_empty(), "{losses:?}");
+}
+
+/// A second passes between any two batches, so the log is busy only with a large one.
+fn slow_clock() -> Duration {
+    static SECONDS: AtomicU64 = AtomicU64::new(0);
+    Duration::from_secs(SECONDS.fetch_add(1, Relaxed))
+}
+
+/// Calls `test` after each of many batches, in new and recycled files. It gets the drive as it was before the batch too.
+fn after_each_batch(options: Options, mut test: impl FnMut(&Drive, &Drive, &Written)) {
+    let (drive, mut written, random) = (Drive::new(0), Written::default(), &mut random(0));
+    let mut opened = drive.open(options).unwrap();
+    for batch in 1..=40 {
+        let before = drive.clone();
+        written.write(&mut opened, random, 1).unwrap();
+        test(&before, &drive, &written);
+        if batch % 8 == 0 {
+            written.checkpoint(&opened).unwrap();
+        }
+    }
+    assert_eq!(counter(&opened.store, "segments_from_spares") > 0, options.min_free_bytes < u64::MAX);
+}
+
+/// A busy log, a quiet one, and one that is short of room and so has next to no filler and no spares.
+const KINDS_OF_LOG: [Options; 3] =
+    [TINY, Options { clock: slow_clock, ..TINY }, Options { min_free_bytes: u64::MAX, ..TINY }];
+
+#[test]
+fn no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported_as_synced() {
+    for options in KINDS_OF_LOG {
+        after_each_batch(options, |_, killed, written| assert_that_the_end_is_guarded(killed, written));
     }
 }
 
 #[test]
-fn no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported_as_synced() {
-    // A disk that is short of room has next to no filler, and writes most headers last.
-    for options in [TINY, Options { min_free_bytes: u64::MAX, ..TINY }] {
-        let (drive, mut written, random) = (Drive::new(0), Written::default(), &mut random(0));
-        let mut opened = drive.open(options).unwrap();
-        for _ in 0..20 {
-            written.write(&mut opened, random, 1).unwrap();
+fn after_a_power_cut_only_zeros_in_a_last_batch_that_outran_the_filler_of_a_new_file_pass_for_a_tear() {
+    for options in KINDS_OF_LOG {
+        after_each_batch(options, |before, drive, written| {
             let after_power_cut = drive.clone();
             after_power_cut.crash(|| 0);
-            assert_that_the_end_is_guarded(&after_power_cut, &written);
-        }
+            let file = segments(drive).pop().unwrap().0;
+            for Loss { harm, offset, batches } in unnoticed_losses(&after_power_cut, written) {
+                let last = written.batches.last().unwrap();
+                let sector_of = |address: u64| address as u32 as usize / 512;
+                let (at, bytes) = last.last().unwrap();
+                let sectors = sector_of(last[0].0.0)..=sector_of(at.0 + bytes.len() as u64 + 4);
+                let old = before.contents(&file).unwrap();
+                let has_outrun =
+                    old.chunks(512).nth(sectors.end() + 1).is_none_or(|behind| behind == [0; 512]);
+                // Zeros in place of a whole batch look like a tear in the filler behind the previous one.
+                let is_whole = sectors.start() == sectors.end();
+                assert!(
+                    harm == "zeros" && batches == 1 && (has_outrun || is_whole),
+                    "{harm} at {offset} of {file}"
+                );
+                let hashed = drive.contents(&file.replace(".log", ".sums")).map_or(0, |sums| sums.len() / 4);
+                assert!(offset as usize / 512 >= hashed, "at {offset} of the recycled {file}");
+            }
+        });
     }
+}
+
+#[test]
+fn every_mixture_of_old_and_new_sectors_is_a_tear_and_no_flipped_bit_is() {
+    // With zeros or with the same byte throughout, many sectors of a batch equal the old ones.
+    let (mut torn, mut recycled) = (0, 0);
+    for (options, byte) in KINDS_OF_LOG.into_iter().flat_map(|options| [0, 7].map(|byte| (options, byte))) {
+        let (drive, mut written) = (Drive::new(0), Written::default());
+        let mut opened = drive.open(options).unwrap();
+        for batch in 1..=40 {
+            let before = drive.clone();
+            written.write_one(&mut opened, vec![byte; [20, 1_700, 1_100][batch % 3]]).unwrap();
+            let after = drive.clone();
+            after.crash(|| 0);
+            let (address, bytes) = &written.batches[batch - 1][0];
+            let (file, start) = (segments(&drive).pop().unwrap().0, u64::from(address.0 as u32));
+            // The batch's sectors, and the filler behind it. A segment's first batch is whole before it has a name.
+            let sectors: Vec<u64> = (start / 512..=(start + bytes.len() as u64) / 512 + 1).collect();
+            for lost in (0..1u32 << sectors.len()).filter(|_| before.contents(&file).is_ok()) {
+                let copy = after.clone();
+                for (_, sector) in sectors.iter().enumerate().filter(|(bit, _)| lost >> bit & 1 == 1) {
+                    copy.revert_sector(&file, sector * 512, &before);
+                }
+                let reopened =
+                    copy.open(options).unwrap_or_else(|error| panic!("{lost:b} of {batch}: {error}"));
+                assert!(written.check(&reopened) >= batch - 1);
+                torn += counter(&reopened.store, "torn_tails");
+            }
+            for offset in (start..start + bytes.len() as u64).step_by(256) {
+                let copy = after.clone();
+                copy.flip_bit(&file, offset * 8);
+                assert_eq!(recovered_batches(&copy, &written), None, "at {offset} of {file}");
+            }
+            if batch % 8 == 0 {
+                written.checkpoint(&opened).unwrap();
+            }
+        }
+        recycled += counter(&opened.store, "segments_from_spares");
+    }
+    assert!(torn > 0 && recycled > 0);
 }
 
 #[test]
@@ -242,7 +345,7 @@ fn kills_power_cuts_and_full_disks_in_any_order_are_never_damage_and_leave_the_e
             let options = Options { min_free_bytes: [0, u64::MAX][random() as usize % 2], ..TINY };
             // Several starts are cut short in a row, with no whole recovery between them.
             for _ in 0..4 {
-                let used: u64 = drive.files().iter().map(|(_, length)| length).sum();
+                let used: u64 = drive.used_bytes();
                 drive.set_capacity([u64::MAX, used + random() % 20_000][random() as usize % 2]);
                 drive.fail_after(Some(random() % [8, 20, 200][random() as usize % 3]));
                 let result = drive.open(options).and_then(|mut opened| {
@@ -280,15 +383,16 @@ fn a_body_that_imitates_the_log_is_not_taken_for_it() {
     (0..10).for_each(|_| _ = write(&mut opened, b"forged"));
     let forged = own.contents(FIRST_SEGMENT).unwrap();
 
-    // The body's batch is cut off before its header is written, so recovery finds the body behind the log's end.
+    // The body's batch reaches the disk without its header, so recovery finds the body behind the log's end.
     let body_start = 512 + 48 + 7;
     let drive = Drive::new(2);
     let mut opened = drive.open(TINY).unwrap();
     write(&mut opened, b"genuine").1.unwrap();
-    drive.fail_after(Some(2));
-    let (address, result) = write(&mut opened, &forged[body_start..]);
-    assert!(address.0 as u32 == body_start as u32 && result.is_err());
+    let before = drive.clone();
+    let (address, _) = write(&mut opened, &forged[body_start..]);
+    assert_eq!(address.0 as u32, body_start as u32);
     drive.crash(|| 0);
+    drive.revert_sector(FIRST_SEGMENT, 512, &before);
     assert_eq!(drive.contents(FIRST_SEGMENT).unwrap()[1_024..2_048], forged[1_024..2_048]);
     assert_eq!(drive.open(TINY).unwrap().recovered.log.len(), 1);
 }
@@ -357,16 +461,13 @@ fn filler_never_takes_the_room_that_a_disk_must_keep_free() {
         let drive = Drive::new(0);
         drive.set_capacity(capacity);
         Written::default().write(&mut drive.open(options).unwrap(), &mut random(0), 3).unwrap();
-        assert!(segments(&drive)[0].1 < 64 << 10);
+        assert!(drive.used_bytes() < 64 << 10);
     }
 }
 
-const SLOW: Duration = Duration::from_secs(1);
-
 impl Written {
-    /// Writes a batch with one entry of `length` bytes.
-    fn write_one(&mut self, opened: &mut Opened, length: usize) -> Result<(), Error> {
-        let bytes = vec![self.batches.len() as u8; length];
+    /// Writes a batch with one entry.
+    fn write_one(&mut self, opened: &mut Opened, bytes: Vec<u8>) -> Result<(), Error> {
         self.batches.push(vec![(opened.buffer.append_entry(EntryHeader::default(), &bytes), bytes)]);
         let batch = opened.buffer.seal(Mark { run: 1, writes: self.batches.len() as u64 }).unwrap();
         opened.writer.write(batch)?;
@@ -376,7 +477,7 @@ impl Written {
 }
 
 #[test]
-fn crashes_and_full_disks_while_syncs_are_slow_are_never_damage_and_leave_the_last_batch_guarded() {
+fn crashes_and_full_disks_among_large_batches_are_never_damage_and_leave_the_last_batch_guarded() {
     let mut torn = 0;
     for seed in 0..240 {
         let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
@@ -385,8 +486,8 @@ fn crashes_and_full_disks_while_syncs_are_slow_are_never_damage_and_leave_the_la
         drive.fail_after(Some(seed % 60));
         let result = drive.open(options).and_then(|mut opened| {
             (0..40).try_for_each(|_| {
-                opened.writer.record_duration([SLOW, SLOW, Duration::ZERO][random() as usize % 3]);
-                written.write_one(&mut opened, [20, 70_000, 200_000, 900_000][random() as usize % 4])
+                let length = [20, 70_000, 200_000, 900_000][random() as usize % 4];
+                written.write_one(&mut opened, vec![written.synced as u8; length])
             })
         });
         assert!(matches!(result, Err(Error::Io(_))), "seed {seed}: {result:?}");
@@ -409,36 +510,55 @@ fn crashes_and_full_disks_while_syncs_are_slow_are_never_damage_and_leave_the_la
 }
 
 #[test]
-fn one_slow_batch_does_not_halve_the_bandwidth_of_a_disk_for_good() {
-    const BATCH_BYTES: u64 = 1 << 20;
-    const BYTES_PER_SECOND: f64 = (12 << 20) as f64;
-    let (drive, mut written) = (Drive::new(0), Written::default());
-    let mut opened = drive.open(Options { segment_bytes: 64 << 20, ..TINY }).unwrap();
-    written.write_one(&mut opened, BATCH_BYTES as usize).unwrap();
-    opened.writer.record_duration(SLOW);
-    let mut filler = 0;
-    for batch in 1..=20 {
-        let before = segments(&drive)[0].1;
-        written.write_one(&mut opened, BATCH_BYTES as usize).unwrap();
-        let (length, end) = (segments(&drive)[0].1, (batch + 1) * (BATCH_BYTES + 512));
-        let added = length.saturating_sub(before.max(end));
-        opened
-            .writer
-            .record_duration(Duration::from_secs_f64((BATCH_BYTES + added) as f64 / BYTES_PER_SECOND));
-        filler += added;
+fn a_busy_log_syncs_each_batch_once_and_writes_no_filler_ahead() {
+    for length in [4_000, 100_000] {
+        let (drive, mut written) = (Drive::new(0), Written::default());
+        let mut opened = drive.open(ROOMY).unwrap();
+        while counter(&opened.store, "segments_from_spares") < 2 {
+            let (syncs, newest) = (drive.syncs(), segments(&drive).pop().map(|(name, _)| name));
+            written.write_one(&mut opened, vec![1; length]).unwrap();
+            if segments(&drive).pop().map(|(name, _)| name) == newest {
+                assert_eq!(drive.syncs(), syncs + 1, "batch {}", written.synced);
+            }
+            match segments(&drive).len() {
+                2 if written.replay_from == Address::default() => {
+                    assert!(drive.used_bytes() <= counter(&opened.store, "log_bytes") + 4_096);
+                }
+                4 => written.checkpoint(&opened).unwrap(),
+                _ => {}
+            }
+        }
     }
-    assert!(filler < 6 * BATCH_BYTES, "{filler} bytes of filler were written");
 }
 
 #[test]
-fn small_batches_seldom_lengthen_the_file_although_syncs_are_slow() {
-    let (drive, mut written) = (Drive::new(0), Written::default());
-    let mut opened = drive.open(Options { segment_bytes: 64 << 20, ..TINY }).unwrap();
-    let mut lengths = BTreeSet::new();
-    for _ in 0..100 {
-        written.write_one(&mut opened, 4_000).unwrap();
-        opened.writer.record_duration(SLOW);
-        lengths.insert(segments(&drive)[0].1);
+fn a_quiet_log_seldom_allocates_blocks() {
+    let (drive, mut written, mut sizes) = (Drive::new(0), Written::default(), Vec::new());
+    let mut opened = drive.open(Options { segment_bytes: 4 << 20, clock: slow_clock, ..TINY }).unwrap();
+    for _ in 0..500 {
+        written.write_one(&mut opened, vec![1; 4_000]).unwrap();
+        sizes.push(drive.used_bytes());
     }
-    assert!(lengths.len() <= 2, "{} syncs had to write the file system's records too", lengths.len());
+    sizes.dedup();
+    assert!(sizes.len() <= 5, "{} syncs had to write the file system's records too", sizes.len());
+}
+
+#[test]
+fn a_log_keeps_many_spares_only_while_it_is_busy_and_no_sums_outlive_their_use() {
+    static SECONDS: AtomicU64 = AtomicU64::new(0);
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened =
+        drive.open(Options { clock: || Duration::from_secs(SECONDS.load(Relaxed)), ..TINY }).unwrap();
+    let count = |ending: &str| drive.files().iter().filter(|(name, _)| name.ends_with(ending)).count();
+    let mut write = |opened: &mut Opened, segments: usize| {
+        (0..8 * segments).for_each(|_| written.write_one(opened, vec![1; 900]).unwrap());
+        written.checkpoint(opened).unwrap();
+    };
+    write(&mut opened, 21);
+    assert_eq!(count(".sums.spare"), 20);
+    write(&mut opened, 20);
+    assert_eq!((counter(&opened.store, "segments_from_spares"), count(".sums")), (20, 1));
+    SECONDS.store(2, Relaxed);
+    tidy(&opened.store).unwrap();
+    assert_eq!((count(".sums.spare"), count(".spare")), (4, 8));
 }

@@ -109,7 +109,7 @@ fn a_copy_that_does_not_fit_is_refused_before_it_takes_the_reserve() {
     let store = drive.open(Options { min_free_bytes: 2 * RESERVE, ..TINY }).unwrap().store;
     let taken = chunks.iter().take_while(|chunk| import(&store, COPY, chunk).unwrap().is_ok()).count();
     assert!((1..chunks.len()).contains(&taken));
-    assert!(drive.files().iter().map(|(_, length)| length).sum::<u64>() <= capacity - RESERVE);
+    assert!(drive.used_bytes() <= capacity - RESERVE);
 }
 
 #[test]
