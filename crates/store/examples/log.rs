@@ -40,12 +40,8 @@ fn reclaim(store: &Store, replay_starts: Receiver<Address>) -> Result<(), Error>
 fn write(path: &Path, bytes_per_second: f64, measured: Duration) -> Result<Vec<Sample>, Error> {
     std::fs::create_dir(path)?;
     let folder = Folder::lock(path)?;
-    let Opened { store, mut buffer, mut writer, .. } = folder.open(Options {
-        clock,
-        segment_bytes: std::env::var("RUNNEL_TRIAL_SEGMENT_MIB").map_or(32, |it| it.parse().unwrap_or(32))
-            << 20,
-        ..Options::default()
-    })?;
+    let Opened { store, mut buffer, mut writer, .. } =
+        folder.open(Options { clock, ..Options::default() })?;
     let data: Vec<u8> = (0..1u64 << 17).flat_map(|word| xxh3_64(&word.to_le_bytes()).to_le_bytes()).collect();
     let mut entries = data.chunks_exact(ENTRY_BYTES).cycle();
     std::thread::scope(|scope| {

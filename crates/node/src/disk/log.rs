@@ -41,9 +41,6 @@ impl LogThread {
         let log = Arc::clone(&queue);
         spawn(scope, "log", move || {
             let mut written = None;
-            let interval =
-                std::env::var("RUNNEL_TRIAL_SYNC_INTERVAL").map_or(0, |it| it.parse().unwrap_or(0));
-            let interval = std::time::Duration::from_micros(interval);
             while let Some(mut batch) = log.next_batch(written) {
                 let began_at = Instant::now();
                 let (end, mark) = match writer.write(&mut batch) {
@@ -56,9 +53,6 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
                 bells.ring();
                 written = Some(batch);
-                if writer.is_busy() {
-                    std::thread::sleep(interval.saturating_sub(began_at.elapsed()));
-                }
             }
         })?;
         Ok(LogThread { queue })

@@ -129,12 +129,8 @@ impl LogWriter {
         self.store(&*file, address, batch)?;
         let disk = &*self.parts.disk;
         spare.rename(disk, segment)?;
-        self.file = Some(file);
-        // This is not safe. It only shows the most that preparing segments on another thread could gain.
-        if self.end.is_some() && std::env::var_os("RUNNEL_TRIAL_FREE_SEGMENTS").is_some() {
-            return Ok(());
-        }
         disk.sync_names()?;
+        self.file = Some(file);
 
         match self.end {
             Some(previous_end) => close_segment(disk, previous_end),
