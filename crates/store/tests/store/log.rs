@@ -325,6 +325,34 @@ fn a_batch_that_reaches_beyond_the_filler_is_never_torn_into_damage() {
 }
 
 #[test]
+fn a_power_cut_during_a_batch_of_any_size_in_a_recycled_file_is_never_damage() {
+    let mut torn = 0;
+    for seed in 0..600 {
+        let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
+        let mut opened = drive.open(TINY).unwrap();
+        for batch in 1..=26 {
+            written.write_one(&mut opened, vec![batch; 900]).unwrap();
+            if batch == 20 {
+                written.checkpoint(&opened).unwrap();
+            }
+        }
+        assert_eq!(counter(&opened.store, "segments_from_spares"), 1);
+        // The larger batch outruns the file's length.
+        drive.fail_after(Some(1 + seed / 2 % 4));
+        _ = written.write_one(&mut opened, vec![0xaa; [5_000, 40_000][seed as usize % 2]]);
+        // With this number, every sector arrives and the length lags.
+        let lagging = drive.clone();
+        lagging.crash(|| 3);
+        assert!(written.check(&lagging.open(TINY).unwrap()) >= written.synced);
+        drive.crash(&mut *random);
+        let opened = drive.open(TINY).unwrap();
+        assert!(written.check(&opened) >= written.synced);
+        torn += counter(&opened.store, "torn_tails");
+    }
+    assert!(torn > 0);
+}
+
+#[test]
 fn a_new_log_survives_a_kill_at_any_change_and_then_a_power_cut_at_any_change_of_the_next_start() {
     for (kill, cut, seed) in (0..20).flat_map(|kill| (0..160).map(move |it| (kill, it % 10, it))) {
         let (drive, mut written, random) = (Drive::new(seed), Written::default(), &mut random(seed));
