@@ -117,12 +117,17 @@ impl Agenda {
         self.outputs.push_back(output);
     }
 
+    #[inline]
     pub fn next_output(&mut self) -> Option<Output> {
-        let output = self.outputs.pop_front();
-        if output.is_none() {
+        if self.outputs.len() == 1 && self.outputs.capacity() > SPARE_OUTPUTS {
             self.outputs.shrink_to(SPARE_OUTPUTS);
         }
-        output
+        self.outputs.pop_front()
+    }
+
+    #[inline]
+    pub fn has_outputs(&self) -> bool {
+        !self.outputs.is_empty()
     }
 
     pub fn set(&mut self, at: Instant, timer: Timer) {

@@ -184,13 +184,12 @@ impl Machine {
     }
 
     /// The next thing for the driver to do.
+    #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.agenda.next_output().or_else(|| {
-            if self.phase == Phase::Closing && self.is_settled() {
-                self.abort();
-            }
-            self.agenda.next_output()
-        })
+        if self.phase == Phase::Closing && !self.agenda.has_outputs() && self.is_settled() {
+            self.abort();
+        }
+        self.agenda.next_output()
     }
 
     /// When [`handle_timeout`](Self::handle_timeout) is next due. Any input may change it, and it is

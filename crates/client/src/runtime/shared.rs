@@ -70,7 +70,9 @@ impl Shared {
         let result = act(&mut state);
         state.settle(&mut woken);
         drop(state);
-        woken.into_iter().for_each(Waker::wake);
+        if !woken.is_empty() {
+            woken.drain(..).for_each(Waker::wake);
+        }
         result
     }
 }
