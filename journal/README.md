@@ -167,6 +167,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1374](1374-a-round-s-loads-wait.md) An A2A round's loads wait through an outage, which closes entry 1179.
 - [1380](1380-a-page-keeps-what-was-typed.md) A page keeps its messages until they arrive, its stop overtakes them, and hidden tabs give up their connections.
 - [1381](1381-the-console-knows-turns.md) The console tells conversations from their outputs, searches every topic, and keeps its news apart from its views.
+- [1481](1481-merged-commits.md) A commit that nobody awaits may wait 250 ms to be merged with the next ones.
+- [1482](1482-a-cheaper-client.md) Six changes cut the instructions for a token by 40%, which is short of the goal.
 
 ## Streams and HTTP
 
@@ -215,6 +217,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [112](112-a-tolerance-that-hid-gaps.md) A clock tolerance once hid missing deliveries from the checker.
 - [189](189-a-timer-finer-than-a-millisecond.md) The load generator wakes by a `timerfd`, because tokio's timer added up to 0.8 ms to the median latency.
 - [190](190-timing-attaches-and-surges.md) How the benchmark times an attach whose agent is frozen, and many channels that resume at once.
+- [1480](1480-a-light-generator.md) A second, small client offers 3M messages a second and checks each. Kafka turned out to hold 2M.
 
 ## Simulation
 
