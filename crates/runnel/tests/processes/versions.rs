@@ -12,6 +12,7 @@ use std::thread;
 use runnel_bench::cluster::{disk, free_addresses};
 use runnel_client::{Code, NodeId};
 use runnel_model::channel::Key;
+use runnel_model::codec::Reader;
 use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::storage::{Changes, Checkpoint, Job, Saved};
 
@@ -45,6 +46,10 @@ async fn is_refused(rewrite: impl FnOnce(&Path), kept: &[&str], words: &[&str]) 
     let client = cluster.client().await;
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
+    // The other two may have answered alone, and this node's last batch is not rewritten.
+    cluster.until_whole();
+    ledger.write(&client).await;
+    cluster.until_whole();
     cluster.kill(NODE).unwrap();
     let (folder, original) = (cluster.folder(NODE), cluster.root().join("original"));
     disk::copy(&folder, &original).unwrap();
@@ -104,11 +109,20 @@ fn rewrite_batch(folder: &Path, change: impl Fn(&mut [u8]) -> bool) {
     });
 }
 
-/// The bytes of the first append, and all after them, if it is of this kind.
-fn first_append(appends: &mut [u8], kind: u8, numbers: usize) -> Option<&mut [u8]> {
-    let mut ends = (1..appends.len()).filter(|&at| appends[at] < 0x80);
-    let start = ends.nth(numbers - 1).filter(|_| appends[0] == kind)? + 1;
-    (appends[start - 1] != 0).then(|| &mut appends[start..])
+/// Where each append of this kind has its bytes. A note is of kind 0, and an ordinary entry of kind 1.
+fn find_appends(appends: &[u8], wanted: u8) -> Vec<std::ops::Range<usize>> {
+    let (mut reader, mut found) = (Reader(appends), Vec::new());
+    while let Ok([kind]) = reader.array() {
+        let (numbers, trailer_bytes) = if kind == 0 { (0, 0) } else { (4, 4) };
+        for _ in 0..numbers {
+            reader.number::<u64>().unwrap();
+        }
+        let length = reader.string().unwrap().len();
+        let end = appends.len() - reader.0.len();
+        found.extend((kind == wanted && length > 0).then_some(end - length..end));
+        reader.0 = &reader.0[trailer_bytes..];
+    }
+    found
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,7 +134,9 @@ async fn an_intact_batch_with_an_unknown_kind_of_append_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_intact_note_that_cannot_be_read_is_refused() {
-    let change = |appends: &mut [u8]| first_append(appends, 0, 1).map(|note| note[0] = 0x0f).is_some();
+    let change = |appends: &mut [u8]| {
+        find_appends(appends, 0).first().map(|note| appends[note.start] = 0x0f).is_some()
+    };
     is_refused(
         |folder| rewrite_batch(folder, change),
         &["identity", "log"],
@@ -133,8 +149,9 @@ async fn an_intact_note_that_cannot_be_read_is_refused() {
 async fn an_entry_with_an_unknown_command_stops_the_node_without_a_panic() {
     // A command's tag follows the entry's time.
     let change = |appends: &mut [u8]| {
-        let tag = first_append(appends, 1, 5).and_then(|entry| entry.get_mut(8));
-        tag.filter(|tag| **tag == 5).map(|tag| *tag = 99).is_some()
+        let entry =
+            find_appends(appends, 1).into_iter().find(|entry| appends[entry.clone()].get(8) == Some(&5));
+        entry.map(|entry| appends[entry.start + 8] = 99).is_some()
     };
     is_refused(|folder| rewrite_batch(folder, change), &[SEGMENT], &["of shard", "is intact", "format 5"])
         .await;
