@@ -21,6 +21,11 @@ impl World {
     /// The cluster must be whole and at rest, and is whole again afterwards. Gives the channels that were used.
     pub(crate) fn assert_restarts_in_an_outage(&mut self, chance: &mut Chance) -> Vec<Subject> {
         let (subjects, client) = (self.one_in_each_shard("outage"), self.add_client());
+        // Until its exchange is complete, a rebuilt replica counts only among a shard's new voters.
+        self.run_until("no voters are being exchanged", PATIENCE, |world| {
+            let statuses = world.member_ids().into_iter().filter_map(|node| world.status(node));
+            statuses.flat_map(|status| status.replicas).all(|replica| replica.coming.is_empty())
+        });
 
         let (down, mut failed_at) = (self.choose_outage(chance), self.now());
         for &node in &down {
