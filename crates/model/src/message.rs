@@ -70,6 +70,12 @@ impl<'a> Stored<'a> {
         self.content
     }
 
+    /// Its body, if it has no headers.
+    #[inline]
+    pub fn plain_body(&self) -> Option<&'a [u8]> {
+        self.content.strip_prefix(&[0])
+    }
+
     /// Whether this stands for a message that is missing. [`Stored::to_wire`] refuses it.
     pub fn is_tombstone(&self) -> bool {
         self.content.is_empty()

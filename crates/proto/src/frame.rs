@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
 use prost::encoding::encode_varint;
 
+pub use crate::frequent_events::PlainDelivery;
 use crate::limits::MAX_FRAME_BYTES;
 use crate::versions::{CLIENT_PROTOCOL, Misfit, NODE_PROTOCOL, Versions};
 use crate::wire::Call;
@@ -93,7 +94,8 @@ impl Writer {
     }
 
     /// `encode` appends an item's length and its bytes.
-    fn push_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+    #[inline]
+    pub(crate) fn push_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         if self.bytes.is_empty() || self.bytes.len() - self.open >= FULL_FRAME_BYTES {
             self.open = self.bytes.len();
             self.bytes.reserve(USUAL_FRAME_BYTES);

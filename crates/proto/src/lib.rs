@@ -6,6 +6,7 @@ mod cluster;
 pub mod erasure;
 mod error;
 pub mod frame;
+mod frequent_events;
 pub mod grants;
 mod ids;
 pub mod limits;

@@ -279,6 +279,12 @@ impl Clients {
 
     #[inline]
     pub fn send(&mut self, to: ConnectionId, kind: event::Kind) {
+        self.send_with(to, |out| out.push(&Event { kind: Some(kind) }));
+    }
+
+    /// Sends the one event that `push` adds.
+    #[inline]
+    pub fn send_with(&mut self, to: ConnectionId, push: impl FnOnce(&mut frame::Writer)) {
         if let Some(connection) = self.all.get_mut(&to).filter(|connection| !connection.closing) {
             let before = connection.out.len();
             if before == 0 {
@@ -288,8 +294,11 @@ impl Clients {
                 connection.out.push(&Event { kind: Some(event::Kind::Newest(version)) });
             }
             connection.closing = connection.out.len() > MAX_TURN_BYTES;
-            let kind = if connection.closing { event::Kind::Fatal(asked_too_much()) } else { kind };
-            connection.out.push(&Event { kind: Some(kind) });
+            if connection.closing {
+                connection.out.push(&Event { kind: Some(event::Kind::Fatal(asked_too_much())) });
+            } else {
+                push(&mut connection.out);
+            }
             self.gathered += connection.out.len() - before;
         }
     }

@@ -13,6 +13,7 @@ use runnel_model::channel::{Cursor, Key, Record};
 use runnel_model::ids::{ConnectionId, GroupId, LogTime, Map, TopicId};
 use runnel_model::message::Stored;
 use runnel_model::storage::{JobId, Missing};
+use runnel_proto::frame::PlainDelivery;
 use runnel_proto::limits::{MAX_WINDOW, window_cost};
 use runnel_proto::wire::{Credit, Delivery, Finished, answer, event};
 use runnel_proto::{Code, Position, Token, wire};
@@ -411,9 +412,7 @@ impl Holds {
             let is_live =
                 hold.wait == Wait::Nothing && cx.has_lease() && cx.local.clients.has_room(hold.connection);
             if is_live && self.next_step(id, record, cx) == Ok(seq) {
-                let message =
-                    Stored::decode(message).and_then(|stored| stored.to_wire(record.position(seq), entry));
-                self.push(id, message.expect("a leader encoded it"), cx);
+                self.push_live(id, record.position(seq), message, entry, cx);
                 cx.local.counters.live_deliveries += 1;
             } else {
                 self.wake(id, record, cx);
@@ -421,11 +420,38 @@ impl Holds {
         }
     }
 
+    /// Pushes a message from the entry that carries it.
+    #[inline]
+    fn push_live(
+        &mut self,
+        id: HoldId,
+        position: Position,
+        message: &[u8],
+        entry: &Bytes,
+        cx: &mut LeaderContext,
+    ) {
+        let stored = Stored::decode(message).expect("a leader encoded it");
+        let Some(body) = stored.plain_body() else {
+            return self.push(id, stored.to_wire(position, entry).expect("a leader encoded it"), cx);
+        };
+        let hold = self.count_delivery(id, position, window_cost(body, &[]));
+        let delivery =
+            PlainDelivery { shard: cx.shard, token: hold.token, position, time: stored.time, body };
+        cx.local.clients.send_with(hold.connection, |out| out.push_delivery(delivery));
+    }
+
+    #[inline]
+    fn count_delivery(&mut self, id: HoldId, position: Position, cost: u32) -> &Hold {
+        let hold = self.hold_mut(id);
+        hold.credit -= cost as i32;
+        hold.delivered = position;
+        hold
+    }
+
     #[inline]
     fn push(&mut self, id: HoldId, message: wire::Message, cx: &mut LeaderContext) {
-        let hold = self.hold_mut(id);
-        hold.delivered = message.position.unwrap_or_default();
-        hold.credit -= window_cost(&message.body, &message.headers) as i32;
+        let cost = window_cost(&message.body, &message.headers);
+        let hold = self.count_delivery(id, message.position.unwrap_or_default(), cost);
         let delivery = Delivery { shard: cx.shard.0, token: hold.token.0, message: Some(message) };
         cx.local.clients.send(hold.connection, event::Kind::Delivery(delivery));
     }

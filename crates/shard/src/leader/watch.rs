@@ -4,7 +4,7 @@ use bytes::Bytes;
 use runnel_model::append::Append;
 use runnel_model::command::{Action, Change};
 use runnel_model::counters::Counters;
-use runnel_model::ids::{GroupId, SessionId, TopicId};
+use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_proto::{Code, Token};
 
 use super::Leader;
@@ -114,7 +114,7 @@ impl Leading<'_> {
             .filter(|binding| answered_here && origin.number > binding.inherited)
             .and_then(|binding| binding.connection)
         {
-            self.cx.answer(connection, origin.number, to_answer(outcome, &self.cx.state.summary));
+            self.answer_applied(connection, origin.number, outcome);
         }
 
         let Some(subject) = subject else { return };
@@ -143,6 +143,16 @@ impl Leading<'_> {
             }
         }
         self.reconsider(subject.slot, subject.record);
+    }
+
+    #[inline]
+    fn answer_applied(&mut self, to: ConnectionId, number: u64, outcome: Outcome) {
+        let sent = match outcome {
+            Outcome::Sent(position) => Some(position),
+            Outcome::Done => None,
+            _ => return self.cx.answer(to, number, to_answer(outcome, &self.cx.state.summary)),
+        };
+        self.cx.local.clients.send_with(to, |out| out.push_success(self.cx.shard, number, sent));
     }
 
     /// Invites the deferred holds for which a call is news. A displaced one learns of its end by being refused.
