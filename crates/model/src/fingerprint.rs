@@ -19,13 +19,7 @@ impl Fingerprint {
     /// Hashes a call. `awaited` and `previous` are left out, because a retry may have different ones.
     #[inline]
     pub fn of(call: &Call) -> Fingerprint {
-        Fingerprint::with_buffer(call, &mut Vec::with_capacity(128))
-    }
-
-    /// Like [`Fingerprint::of`], without allocating. It overwrites `fields`.
-    #[inline]
-    pub fn with_buffer(call: &Call, fields: &mut Vec<u8>) -> Fingerprint {
-        fields.clear();
+        let mut fields = Vec::with_capacity(128);
         fields.extend_from_slice(&call.salt.to_le_bytes());
         fields.string(&call.topic);
         fields.string(&call.channel);
@@ -39,14 +33,14 @@ impl Fingerprint {
                     fields.string(header.name.as_bytes());
                     fields.string(&header.value);
                 }
-                xxh3_64_with_seed(fields, xxh3_64(&send.body))
+                xxh3_64_with_seed(&fields, xxh3_64(&send.body))
             }
             Some(kind) => {
                 fields.reserve(kind.encoded_len());
-                kind.encode(fields);
-                xxh3_64(fields)
+                kind.encode(&mut fields);
+                xxh3_64(&fields)
             }
-            None => xxh3_64(fields),
+            None => xxh3_64(&fields),
         };
         Fingerprint((hash as u32).to_le_bytes())
     }

@@ -284,12 +284,9 @@ impl Leading<'_> {
             return Err(Error::new(Code::MessageTooLarge, message));
         }
         check_intake(&mut self.cx)?;
-        let mut message = self.parts.message_buffer.take();
-        message.reserve(bytes + call.channel.len() + 32);
+        let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
         Stored::encode(&mut message, id, &call.channel, self.cx.time(), send);
-        let result = self.log(reply_to, call, Action::Send(&message));
-        self.parts.message_buffer.give_back(message);
-        result
+        self.log(reply_to, call, Action::Send(&message))
     }
 
     /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
@@ -384,10 +381,8 @@ impl Leading<'_> {
         };
 
         let ReplyTo { session, number, .. } = reply_to;
-        let mut buffer = self.parts.fingerprint_buffer.take();
-        let fingerprint = Fingerprint::with_buffer(call, &mut buffer);
-        self.parts.fingerprint_buffer.give_back(buffer);
-        let origin = Origin { session, number, awaited: call.awaited, fingerprint, previous };
+        let origin =
+            Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
         match leave {
             Leave::ToStore => self.cx.proposals.push(Command::Call(origin, action), due),
             Leave::ToStoreNothingNew => self.cx.proposals.push_as_if_full(origin, action, due),

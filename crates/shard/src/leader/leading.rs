@@ -22,7 +22,6 @@ use super::query::{JoinCall, Query};
 use super::recount::Recounts;
 use super::reply_to::FollowId;
 use super::restamp::Restamps;
-use super::scratch::Scratch;
 use super::topics::Topics;
 use crate::state::{HoldId, SlotId};
 
@@ -49,8 +48,6 @@ pub struct Parts {
     pub deaths: DeathCount,
     pub deferred: DeferredCalls,
     pub held_back: Vec<HeldBack>,
-    pub message_buffer: Scratch,
-    pub fingerprint_buffer: Scratch,
 }
 
 impl Parts {
@@ -70,8 +67,6 @@ impl Parts {
             deaths: DeathCount::default(),
             deferred: DeferredCalls::default(),
             held_back: Vec::new(),
-            message_buffer: Scratch::default(),
-            fingerprint_buffer: Scratch::default(),
         }
     }
 

@@ -45,7 +45,6 @@ mod recount;
 mod reply_to;
 mod restamp;
 mod rights;
-mod scratch;
 mod service;
 mod stopwatch;
 mod sweep;
