@@ -54,6 +54,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1420](1420-a-doubted-shard-s-first-entry.md) A doubted shard's first entry redates the messages that were in doubt.
 - [1421](1421-a-leader-s-parts.md) A leader is made of parts with private state, and holds and follows share one delivery path.
 - [1422](1422-a-stored-timer-queue.md) A leader stores its deadlines, and holds, loans and leases have one owner type.
+- [1423](1423-frequent-events-by-hand.md) Encoding answers and deliveries by hand gains little, and reusing a send's buffers nothing.
 - [1330](1330-no-node-guesses-a-restore.md) A cluster's identity says whom it replaces, so no node infers a restore. Running alone is a flag.
 - [1340](1340-repairing-messages.md) Messages are repaired one by one, and a tombstone is never final.
 
