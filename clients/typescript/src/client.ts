@@ -190,7 +190,11 @@ export class Client implements AsyncDisposable {
    */
   send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
     return this.#attemptSend(channel, options, SEND_OPTIONS, () => {
-      const [message] = limits.message(body, options.headers);
+      // Writing the command copies the body.
+      const [message] = limits.message(
+        body instanceof Uint8Array ? body : limits.copy(body),
+        options.headers,
+      );
       const headers = message.headers.length
         ? wire.Send.encode({ ...message, body: limits.NOTHING }).finish()
         : limits.NOTHING;

@@ -148,11 +148,12 @@ export class Engine extends Driver implements Events {
   }
 
   onAnswered(call: number, answer: Uint8Array): void {
-    // What is decoded shares the bytes, and may be kept.
-    const { $case, value } = wire.Answer.decode(answer.slice()).kind!;
+    const { $case, value } = wire.Answer.decode(answer).kind!;
     if ($case === "refused") this.#fail(call, new Refused(value.code, value.message));
     else if ($case === "unknown") this.#fail(call, new Unknown(value.code, value.message));
-    else this.#succeed(call, value);
+    else if ($case === "page" || $case === "followed") this.#succeed(call, value);
+    // Messages copy their bytes. Other answers may be kept as they are, so they must not share the core's memory.
+    else this.#succeed(call, wire.Answer.decode(answer.slice()).kind!.value);
   }
 
   onUnmet(call: number, error: Uint8Array, appended: Uint8Array): void {

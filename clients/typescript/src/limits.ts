@@ -185,7 +185,7 @@ function wellFormed(text: string): string {
   return text;
 }
 
-/** A copy, since a retry must send the same bytes whatever the application has done to its own. */
+/** A copy, since an iterator of messages may use its buffer again. */
 export function copy(bytes: Bytes): Uint8Array {
   if (typeof bytes === "string") return Buffer.from(wellFormed(bytes));
   if (bytes instanceof Uint8Array) return Buffer.from(bytes);
@@ -206,8 +206,7 @@ function header(pair: readonly [string, Bytes]): readonly [string, Uint8Array] {
 }
 
 /** A message and its size. A topic's own limit is the node's to enforce. */
-export function message(bytes: Bytes, headers: Headers = []): [wire.Send, number] {
-  const body = copy(bytes);
+export function message(body: Uint8Array, headers: Headers = []): [wire.Send, number] {
   if (typeof headers !== "object" || !headers) throw new Refused("BAD_REQUEST", HEADERS_RULE);
   const copies = Array.from(Symbol.iterator in headers ? headers : Object.entries(headers), header);
   const size = sizeOf(body, copies);

@@ -239,7 +239,9 @@ function sendsOf(messages: Iterable<Outgoing>): wire.Send[] {
     );
   for (const each of messages) {
     if (!isBytes(each)) limits.checkOptions(each, ["body", "headers"]);
-    const [send, size] = isBytes(each) ? limits.message(each) : limits.message(each.body, each.headers);
+    const [send, size] = isBytes(each)
+      ? limits.message(limits.copy(each))
+      : limits.message(limits.copy(each.body), each.headers);
     total += size + (sends.length ? limits.APPENDED_OVERHEAD : 0);
     if (sends.push(send) > limits.MAX_APPENDED || total > limits.MAX_MESSAGE_BYTES) {
       const why = `an append may have ${limits.MAX_MESSAGE_BYTES} bytes in ${limits.MAX_APPENDED} messages`;

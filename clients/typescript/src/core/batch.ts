@@ -5,7 +5,7 @@ import { textFrom } from "../values.js";
 
 const FIRST_BYTES = 4 << 10;
 /** A buffer that has grown beyond this is given back once its batch has gone. */
-const SPARE_BYTES = 256 << 10;
+const SPARE_BYTES = 2 << 20;
 /** Up to this length, a loop copies ASCII faster than a call of Node's encoder does. */
 const SHORT_TEXT = 64;
 const HIGH = 2 ** 32;
