@@ -244,6 +244,11 @@ export class Engine extends Driver implements Events {
     this.#endAll(Refused, code, message);
   }
 
+  override onWarning(text: string): void {
+    this.#failures.hasWarned = true;
+    super.onWarning(text);
+  }
+
   protected get events(): Events {
     return this;
   }

@@ -10,8 +10,6 @@ import { Refused, ignore } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
 
 const SWEEP_MS = 250;
-/** 1 s: if a failure has gone unseen for this long, and sends are refused because of one, the collector is run. */
-const STUCK_SWEEPS = 4;
 
 /** The promise of a send. It notes when the application is given its failure. */
 export class SendPromise<T> extends Promise<T> {
@@ -42,11 +40,12 @@ export class SendPromise<T> extends Promise<T> {
 }
 
 export class Failures {
-  /** By the call's id, the oldest first. */
-  readonly #unseen = new Map<number, { promise: WeakRef<object>; sweep: number }>();
+  /** By the call's id. */
+  readonly #unseen = new Map<number, WeakRef<object>>();
   readonly #collected = new FinalizationRegistry((call: number) => this.#drop(call));
   #timer: NodeJS.Timeout | undefined;
-  #sweeps = 0;
+  /** Whether the core has logged a warning, as it does for a failure that has gone unseen for a second. */
+  hasWarned = false;
   /** Whether a send has been refused because of an earlier one, since the collector was last run. */
   #hasBlocked = false;
   #isClosed = false;
@@ -59,7 +58,8 @@ export class Failures {
 
   watch(call: number, promise: SendPromise<unknown>, error: unknown): void {
     this.#hasBlocked ||= error instanceof Refused && error.code === "EARLIER_SEND_REFUSED";
-    this.#unseen.set(call, { promise: new WeakRef(promise), sweep: this.#sweeps });
+    if (this.areAllSeen) this.hasWarned = false;
+    this.#unseen.set(call, new WeakRef(promise));
     this.#collected.register(promise, call);
     promise.onSeen = () => {
       if (!this.#unseen.delete(call)) return;
@@ -83,18 +83,16 @@ export class Failures {
 
   #sweep(): void {
     this.#timer = undefined;
-    const [oldest] = this.#unseen.values();
-    const isStuck = oldest && ++this.#sweeps >= oldest.sweep + STUCK_SWEEPS && this.#hasBlocked;
     // The collector may not run by itself for hours, and until then every send to the channel is lost. This comes
     // before `deref`, because a promise that has been looked up survives until the next task.
-    if (isStuck && collectGarbageIfAffordable()) this.#hasBlocked = false;
+    if (this.hasWarned && this.#hasBlocked && collectGarbageIfAffordable()) this.#hasBlocked = false;
     this.#dropUnreachable();
     if (this.#unseen.size) this.#sweepLater();
   }
 
   /** Finalizers alone would free no busy channel, because a new send is refused before they have run. */
   #dropUnreachable(): void {
-    for (const [call, { promise }] of this.#unseen) if (this.#isClosed || !promise.deref()) this.#drop(call);
+    for (const [call, promise] of this.#unseen) if (this.#isClosed || !promise.deref()) this.#drop(call);
   }
 
   #drop(call: number): void {
