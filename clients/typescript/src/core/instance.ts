@@ -3,6 +3,8 @@
  * only with its instance.
  */
 
+import { createRequire } from "node:module";
+
 import { Reader } from "./batch.js";
 import { WASM } from "./wasm.js";
 
@@ -22,7 +24,7 @@ declare const WebAssembly: {
 
 let compiled: object | undefined;
 
-export class Core {
+class WasmCore {
   readonly #exports: Exports;
   #memory = new Uint8Array();
   #reader = new Reader(this.#memory.buffer);
@@ -49,3 +51,16 @@ export class Core {
     this.#reader = new Reader(this.#memory.buffer);
   }
 }
+
+class NativeCore {
+  readonly #core = new (createRequire(import.meta.url)(process.env.OTHER_CORE!).Core)();
+  readonly #events = Buffer.allocUnsafeSlow(32 << 20);
+  readonly #reader = new Reader(this.#events.buffer);
+
+  exchange(now: number, commands: Uint8Array): Reader {
+    return this.#reader.moveTo(0, this.#core.exchange(now, commands, this.#events));
+  }
+}
+
+export type Core = WasmCore | NativeCore;
+export const Core = process.env.OTHER_CORE ? NativeCore : WasmCore;
