@@ -17,11 +17,7 @@ from time import monotonic
 
 from . import _records as records
 from ._connection import Connection, Dialer
-
-if "OTHER_CORE" in os.environ:
-    from ._wasm_core import Core
-else:
-    from ._core import Core
+from ._core import Core
 
 log = logging.getLogger("runnel")
 

@@ -3,8 +3,6 @@
  * only with its instance.
  */
 
-import { createRequire } from "node:module";
-
 import { Reader } from "./batch.js";
 import { WASM } from "./wasm.js";
 
@@ -24,7 +22,7 @@ declare const WebAssembly: {
 
 let compiled: object | undefined;
 
-class WasmCore {
+export class Core {
   readonly #exports: Exports;
   #memory = new Uint8Array();
   #reader = new Reader(this.#memory.buffer);
@@ -51,16 +49,3 @@ class WasmCore {
     this.#reader = new Reader(this.#memory.buffer);
   }
 }
-
-class NativeCore {
-  readonly #core = new (createRequire(import.meta.url)(process.env.OTHER_CORE!).Core)();
-  readonly #events = Buffer.allocUnsafeSlow(32 << 20);
-  readonly #reader = new Reader(this.#events.buffer);
-
-  exchange(now: number, commands: Uint8Array): Reader {
-    return this.#reader.moveTo(0, this.#core.exchange(now, commands, this.#events));
-  }
-}
-
-export type Core = WasmCore | NativeCore;
-export const Core = process.env.OTHER_CORE ? NativeCore : WasmCore;
