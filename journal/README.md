@@ -168,6 +168,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1374](1374-a-round-s-loads-wait.md) An A2A round's loads wait through an outage, which closes entry 1179.
 - [1380](1380-a-page-keeps-what-was-typed.md) A page keeps its messages until they arrive, its stop overtakes them, and hidden tabs give up their connections.
 - [1381](1381-the-console-knows-turns.md) The console tells conversations from their outputs, searches every topic, and keeps its news apart from its views.
+- [1490](1490-one-client-core.md) Python and TypeScript run the Rust machine behind batches of bytes, as an extension module and as WebAssembly.
 - [1481](1481-merged-commits.md) A commit that nobody awaits may wait 250 ms to be merged with the next ones.
 - [1482](1482-a-cheaper-client.md) Six changes cut the instructions for a token by 40%, which is short of the goal.
 
