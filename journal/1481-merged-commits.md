@@ -17,7 +17,7 @@ Only the last was built. The others fail by arithmetic.
 | **Wait unless the application waits** | The driver must say when a commit is awaited. |
 
 A hold's first commit after 250 ms of quiet goes at once, so chat is as before. Later ones wait for the end of that interval. In Rust, polling or tagging a commit sends it. A tagged
-commit counts as awaited, because its program may be waiting for the inbox.
+commit counts as awaited, because its program may be waiting for the inbox. Python and TypeScript do not merge yet, since they do not tell the core when a commit is awaited.
 
 ## What it gains by itself
 
