@@ -16,6 +16,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [006](006-one-engine-thread.md) One event-loop thread owns the broker's state and its sockets.
 - [1310](1310-a-shard-owns-its-state.md) Shards get a context in place of the whole node, and traces of 1,000 seeds show that nothing else changed.
 - [1311](1311-timers-in-tables.md) A shard's timers are rows of a table, which also decides whether an idle node ticks.
+- [1400](1400-four-crates-and-plain-names.md) The core became four crates with plain names, and moments got a type of their own.
+- [1401](1401-decoded-records.md) The records of streaming channels stay decoded, and a call changes a copy.
 - [1430](1430-workers-that-pause-together.md) Workers pass input to each other as mail, confirm syncs by themselves, and pause together for the node.
 - [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
 - [191](191-suspensions-that-outrank-and-count.md): An operator's suspension outranks the holder, and a name that is suspended before its first send counts as a channel.
