@@ -25,8 +25,12 @@ fn slow_disk() -> Duration {
 fn node() -> Node {
     let mut node = Node::with_store_clock(slow_disk);
     node.connect(READER, 1);
-    let messages = vec![wire::Send::default(); MESSAGES];
-    node.call(READER, "", "chat", Kind::Append(wire::Append { messages, ..Default::default() }.into()));
+    // Other bytes lie between the messages, or one read of the disk would give many.
+    let between = wire::Send { body: vec![1; 20_000].into(), ..Default::default() };
+    for _ in 0..MESSAGES {
+        node.call(READER, "", "chat", Kind::Send(wire::Send::default()));
+        node.call(READER, "", "other", Kind::Send(between.clone()));
+    }
     node
 }
 
