@@ -71,7 +71,8 @@ impl Reclaimer {
         done: &mut Vec<Done>,
     ) -> Result<bool, Error> {
         self.watch_room(parts, gauge, room_wanted)?;
-        let is_measuring = self.sizes.step(&parts.ledger.view())?;
+        let checkpoints = parts.counters.checkpoints.get();
+        let is_measuring = self.sizes.step(&parts.ledger.view(), checkpoints)?;
         gauge.set_sizes(self.sizes.totals());
         self.watch_repairs(parts);
         let catalog = parts.ledger.view().catalog;

@@ -27,6 +27,8 @@ pub struct Sizes {
     stale: BTreeSet<SegmentId>,
     /// The version of the catalog that was last compared with `segments`.
     version: Option<u64>,
+    /// How many checkpoints there had been then. Only those add to the contents of the log's segments.
+    checkpoints: u64,
 }
 
 struct Measured {
@@ -43,11 +45,14 @@ impl Sizes {
     }
 
     /// Measures a few stale segments, and says whether more are waiting.
-    pub fn step(&mut self, view: &View) -> Result<bool, Error> {
+    pub fn step(&mut self, view: &View, checkpoints: u64) -> Result<bool, Error> {
         let catalog = &view.catalog;
-        if self.version.replace(catalog.version) != Some(catalog.version) {
+        let has_saved = std::mem::replace(&mut self.checkpoints, checkpoints) != checkpoints;
+        if self.version.replace(catalog.version) != Some(catalog.version) || has_saved {
             let is_current = |(segment, length): &(&SegmentId, &u32)| {
-                self.segments.get(segment).is_some_and(|measured| measured.length == Some(**length))
+                self.segments
+                    .get(segment)
+                    .is_some_and(|measured| measured.length.map_or(!has_saved, |it| it == **length))
             };
             self.stale
                 .extend(catalog.segments.iter().filter(|it| !is_current(it)).map(|(segment, _)| segment));
