@@ -383,6 +383,7 @@ impl Node {
         self.tick_controller();
         if is_heartbeat {
             self.tick_usage();
+            self.workers.quotas_mut().room.age_promises();
             self.is_checkpoint_wanted |= self.erasure_needs_checkpoint();
         }
     }

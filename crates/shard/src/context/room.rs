@@ -49,6 +49,8 @@ pub struct DiskRoom {
     work: u64,
     /// What the calls that have been accepted will add to the index, unless a checkpoint has taken them.
     unsaved_bytes: u64,
+    /// What this node's leaders have promised since the last heartbeat, and in the period before.
+    lately_promised: [u64; 2],
     /// What the checkpoints that `room` does not account for add to the index, each with its number.
     checkpoints: Vec<(u64, u64)>,
     /// The most that has been reported free since the last checkpoint began.
@@ -95,6 +97,7 @@ impl Default for DiskRoom {
             room,
             work: 0,
             unsaved_bytes: 0,
+            lately_promised: [0; 2],
             checkpoints: Vec::new(),
             most_free_bytes: 0,
             stuck_bytes: 0,
@@ -148,6 +151,20 @@ impl DiskRoom {
     pub fn promise(&mut self, bytes: u64) {
         self.unsaved_bytes += bytes;
         self.spent.promised += bytes;
+        self.lately_promised[0] += bytes;
+    }
+
+    /// Call at each heartbeat.
+    pub fn age_promises(&mut self) {
+        self.lately_promised = [0, self.lately_promised[0]];
+    }
+
+    /// Whether the headroom is gone if other nodes' leaders have lately promised as much as this node's. Their calls
+    /// become a debt here only when they are applied, and their nodes report a full disk only by the heartbeat.
+    #[inline]
+    pub fn may_lack_headroom(&self) -> bool {
+        // Like any debt, that counts for itself and for its merge.
+        self.headroom() <= 2 * (self.lately_promised[0] + self.lately_promised[1])
     }
 
     /// Keeps counting unsaved changes that the checkpoint `number` has taken, until a report accounts for them.

@@ -306,7 +306,7 @@ impl Leading<'_> {
             _ => (Need::TakesRoom, true),
         };
         if need == Need::TakesRoom {
-            if self.cx.lacks_headroom() {
+            if self.cx.lacks_headroom() || self.cx.quotas.room.may_lack_headroom() {
                 return Err(self.cx.refuse_without_headroom());
             }
             // The call may give its session a hold, which must not end early.
