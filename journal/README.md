@@ -84,6 +84,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1470](1470-reads-at-the-disks-speed.md) Prefetching, threads and merged reads reach the disk's limit. Rewriting by channel goes beyond it, and costs too much.
 - [1471](1471-a-rebuild-in-the-logs-order.md) A sender reads its log once for all of its transfers.
 - [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
+- [1460](1460-erasing-in-place.md) Erasure zeroes dead bytes where they lie, and counts lives to know when nothing has died.
+- [1461](1461-background-work-at-a-terabyte.md) Reclaiming judges messages without reading them, and old segments get only spot checks.
 
 ## Latency and CPU
 
