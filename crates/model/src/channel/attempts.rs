@@ -178,6 +178,13 @@ impl Record {
         found.map_or("", |(_, reason)| reason)
     }
 
+    /// Drops the reasons of attempts that no longer count, as the record's encoding does.
+    #[inline]
+    pub fn drop_stale_reasons(&mut self) {
+        self.reasons
+            .retain(|(group, _)| self.cursors.iter().any(|it| it.group == *group && it.attempts != 0));
+    }
+
     pub(super) fn set_failure_reason(&mut self, group: GroupId, reason: &str) {
         self.reasons.retain(|(other, _)| *other != group);
         if !reason.is_empty() {

@@ -463,6 +463,7 @@ impl State {
     ) {
         let now = self.summary.time;
         record.is_uncounted = false;
+        record.drop_stale_reasons();
         if let Some(eras) = self.summary.eras_mut(topic) {
             let after = record.stats_entry(eras.topic());
             eras.stats.replace(before, after, now);

@@ -156,6 +156,23 @@ mod tests {
         assert_eq!((before.last, replica.state.record(replica.slot)), (19, before));
     }
 
+    #[test]
+    fn a_decoded_record_forgets_why_an_attempt_failed_once_its_message_is_committed() {
+        let [one, other] = [true, false].map(|keeps_decoded| {
+            let mut replica = Replica::new(keeps_decoded);
+            let change = |change| Action::Change(KEY, GroupId(1), Token(1), change);
+            replica.send(1);
+            replica.call(1, change(Change::Fail { reason: "too long", round: None }));
+            (2..20).for_each(|time| replica.send(time));
+            let record = replica.state.table.decoded(replica.slot).cloned();
+            assert_eq!(record.is_some_and(|it| it.cursors[0].attempts == 1), keeps_decoded);
+            let life = replica.state.record(replica.slot).life;
+            replica.call(20, change(Change::Commit(Position::new(life, 1))));
+            replica.state.record(replica.slot)
+        });
+        assert_eq!((one.cursors[0].attempts, one), (0, other));
+    }
+
     proptest! {
         #[test]
         fn replicas_agree_whether_or_not_a_record_is_decoded(
