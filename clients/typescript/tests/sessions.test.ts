@@ -3,10 +3,12 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
-import { Splitter, framed } from "./frames.js";
 import { Client } from "../dist/index.js";
+import { ServerFrame } from "../dist/wire/runnel.js";
 import { PATIENCE_MS, until } from "./cluster.js";
+import { framed } from "./frames.js";
 import { TOKEN, answer, held, refused, route, sent, stage } from "./stage.js";
 
 test("a channel's hash is the documented one", async () => {
@@ -14,12 +16,23 @@ test("a channel's hash is the documented one", async () => {
   equal(s.client.locate("chat-1")?.shard, 2);
 });
 
-test("frames are found however the stream is cut", () => {
-  const payloads = ["one", "", "three"].map((text) => Buffer.from(text));
-  const splitter = new Splitter();
+test("frames are found however the stream is cut", async () => {
+  using s = await stage();
+  const sends = [1, 2].map(() => s.client.send("chat", "a"));
+  await s.one.open();
+  const frames = [[sent(await s.one.call("send"), 1)], [], [sent(await s.one.call("send"), 2)]].map(
+    (events) => framed(ServerFrame.encode({ events: events.map((kind) => ({ kind })) }).finish()),
+  );
+  // The node reads nothing meanwhile, or it might answer a ping in the middle of a frame.
+  const socket = s.one.socket!.setNoDelay().pause();
+  for (const byte of Buffer.concat(frames)) {
+    socket.write(Buffer.of(byte));
+    await setImmediate();
+  }
+  socket.resume();
   deepEqual(
-    [...Buffer.concat(payloads.map(framed))].flatMap((byte) => splitter.push(Buffer.of(byte))),
-    payloads,
+    (await Promise.all(sends)).map(({ seq }) => Number(seq)),
+    [1, 2],
   );
 });
 

@@ -274,3 +274,20 @@ fn a_last_attempt_waits_for_earlier_borrows_and_puts_off_later_ones() {
     stage.wait(1_000);
     assert!(is_borrowed(&mut stage, &last));
 }
+
+#[test]
+fn a_last_attempt_may_begin_exactly_one_second_after_the_latest_borrow() {
+    for (gap, is_borrowed) in [(999, false), (1_000, true)] {
+        let mut stage = Stage::new(config());
+        stage.machine.join(stage.now, Pool::new()).unwrap();
+        stage.settle();
+        stage.opened(1, 1, SESSION);
+        stage.answer(1, 2, done());
+        let ordinary = wire::Offer { shard: 1, member: 1, channel: "chat".into(), ..wire::Offer::default() };
+        stage.tell(1, event::Kind::Offer(ordinary.clone()));
+        stage.wait(gap);
+        let last = wire::Offer { channel: "last".into(), isolated: true, last_attempt: true, ..ordinary };
+        stage.tell(1, event::Kind::Offer(last));
+        assert_eq!(stage.requests().iter().any(|it| it.ends_with("attach last")), is_borrowed, "{gap} ms");
+    }
+}
