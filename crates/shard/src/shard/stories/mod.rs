@@ -130,3 +130,20 @@ fn a_suspension_outlasts_its_leader_and_ends_on_time() {
     stage.pass(Duration::from_millis(5));
     assert_eq!(stage.heard(HOLDER), ["delivered 1 a"]);
 }
+
+#[test]
+fn the_next_holder_resumes_after_the_last_commit_that_reached_the_followers() {
+    let mut stage = conversation();
+    assert_eq!(stage.call(SENDER, 0, send("b")), ["sent 2"]);
+    assert_eq!(stage.heard(HOLDER), ["delivered 2 b"]);
+    stage.deaf = Some(1);
+    assert_eq!(stage.call(HOLDER, 1, Kind::Commit(at(1))), NOTHING);
+    stage.fail_over();
+    assert_eq!(stage.call(HOLDER, 1, Kind::Commit(at(2))), NOTHING);
+
+    stage.pass(SHORTEST_LEASE * 2);
+    stage.open(OTHER, 2);
+    assert_eq!(stage.call(OTHER, 0, attach()), ["held with token 2", "delivered 2 b"]);
+    stage.open(HOLDER, 2);
+    assert_eq!(stage.repeat(HOLDER), ["refused: Displaced"]);
+}
