@@ -34,6 +34,12 @@ struct Counts {
 }
 
 pub async fn purge(client: &Client, args: Args, connection: &Connection) -> Result<()> {
+    // Either guess could do harm: one deletes in topics that were not meant, and the other leaves a user's data behind.
+    if args.topics.is_empty() && std::env::var_os("RUNNEL_TOPIC").is_some() {
+        let message =
+            "RUNNEL_TOPIC is set; name the topics to purge with --topic, or unset it to purge all topics";
+        return Err(Failure::Refused(Error::new(Code::BadRequest, message)).into());
+    }
     let cluster = client.describe().await?;
     if let Some(unknown) = args.topics.iter().find(|name| cluster.topic(name.as_bytes()).is_none()) {
         let message = format!("there is no topic {unknown:?}; see `runnel topic list`");

@@ -161,6 +161,9 @@ async fn a_purge_deletes_a_prefix_in_every_topic_and_spares_unread_messages_unle
     commit(&client, &read, client.send(&read, "x").await.unwrap()).await;
 
     cluster.run("channel purge alice/ --topic absent --force").await.failed(3, "no topic");
+    let mut in_one_topic = program::runnel("channel purge alice/ --force");
+    in_one_topic.env("RUNNEL_SERVERS", cluster.servers()).env("RUNNEL_TOPIC", "third");
+    program::run(&mut in_one_topic).await.failed(3, "RUNNEL_TOPIC is set");
     assert_eq!(cluster.run("channel purge alice/ --force --dry-run --json").await.json_lines().len(), 2_502);
     cluster.run("channel purge alice/ -t default -t third").await.failed(1, "stay: 2500");
     assert!(!exists(&client, &read).await && exists(&client, &unread).await);
