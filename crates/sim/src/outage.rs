@@ -21,11 +21,6 @@ impl World {
     /// The cluster must be whole and at rest, and is whole again afterwards. Gives the channels that were used.
     pub(crate) fn assert_restarts_in_an_outage(&mut self, chance: &mut Chance) -> Vec<Subject> {
         let (subjects, client) = (self.one_in_each_shard("outage"), self.add_client());
-        // Until its exchange is complete, a rebuilt replica counts only among a shard's new voters.
-        self.run_until("no voters are being exchanged", PATIENCE, |world| {
-            let statuses = world.member_ids().into_iter().filter_map(|node| world.status(node));
-            statuses.flat_map(|status| status.replicas).all(|replica| replica.coming.is_empty())
-        });
 
         let (down, mut failed_at) = (self.choose_outage(chance), self.now());
         for &node in &down {
@@ -114,7 +109,8 @@ impl World {
         for subject in subjects {
             let cluster = self.cluster();
             let shard = cluster.shard_of(subject.topic.as_bytes(), subject.channel.as_bytes());
-            if shard.and_then(|shard| cluster.shard(shard)).is_some_and(has_majority) {
+            let shard = shard.and_then(|shard| cluster.shard(shard));
+            if shard.is_some_and(|it| has_majority(it) && !self.has_lost_its_old_voters(it, &witnessed)) {
                 // A short session may not have outlasted the restart, and its holds end with it.
                 let hold = self.hold_after_a_failure(client, subject, failed_at);
                 let position = self.assert_sent_in_time(client, subject);
@@ -124,6 +120,17 @@ impl World {
             }
         }
         assert!(self.now() < began + PATIENCE, "a majority is slow to serve\n{}", self.describe_nodes());
+    }
+
+    /// Whether a shard is exchanging voters, and no majority of the old ones is `up`. Those are not the description's old
+    /// nodes if one of these is being rebuilt during a move.
+    fn has_lost_its_old_voters(&self, shard: &Shard, up: &[NodeId]) -> bool {
+        let replicas = up.iter().filter_map(|&node| self.status(node)).flat_map(|status| status.replicas);
+        let newest = replicas.filter(|it| it.shard == shard.id).max_by_key(|it| it.applied_index);
+        newest.filter(|replica| !replica.coming.is_empty()).is_some_and(|replica| {
+            let old = replica.voters.iter().filter(|node| !replica.coming.contains(node));
+            2 * old.clone().filter(|&&node| up.contains(&NodeId(node))).count() <= old.count()
+        })
     }
 
     /// Attaches for a client that may not have noticed the failure yet, and so may write its attach to a dead connection.

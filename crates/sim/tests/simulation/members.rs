@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId, ShardId};
 use runnel_proto::wire::Shard;
-use runnel_sim::{Setup, Subject};
+use runnel_sim::{Setup, Subject, World};
 
 use crate::cast::*;
 
@@ -372,4 +372,23 @@ fn a_single_node_can_be_lost_as_soon_as_its_shard_has_three_voters() {
         assert!(world.now() < began + seconds(8));
         world.start(A);
     });
+}
+
+/// This is a known issue.
+#[test]
+#[should_panic(expected = "two replicas that have caught up do not serve")]
+fn two_replicas_serve_although_the_other_two_have_failed_during_an_exchange_of_voters() {
+    let mut world = World::ready(Setup::plain(6, 0));
+    let client = world.add_client();
+    world.sent(client);
+    assert_eq!(world.ask(client, Operation::DrainNode(C)), Ok(()));
+    world.run_until("the new replica is a voter", seconds(60), |world| {
+        [4, 5, 6].into_iter().any(|node| {
+            let replicas = world.status(NodeId(node)).unwrap().replicas;
+            replicas.iter().any(|replica| replica.shard == SHARD.0 && replica.coming == [node])
+        })
+    });
+    [A, C].into_iter().for_each(|node| world.isolate(node));
+    let send = world.send(client, &chat(), 100);
+    world.outcome(send).expect("two replicas that have caught up do not serve");
 }
