@@ -229,23 +229,38 @@ fn no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported
     }
 }
 
+/// This is a known issue. The next test says how far it goes.
+#[test]
+#[should_panic(expected = r#"Loss { harm: "zeros""#)]
+fn no_harm_to_a_batch_passes_for_a_torn_tail_after_a_power_cut() {
+    for options in KINDS_OF_LOG {
+        after_each_batch(options, |_, drive, written| {
+            let after_power_cut = drive.clone();
+            after_power_cut.crash(|| 0);
+            assert_that_the_end_is_guarded(&after_power_cut, written);
+        });
+    }
+}
+
 #[test]
 fn after_a_power_cut_only_zeros_in_a_last_batch_that_outran_the_filler_of_a_new_file_pass_for_a_tear() {
     for options in KINDS_OF_LOG {
+        let mut previous_has_outrun = false;
         after_each_batch(options, |before, drive, written| {
             let after_power_cut = drive.clone();
             after_power_cut.crash(|| 0);
             let file = segments(drive).pop().unwrap().0;
+            let last = written.batches.last().unwrap();
+            let sector_of = |address: u64| address as u32 as usize / 512;
+            let (at, bytes) = last.last().unwrap();
+            let sectors = sector_of(last[0].0.0)..=sector_of(at.0 + bytes.len() as u64 + 4);
+            let has_outrun = before.contents(&file).is_ok_and(|old| {
+                old.chunks(512).nth(sectors.end() + 1).is_none_or(|behind| behind == [0; 512])
+            });
+            // Zeros in place of a whole batch look like a tear in the filler that the previous one has added.
+            let is_whole =
+                std::mem::replace(&mut previous_has_outrun, has_outrun) && sectors.start() == sectors.end();
             for Loss { harm, offset, batches } in unnoticed_losses(&after_power_cut, written) {
-                let last = written.batches.last().unwrap();
-                let sector_of = |address: u64| address as u32 as usize / 512;
-                let (at, bytes) = last.last().unwrap();
-                let sectors = sector_of(last[0].0.0)..=sector_of(at.0 + bytes.len() as u64 + 4);
-                let old = before.contents(&file).unwrap();
-                let has_outrun =
-                    old.chunks(512).nth(sectors.end() + 1).is_none_or(|behind| behind == [0; 512]);
-                // Zeros in place of a whole batch look like a tear in the filler behind the previous one.
-                let is_whole = sectors.start() == sectors.end();
                 assert!(
                     harm == "zeros" && batches == 1 && (has_outrun || is_whole),
                     "{harm} at {offset} of {file}"
