@@ -23,3 +23,4 @@
 - [530](530-sixth-review-of-changed-tests.md) The sixth review of changed tests, which found two checks that had become weaker, and a reading of the last fixes.
 - [1395](1395-breaking-the-restore.md) A restore under load lost and skipped nothing. Four nodes can wait for each other.
 - [1396](1396-a-review-by-reading.md) A review found a message cut in two, a crash in a listing, a needless handover and four weakened checks.
+- [1510](1510-seventh-review-of-changed-tests.md) The seventh review of changed tests made four checks strict again, listed two known issues, and stopped a purge from ignoring `RUNNEL_TOPIC`.
