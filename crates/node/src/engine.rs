@@ -318,7 +318,7 @@ impl Engine<'_, '_> {
         syncs.alert_after(self.syncs_seen, &self.sleeper.mailbox);
         let poller = &paused.workers.at(0).poller;
         let idle = broker.next_turn_at().since(poller.clock.at(now)).min(poller.idle_for(true));
-        Alarm { at: now + idle, is_exact: poller.has_client_interval() }
+        Alarm { at: now + idle, is_exact: poller.has_client_interval(), spacing: Duration::ZERO }
     }
 
     /// Takes the next step of a stop, and says whether the node may go.

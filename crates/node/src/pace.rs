@@ -55,9 +55,10 @@ impl Pace {
         self.wait_share
     }
 
-    /// Sleeps for what is left of the interval. Sockets that fill meanwhile wake nobody.
-    pub fn gather(&self) {
-        if let Some(rest) = self.interval.checked_sub(self.iteration_began.elapsed()) {
+    /// Sleeps for what is left of the interval, or of `spacing` until `due`. Sockets that fill meanwhile wake nobody.
+    pub fn gather(&self, spacing: Duration, due: Instant) {
+        let until = (self.iteration_began + self.interval).max(due.min(self.iteration_began + spacing));
+        if let Some(rest) = until.checked_duration_since(Instant::now()) {
             std::thread::sleep(rest);
         }
     }

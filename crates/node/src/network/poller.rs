@@ -136,6 +136,10 @@ impl Poller {
         }
     }
 
+    pub fn client_interval(&self) -> Duration {
+        self.client_interval
+    }
+
     pub fn has_client_interval(&self) -> bool {
         !self.client_interval.is_zero()
     }

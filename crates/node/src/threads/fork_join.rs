@@ -64,6 +64,6 @@ impl ForkJoin {
             });
             alarms.lock().extend(at);
         });
-        Alarm { at: alarms.into_inner().into_iter().min().expect("there is a worker"), is_exact: true }
+        Alarm { at: alarms.into_inner().into_iter().min().expect("there is a worker"), ..Alarm::now() }
     }
 }

@@ -28,6 +28,7 @@ const INTERVAL_PER_CORE: Duration = Duration::from_millis(1);
 const INTERVAL_PER_CLIENT: Duration = Duration::from_micros(15);
 const SHORTEST_INTERVAL: Duration = Duration::from_micros(250);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
+const LONGEST_SPACING: Duration = Duration::from_micros(700);
 
 /// How things have been since the last review.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +66,12 @@ impl Load {
             _ => interval.clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL),
         }
     }
+}
+
+/// The least time between two steps of one of several workers. Without it, each batch from each other worker, and each packet
+/// from each worker of each peer, would cost a step of its own, and those steps would use up any number of cores.
+pub fn step_spacing(client_interval: Duration) -> Duration {
+    (client_interval / 3).min(LONGEST_SPACING)
 }
 
 /// The most workers that so many cores can carry, beside the threads for the disk.

@@ -17,11 +17,13 @@ pub struct Alarm {
     pub at: Instant,
     /// Otherwise it may be a millisecond late, which saves a system call.
     pub is_exact: bool,
+    /// Input that comes within this time of the last step's beginning is gathered for one step.
+    pub spacing: Duration,
 }
 
 impl Alarm {
     pub fn now() -> Alarm {
-        Alarm { at: Instant::now(), is_exact: false }
+        Alarm { at: Instant::now(), is_exact: false, spacing: Duration::ZERO }
     }
 }
 
@@ -46,7 +48,7 @@ impl Sleeper {
     /// Waits for a socket, an alert or the alarm. Says whether there is to be another step.
     pub fn sleep(&mut self, alarm: Alarm, pace: &mut Pace) -> bool {
         if alarm.at > Instant::now() {
-            pace.gather();
+            pace.gather(alarm.spacing, alarm.at);
         }
         let mut timeout = alarm.at.saturating_duration_since(Instant::now());
         if timeout.is_zero() || !self.mailbox.may_sleep() {

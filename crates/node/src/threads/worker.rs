@@ -14,7 +14,7 @@ use runnel_model::storage::{Job, Mark};
 use runnel_store::LogBuffer;
 
 use super::sleeper::{Alarm, Sleeper};
-use super::{Letter, Pausable, Shared, Urgency};
+use super::{Letter, Pausable, Shared, Urgency, policy};
 use crate::network::{ClientOutput, Lent, Poller};
 use crate::pace::Pace;
 
@@ -65,7 +65,11 @@ impl WorkerThread {
 
     pub fn step(&mut self, events: &Events, pace: &Pace, shared: &Shared) -> Alarm {
         let serves_clients = self.first_phase(events, shared);
-        Alarm { at: self.second_phase(serves_clients, pace, shared), is_exact: true }
+        Alarm {
+            at: self.second_phase(serves_clients, pace, shared),
+            is_exact: true,
+            spacing: policy::step_spacing(self.poller.client_interval()),
+        }
     }
 
     pub(super) fn first_phase(&mut self, events: &Events, shared: &Shared) -> bool {
