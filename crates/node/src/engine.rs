@@ -218,13 +218,8 @@ impl Engine<'_, '_> {
     fn run(&mut self, all: &Pausable, membership: &mut Membership) -> Result<(), Error> {
         let mut next = Some(Alarm::now());
         while let Some(alarm) = next {
-            let stepped = if self.scaling.fork_join.sleepers.is_empty() {
-                self.sleeper.sleep(alarm, &mut self.pace);
-                None
-            } else {
-                Some(self.scaling.fork_join.iterate(alarm, &mut self.sleeper, all))
-            };
-            next = all.step(0, |shared, first| self.step_first_worker(shared, first, stepped)).flatten();
+            self.sleeper.sleep(alarm, &mut self.pace);
+            next = all.step(0, |shared, first| self.step_first_worker(shared, first)).flatten();
             if next.is_none() {
                 let began = Instant::now();
                 next = all.pause(|paused| {
@@ -241,16 +236,11 @@ impl Engine<'_, '_> {
     }
 
     /// Runs a step of the first worker, if there are several. Gives no alarm if a control step is due.
-    fn step_first_worker(
-        &self,
-        shared: &Shared,
-        first: &mut WorkerThread,
-        stepped: Option<Alarm>,
-    ) -> Option<Alarm> {
+    fn step_first_worker(&self, shared: &Shared, first: &mut WorkerThread) -> Option<Alarm> {
         if shared.mailboxes.len() == 1 {
             return None;
         }
-        let alarm = stepped.unwrap_or_else(|| first.step(&self.sleeper.events, &self.pace, shared));
+        let alarm = first.step(&self.sleeper.events, &self.pace, shared);
         let (now, is_wanted_here) = (Instant::now(), !self.news.is_empty() || shared.network.has_input());
         let urgency = shared.control_requests.urgency().or(is_wanted_here.then_some(Urgency::WithinBudget));
         let until_wanted = urgency.map_or(Duration::MAX, |urgency| self.budget.wait(urgency, now));

@@ -6,7 +6,6 @@
 
 mod balance;
 mod control_requests;
-pub mod fork_join;
 #[cfg(test)]
 mod interleavings;
 mod mailbox;

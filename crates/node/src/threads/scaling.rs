@@ -26,7 +26,6 @@ pub struct Scaling<'scope, 'env> {
     config: &'env Config,
     /// Those of the threads that this has started.
     mailboxes: Vec<Arc<Mailbox>>,
-    pub fork_join: super::fork_join::ForkJoin,
     policy: Policy,
     reviewed_at: Instant,
     /// The busy time of each worker that there has ever been, up to the last review.
@@ -43,7 +42,6 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             all,
             config,
             mailboxes: Vec::new(),
-            fork_join: Default::default(),
             policy: Policy::default(),
             reviewed_at: Instant::now(),
             busy_totals: vec![Duration::ZERO],
@@ -142,11 +140,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let (sleeper, all) = (Sleeper::new()?, self.all);
         let poller = Poller::new(index, sleeper.registry(), paused.shared.network.clock)?;
         let mailbox = sleeper.mailbox.clone();
-        if *super::fork_join::IS_CHOSEN {
-            self.fork_join.sleepers.push(sleeper.into());
-        } else {
-            crate::disk::spawn(self.scope, "worker", move || worker::run(index, sleeper, all))?;
-        }
+        crate::disk::spawn(self.scope, "worker", move || worker::run(index, sleeper, all))?;
         self.mailboxes.push(mailbox.clone());
         paused.shared.mailboxes.push(mailbox);
         paused.workers.push(WorkerThread::new(index, poller));
@@ -155,7 +149,6 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
 
     pub fn end_threads(&mut self, workers: usize, paused: &mut Paused) {
         self.mailboxes.drain(workers - 1..).for_each(|mailbox| mailbox.close());
-        self.fork_join.sleepers.truncate(workers - 1);
         paused.shared.mailboxes.truncate(workers);
         paused.workers.truncate(workers);
     }

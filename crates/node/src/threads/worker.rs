@@ -64,31 +64,20 @@ impl WorkerThread {
     }
 
     pub fn step(&mut self, events: &Events, pace: &Pace, shared: &Shared) -> Alarm {
-        let serves_clients = self.first_phase(events, shared);
-        Alarm {
-            at: self.second_phase(serves_clients, pace, shared),
-            is_exact: true,
-            spacing: policy::step_spacing(self.poller.client_interval()),
-        }
-    }
-
-    pub(super) fn first_phase(&mut self, events: &Events, shared: &Shared) -> bool {
         let began = Instant::now();
         let serves_clients = self.read(events, shared);
         self.post_mail(shared);
-        self.busy += began.elapsed();
-        serves_clients
-    }
-
-    pub(super) fn second_phase(&mut self, serves_clients: bool, pace: &Pace, shared: &Shared) -> Instant {
-        let began = Instant::now();
         self.take_mail(shared);
         self.advance(serves_clients, shared);
         self.post_mail(shared);
         self.ask_for_news(shared);
         self.alarm_at = self.next_step_at(shared);
         self.count_step(began.elapsed(), pace);
-        self.alarm_at
+        Alarm {
+            at: self.alarm_at,
+            is_exact: true,
+            spacing: policy::step_spacing(self.poller.client_interval()),
+        }
     }
 
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
