@@ -8,12 +8,8 @@ use std::time::Duration;
 
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Workers are added when they are busier than this on average.
-const GROW_ABOVE: f64 = 0.8;
 /// Workers this busy no longer show how much more is asked of them, so their number is doubled.
 const SATURATED: f64 = 0.95;
-/// Workers are removed if the others would be no busier than this.
-const SHRINK_TO: f64 = 0.6;
 /// None is added while workers wait for a core for more than this share of their time.
 const CROWDED: f64 = 0.15;
 /// Beyond this share one is removed.
@@ -71,7 +67,18 @@ impl Load {
 /// The least time between two steps of one of several workers. Without it, each batch from each other worker, and each packet
 /// from each worker of each peer, would cost a step of its own, and those steps would use up any number of cores.
 pub fn step_spacing(client_interval: Duration) -> Duration {
-    (client_interval / 3).min(LONGEST_SPACING)
+    client_interval.min(LONGEST_SPACING)
+}
+
+/// How busy so many workers may be on average before another is added. Two may be busier, because a third costs a seventh more
+/// CPU and shortens no wait (journal 1441).
+fn grow_above(workers: usize) -> f64 {
+    if workers == 2 { 0.9 } else { 0.8 }
+}
+
+/// How busy so many workers may become when others are removed.
+fn shrink_to(workers: usize) -> f64 {
+    if workers == 2 { 0.85 } else { 0.6 }
 }
 
 /// The most workers that so many cores can carry, beside the threads for the disk.
@@ -83,11 +90,13 @@ impl Policy {
     /// How many workers there should be from now on.
     pub fn review(&mut self, Load { workers, busy, waiting }: Load, most: usize) -> usize {
         let mean = busy / workers as f64;
-        let mut needed = (busy / SHRINK_TO).ceil() as usize;
+        let mut needed =
+            (1..workers).find(|&fewer| busy / fewer as f64 <= shrink_to(fewer)).unwrap_or(workers);
         if waiting > OVERCROWDED {
             needed = needed.min(workers - 1);
         }
-        self.too_few_for = if mean > GROW_ABOVE && waiting <= CROWDED { self.too_few_for + 1 } else { 0 };
+        self.too_few_for =
+            if mean > grow_above(workers) && waiting <= CROWDED { self.too_few_for + 1 } else { 0 };
         self.too_many_for = if needed < workers { self.too_many_for + 1 } else { 0 };
         self.needed = if self.too_many_for > 1 { self.needed.max(needed) } else { needed };
         let wanted = if self.too_few_for >= REVIEWS_TO_GROW {
@@ -139,7 +148,7 @@ mod tests {
             let demand = f64::from(tenths) / 10.0;
             let workers = course(first, 24, &[(demand, 0.0); 100]);
             assert!(workers[50..].iter().all(|&count| count == workers[50]), "{demand}: {workers:?}");
-            assert!(demand / workers[50] as f64 <= GROW_ABOVE);
+            assert!(demand / workers[50] as f64 <= grow_above(workers[50]));
         }
     }
 
