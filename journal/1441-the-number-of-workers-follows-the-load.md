@@ -40,6 +40,24 @@ Waiting longer made the tail shorter, so the interval now grows twice as fast, u
 
 Pauses took 7% of the time at 500,000 and about 20% at 1M, of which the control step itself was about 3%. The rest was the wait for the longest step. So a pause now cuts steps short.
 
+## What it costs at ordinary loads
+
+These are alternating runs of 3 to 5 s with at most 300,000 channels, against the commit "Let only one start of the chat example install its packages". The new builds have other changes too. The host took at most 0.6 cores.
+
+| Scenario | | CPU for a message in µs | p50 in ms | p99 in ms |
+|---|---|---|---|---|
+| `tidewell` | Before | 291, 293, 292 | 5.7, 4.8, 4.6 | 13.6, 8.7, 8.5 |
+| | One worker | 288, 287, 289 | 5.1, 4.7, 4.7 | 9.4, 8.6, 8.6 |
+| `light` | Before | 1,748, 1,517, 1,477 | 1.3, 1.2, 1.1 | 4.0, 3.6, 3.4 |
+| | One worker | 1,843, 1,709, 1,600 | 1.4, 1.2, 1.3 | 4.1, 3.6, 4.1 |
+| `dense` | Before | 95, 94, 93 | 3.0, 3.1, 2.8 | 18.4, 8.6, 8.8 |
+| | Steps a third of an interval apart, and a third worker from 80% | 107, 107, 109 | 5.7, 5.7, 6.1 | 11.4, 10.6, 12.7 |
+| `dense`, later | Before | 95, 94, 93 | 5.9, 3.3, 2.6 | 25.6, 10.9, 8.4 |
+| | **A whole interval apart, and from 90%** | 99, 96, 97 | 5.4, 4.7, 5.1 | 18.6, 11.1, 10.1 |
+
+So `light` costs 5 to 13% more, for a reason that was not looked for. `dense` costs 3% more, and its median is about 2 ms longer. It needs just over one core of a worker, where the old threads that only wrote to sockets did well.
+In single runs, one worker took only 58 to 60 µs there, but with a p99 of 22 to 26 ms. Two took 95 µs with the narrow spacing and 92 with the wide. Without any spacing the policy's choice took 108 µs, at a p99 of 17 ms.
+
 ## Testing with little load
 
 A test's load never earns a second worker. `--shuffle-workers` draws their number, and every shard's and connection's worker, at each review. With it, 141 of 143 existing process tests passed
