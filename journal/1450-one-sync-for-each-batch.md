@@ -79,3 +79,9 @@ The commit "Try paced syncs, larger segments, and new segments without their syn
 | A new segment without its two further syncs, as an unsafe bound | Writer's p99: 5.5, 3.0 and 4.2 ms | No gain, so no thread prepares segments |
 
 Hashing the next batch while one syncs was not built. It could save about 0.1 ms of a batch at 500 MB/s. It is the next thing to try beyond 2 GB/s, where the writer is a quarter below the probe.
+
+## Afterwards: new files pay again
+
+[The review](1510-seventh-review-of-changed-tests.md) showed that one zeroed sector after a power cut could drop an acknowledged batch, which format 5 had prevented, and that two fault tests had been loosened to allow it.
+No speed is worth that. So a receipt over zeros is now synced before its batch is reported, and small batches in new files get filler again, busy or not. Both tests are as strict as they were in format 5, and the known issue has gone.
+New files therefore cost what they did before, and all of the gain is in recycled ones. The design without that is `ce99cd59`.

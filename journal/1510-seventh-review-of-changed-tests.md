@@ -17,7 +17,7 @@ Nothing said how to run only those, and the filter `stories` also runs placement
 |---|---|
 | Take such a tear for damage | An ordinary power cut could then condemn all three disks. |
 | Sync the receipt where the file held zeros | It is exact, and costs nothing in recycled files. In new ones a busy log would sync twice for each batch. Not measured, so not built. |
-| **List it, and test its limits** | Chosen. |
+| **List it, and test its limits** | Chosen at first. The second option has [replaced it](1450-one-sync-for-each-batch.md#afterwards-new-files-pay-again). |
 
 | Test | Had become | Is now |
 |---|---|---|

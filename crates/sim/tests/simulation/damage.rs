@@ -258,34 +258,6 @@ fn damage_to_the_last_batch_loses_no_acknowledged_message_although_no_witness_re
 }
 
 #[test]
-fn zeros_that_pass_for_a_tear_and_undo_more_than_a_second_of_a_busy_log_are_found_out_by_its_witnesses() {
-    play_so_often(4, without_checkpoints, |world, client| {
-        // A log is busy by the end of its first segment, so the second gets no filler.
-        while world.segments(B).len() < 2 {
-            let send = world.send(client, &chat(), 5_000);
-            world.outcome(send).unwrap();
-        }
-        world.copy_disk(B);
-        world.cut(A, C);
-        let send = world.send(client, &chat(), 5_000);
-        world.outcome(send).unwrap();
-        world.run_for(seconds(2));
-        let last = world.sent(client);
-        [A, B, C].into_iter().for_each(|node| world.cut_power(node));
-        world.mend(A, C);
-        assert!(world.zero_log_since_copy(B));
-
-        // The two nodes that lack the messages are given time to elect a leader.
-        world.start(B);
-        world.start(C);
-        world.run_for(seconds(2));
-        world.start(A);
-        world.await_whole();
-        assert_eq!(world.last(client), Some(last));
-    });
-}
-
-#[test]
 fn a_damaged_replica_lets_no_empty_folder_condemn_the_only_good_copy() {
     let mut world = World::ready(Setup::plain(3, 0));
     let client = world.add_client();

@@ -4,6 +4,7 @@
 //! sectors, 4 bytes each. That does the work of [filler](Secret::fill) for a 128th of the writing.
 
 use std::io;
+use std::ops::Range;
 
 use super::frame::Secret;
 use crate::disk::{File, SECTOR_BYTES};
@@ -34,6 +35,12 @@ impl OldSectors {
             Some(hash) => secret.hash_sector(sector) == *hash,
             None => *sector == [0; SECTOR_BYTES],
         }
+    }
+
+    /// Whether any sector in a range of offsets held zeros, which damage could put back.
+    pub fn has_zeros_in(&self, offsets: Range<usize>, secret: Secret) -> bool {
+        let hashes = self.0.as_chunks().0.get(offsets.start / SECTOR_BYTES..offsets.end / SECTOR_BYTES);
+        hashes.is_none_or(|hashes| hashes.contains(&secret.hash_sector(&[0; SECTOR_BYTES])))
     }
 
     /// How many sectors of the batch at `offset`, other than its first, are what the file held there.

@@ -7,14 +7,14 @@
 //! - Beyond the filler lie the file's [old sectors](OldSectors): zeros, or hashed ones if it has been recycled.
 //! - The file's durable length stays ahead of the log, so a file that ends too soon is damaged.
 //! - Damage can make zeros too. So once a batch beyond the filler is synced, a [receipt](Secret::receipt) is written
-//!   behind it. That needs no sync of its own to outlast the process.
+//!   behind it. Where the file held zeros, that is synced too before the batch counts as durable.
 //!
-//! A batch takes one sync, with two exceptions. One that is far larger than those before it may have to sync the file's
+//! Any other batch takes one sync, with two exceptions. One that is far larger than those before it may have to sync the file's
 //! length first. And a segment's first batch is synced before the file gets its name, after which the filler is cut off
 //! the previous segment, so that the loss of the newest file is noticed too.
 //!
-//! A sync that allocates blocks takes about twice as long as one that overwrites. So in a new file, a log that is not
-//! [busy](Throughput) writes filler well ahead. Journal 1450 has the figures.
+//! A sync that allocates blocks takes about twice as long as one that overwrites. So in a new file, small batches
+//! write filler well ahead. Journal 1450 has the figures.
 
 use std::borrow::BorrowMut;
 use std::io;
@@ -106,6 +106,9 @@ impl LogWriter {
             // Zeros in place of this batch could also pass for a tear in the filler behind the last one.
             if is_beyond_filler || self.was_beyond_filler {
                 write_receipt(&*file, end, self.secret)?;
+                if self.old.has_zeros_in(offset..offset + batch_bytes, self.secret) {
+                    file.sync()?;
+                }
             }
         } else {
             self.begin_segment(address, bytes)?;
@@ -178,7 +181,7 @@ impl LogWriter {
 
     /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.
     fn filler_wanted(&self, length: usize, left: usize) -> usize {
-        let pays = self.old.0.is_empty() && length <= SMALL_BATCH_BYTES && !self.is_busy();
+        let pays = self.old.0.is_empty() && length <= SMALL_BATCH_BYTES;
         if pays && left < LOW_FILLER_BYTES { REFILL_BYTES } else { 0 }
     }
 

@@ -72,8 +72,6 @@ struct State {
     capacity: u64,
     /// How many times a file or the names have been synced.
     syncs: u64,
-    /// What `syncs` was at the last power cut.
-    syncs_at_crash: Option<u64>,
     /// No sector can be read, of any file.
     fails_reads: bool,
 }
@@ -125,7 +123,6 @@ impl MemoryDisk {
                 renames,
                 capacity: u64::MAX,
                 syncs: 0,
-                syncs_at_crash: None,
                 fails_reads: false,
             })),
         }
@@ -150,7 +147,6 @@ impl MemoryDisk {
             renames: state.renames.iter().map(|(file, name)| (copy(file), name.clone())).collect(),
             capacity: state.capacity,
             syncs: state.syncs,
-            syncs_at_crash: state.syncs_at_crash,
             fails_reads: state.fails_reads,
         };
         MemoryDisk { fuse, state: Arc::new(Mutex::new(state)) }
@@ -161,14 +157,8 @@ impl MemoryDisk {
         for change in state.renames.drain(..).filter(|_| random().is_multiple_of(2)) {
             apply(&mut state.durable_names, change);
         }
-        state.syncs_at_crash = Some(state.syncs);
         state.names.clone_from(&state.durable_names);
         state.names.values().for_each(|file| file.lock().crash(random));
-    }
-
-    pub fn is_without_power(&self) -> bool {
-        let state = self.state.lock();
-        state.syncs_at_crash == Some(state.syncs)
     }
 
     pub fn set_capacity(&self, bytes: u64) {

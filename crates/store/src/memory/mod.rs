@@ -65,11 +65,6 @@ impl Drive {
         self.fail_after(None);
     }
 
-    /// Whether the power has been cut, and no start has synced anything since.
-    pub fn is_without_power(&self) -> bool {
-        self.disk.is_without_power()
-    }
-
     /// Lets so many more changes succeed and fails all later ones, or with `None` fails none. A
     /// write, a sync and a change of name count one each. A change of the index counts two, and
     /// has taken effect if only the second fails.

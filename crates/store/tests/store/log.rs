@@ -159,16 +159,8 @@ fn a_flipped_bit_is_damage_or_loses_nothing() {
     assert!([None, Some(0)].iter().all(|outcome| outcomes.contains(outcome)));
 }
 
-/// Synced batches that a start has dropped without reporting damage.
-#[derive(Debug)]
-struct Loss {
-    harm: &'static str,
-    offset: u64,
-    batches: usize,
-}
-
 /// Harms each sector of the newest segment in each way.
-fn unnoticed_losses(drive: &Drive, written: &Written) -> Vec<Loss> {
+fn unnoticed_losses(drive: &Drive, written: &Written) -> Vec<String> {
     type Harm = fn(&Drive, &str, u64);
     let harms: [(&str, Harm); 6] = [
         ("zeros", Drive::zero_sector),
@@ -186,7 +178,7 @@ fn unnoticed_losses(drive: &Drive, written: &Written) -> Vec<Loss> {
             let copy = drive.clone();
             act(&copy, &file, offset);
             let batches = recovered_batches(&copy, written).map_or(0, |count| written.synced - count);
-            losses.extend((batches > 0).then_some(Loss { harm, offset, batches }));
+            losses.extend((batches > 0).then(|| format!("{harm} at {offset} loses {batches} batches")));
         }
     }
     losses
@@ -229,45 +221,13 @@ fn no_harm_to_a_batch_passes_for_a_torn_tail_from_the_moment_that_it_is_reported
     }
 }
 
-/// This is a known issue. The next test says how far it goes.
 #[test]
-#[should_panic(expected = r#"Loss { harm: "zeros""#)]
 fn no_harm_to_a_batch_passes_for_a_torn_tail_after_a_power_cut() {
     for options in KINDS_OF_LOG {
         after_each_batch(options, |_, drive, written| {
             let after_power_cut = drive.clone();
             after_power_cut.crash(|| 0);
             assert_that_the_end_is_guarded(&after_power_cut, written);
-        });
-    }
-}
-
-#[test]
-fn after_a_power_cut_only_zeros_in_a_last_batch_that_outran_the_filler_of_a_new_file_pass_for_a_tear() {
-    for options in KINDS_OF_LOG {
-        let mut previous_has_outrun = false;
-        after_each_batch(options, |before, drive, written| {
-            let after_power_cut = drive.clone();
-            after_power_cut.crash(|| 0);
-            let file = segments(drive).pop().unwrap().0;
-            let last = written.batches.last().unwrap();
-            let sector_of = |address: u64| address as u32 as usize / 512;
-            let (at, bytes) = last.last().unwrap();
-            let sectors = sector_of(last[0].0.0)..=sector_of(at.0 + bytes.len() as u64 + 4);
-            let has_outrun = before.contents(&file).is_ok_and(|old| {
-                old.chunks(512).nth(sectors.end() + 1).is_none_or(|behind| behind == [0; 512])
-            });
-            // Zeros in place of a whole batch look like a tear in the filler that the previous one has added.
-            let is_whole =
-                std::mem::replace(&mut previous_has_outrun, has_outrun) && sectors.start() == sectors.end();
-            for Loss { harm, offset, batches } in unnoticed_losses(&after_power_cut, written) {
-                assert!(
-                    harm == "zeros" && batches == 1 && (has_outrun || is_whole),
-                    "{harm} at {offset} of {file}"
-                );
-                let hashed = drive.contents(&file.replace(".log", ".sums")).map_or(0, |sums| sums.len() / 4);
-                assert!(offset as usize / 512 >= hashed, "at {offset} of the recycled {file}");
-            }
         });
     }
 }
@@ -553,22 +513,23 @@ fn crashes_and_full_disks_among_large_batches_are_never_damage_and_leave_the_las
 }
 
 #[test]
-fn a_busy_log_syncs_each_batch_once_and_writes_no_filler_ahead() {
+fn a_batch_is_synced_once_unless_it_outruns_the_filler_of_a_new_file() {
     for length in [4_000, 100_000] {
         let (drive, mut written) = (Drive::new(0), Written::default());
         let mut opened = drive.open(ROOMY).unwrap();
         while counter(&opened.store, "segments_from_spares") < 2 {
             let (syncs, newest) = (drive.syncs(), segments(&drive).pop().map(|(name, _)| name));
             written.write_one(&mut opened, vec![1; length]).unwrap();
-            if segments(&drive).pop().map(|(name, _)| name) == newest {
-                assert_eq!(drive.syncs(), syncs + 1, "batch {}", written.synced);
+            // A segment's last batch may reach beyond both the filler and a recycled file's old end.
+            let offset = written.batches.last().unwrap()[0].0.0 as u32;
+            let is_last = offset + 2 * length as u32 >= ROOMY.segment_bytes;
+            if segments(&drive).pop().map(|(name, _)| name) == newest && !is_last {
+                let is_recycled = counter(&opened.store, "segments_from_spares") > 0;
+                let expected = if is_recycled || length == 4_000 { 1 } else { 2 };
+                assert_eq!(drive.syncs(), syncs + expected, "batch {}", written.synced);
             }
-            match segments(&drive).len() {
-                2 if written.replay_from == Address::default() => {
-                    assert!(drive.used_bytes() <= counter(&opened.store, "log_bytes") + 4_096);
-                }
-                4 => written.checkpoint(&opened).unwrap(),
-                _ => {}
+            if segments(&drive).len() == 4 {
+                written.checkpoint(&opened).unwrap();
             }
         }
     }
