@@ -138,6 +138,8 @@ pub struct Node {
     describing: VecDeque<(Address, u64)>,
     /// This run's start, or that a witness has recorded it, has yet to be appended.
     must_note_start: bool,
+    /// The replicas were made as founders, and the log has none of them yet.
+    must_note_founders: bool,
     /// The replicas are empty, and of the run before.
     must_drop_replicas: bool,
     /// The description that the log, the replicas and the witnessing know of.
@@ -224,6 +226,7 @@ impl Node {
             // The description goes into the log ahead of anything that is done because of it.
             node.follow_description(log);
             node.write_notes(log);
+            node.note_founders(log);
         })
     }
 

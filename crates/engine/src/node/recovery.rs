@@ -9,7 +9,7 @@ use runnel_cluster::witness::Witnessing;
 use runnel_model::config::{Boot, Config};
 use runnel_model::ids::SpaceId;
 use runnel_model::notes::Note;
-use runnel_model::storage::{Logged, Recovered};
+use runnel_model::storage::{Log, Logged, Recovered};
 use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
@@ -133,6 +133,7 @@ impl Node {
             recording: VecDeque::new(),
             describing: VecDeque::new(),
             must_note_start: false,
+            must_note_founders: has_replicas && !has_served,
             must_drop_replicas: false,
             followed: Cluster::default(),
             noted_version,
@@ -163,6 +164,17 @@ impl Node {
         broker.witnessing.follow(&broker.view.cluster, broker.view.node);
         broker.spread_cluster();
         Ok(broker)
+    }
+
+    /// Names all founding replicas in one note, before any of them writes its own. Those notes may fall into different
+    /// batches, and a start that finds one replica founds no others, so a crash between them would lose votes.
+    pub(super) fn note_founders(&mut self, log: &mut impl Log) {
+        if self.view.health.serving && std::mem::take(&mut self.must_note_founders) {
+            let replicas = self.workers.shards().map(Shard::identity).collect();
+            let checkpoints = self.workers.shards().map(Shard::checkpoint_note).collect();
+            let note = Note { replicas, checkpoints, ..Note::default() };
+            note.append(self.workers.quotas().next_space(), log);
+        }
     }
 
     /// Takes apart a broker that has only been started.

@@ -120,3 +120,21 @@ fn a_read_that_hangs_is_not_forgotten_when_its_shard_moves_to_another_worker() {
         },
     );
 }
+
+#[test]
+fn founders_that_lose_power_as_they_begin_to_serve_keep_all_of_their_votes() {
+    for seed in 0..200 {
+        println!("seed {seed}");
+        let mut world = World::new(Setup { shards: 6, max_workers: 4, ..Setup::plain(3, seed) });
+        let moment = Duration::from_micros(50);
+        while world.is_waiting(A) {
+            world.run_for(moment);
+        }
+        world.run_for(moment * (seed % 25) as u32);
+        [A, B, C].into_iter().for_each(|node| world.cut_power(node));
+        [A, B, C].into_iter().for_each(|node| world.start(node));
+        world.await_whole();
+        // A replica that has lost its vote gets a new one only by copying its shard.
+        assert_eq!([A, B, C].map(|node| world.gauge(node, "imported_bytes")), [0; 3]);
+    }
+}
