@@ -6,8 +6,8 @@ use runnel_model::storage::{
 };
 use runnel_proto::NEVER;
 use runnel_proto::wire::erasure_status::Obstacle;
-use runnel_store::Error;
 use runnel_store::memory::Drive;
+use runnel_store::{Error, Options};
 
 use crate::rig::{HISTORY, IDLE, Rig, SPACE, TINY, random, read_messages, run, tidy};
 
@@ -72,6 +72,22 @@ fn a_deleted_channel_leaves_the_segments_and_the_index_and_its_neighbours_stay_w
         while rig.store.scrub(&mut Vec::new()).unwrap() {}
         assert_eq!(rig.counter("damaged_segments"), 0);
     }
+}
+
+#[test]
+fn dead_messages_are_zeroed_whole_in_a_segment_of_several_slices() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::new(drive.open(Options { segment_bytes: 8 << 20, ..TINY }).unwrap(), NEVER, NEVER);
+    // The living messages are under a page long, so that only its size ends a slice.
+    for _ in 0..400 {
+        rig.send(SECRET, 7_000);
+        rig.commit(SECRET);
+        rig.send("neighbour", 2_000);
+    }
+    rig.delete(SECRET);
+    erase(&mut rig);
+    assert!(!drive.has(SECRET.as_bytes()));
+    assert_eq!((rig.check(), rig.counter("relocated_messages")), (400, 0));
 }
 
 #[test]
