@@ -11,7 +11,7 @@ from callers import BALANCER, client_at, start_balancer
 from cluster import PORT, Cluster, ip
 from links import Links, both_ways, host
 from machine import Machine
-from nemesis import USUAL, Nemesis
+from nemesis import USUAL, PowerNemesis
 from probes import connect
 from runnel import Position
 from verdict import judge, require, say
@@ -404,29 +404,8 @@ async def check_pools(channels):
                 ours[name].violate("loan", "it was not lent" if name in due else "it was lent")
 
 
-class DamagingNemesis(Nemesis):
-    """It also harms the files of the one bad disk, and cuts the power of any nodes so that they lose what they have not synced."""
-
-    async def lose_unsynced(self, node, span):
-        nodes = set(self.random.sample(self.cluster.ids, self.random.choice([1, 1, 2, len(self.cluster.ids)]))) - self.kept_down
-        tears = self.random.random() < 0.5
-        self.kept_down |= nodes
-        self.cluster.kill(*nodes)
-        self.history.append((time.monotonic(), 0, f"{sorted(nodes)} {'tear' if tears else 'lose'} what is unsynced"))
-        await asyncio.gather(*[asyncio.to_thread(self.volatile_disks[it].lose_unsynced, tears) for it in nodes])
-        await self.last(f"{sorted(nodes)} have no power", span / 4)
-        for it in nodes:
-            self.cluster.start(it)
-        self.kept_down -= nodes
-
-    async def kill_in_a_sync(self, node, span):
-        """The next process finds writes that are not durable, and may lose them in a cut soon after its start."""
-        mend = self.machines[node].add("syncs_hang")
-        await asyncio.sleep(self.random.uniform(0.02, 0.5))
-        await self.stop(node, 0, signal.SIGKILL, "kill in a sync")
-        mend()
-        await asyncio.sleep(self.random.uniform(0.05, 1.5))
-        await self.lose_unsynced(node, span)
+class DamagingNemesis(PowerNemesis):
+    """It also harms the files of the one bad disk."""
 
     def harm_a_file(self, ways):
         sizes = {}
