@@ -129,12 +129,12 @@ test("a handler that never waits lets the event loop turn during a backlog", asy
   ok(hasTurned);
 });
 
-function offer(name: string, shard = 1): EventKind {
+function offer(name: string, shard = 1, member = 1n): EventKind {
   return {
     $case: "offer",
     value: {
       shard,
-      member: 1n,
+      member,
       channel: Buffer.from(name),
       token: 3n,
       offer: 5n,
@@ -211,22 +211,24 @@ test("a borrow that is answered after its timeout is untaken", async () => {
   ok((await s.one.call("detach")).untaken);
 });
 
+/** Opens shards as it is asked to, because one shard's `Open` may come before or after another's `join`. */
+async function nextJoin(node: Node): Promise<wire.Call> {
+  for (;;) {
+    await until(() => node.requests.length);
+    if (node.requests[0]!.$case === "open") await node.open();
+    else if (node.requests[0]!.$case === "pass") await node.expect("pass");
+    else return node.call("join");
+  }
+}
+
 test("each new member joins one random shard before the others", async () => {
   using s = await stage({}, [0, 1, 2]);
-  const nextJoin = async (): Promise<wire.Call> => {
-    for (;;) {
-      await until(() => s.one.requests.length);
-      if (s.one.requests[0]!.$case === "open") await s.one.open();
-      else if (s.one.requests[0]!.$case === "pass") await s.one.expect("pass");
-      else return s.one.call("join");
-    }
-  };
   const firsts = new Set<number>();
   for (let workers = 0; workers < 60; workers++) {
     const pool = s.client.join();
-    const first = await nextJoin();
+    const first = await nextJoin(s.one);
     s.one.send(answer(first));
-    deepEqual([first.shard, (await nextJoin()).shard, (await nextJoin()).shard].sort(), [1, 2, 3]);
+    deepEqual([first.shard, (await nextJoin(s.one)).shard, (await nextJoin(s.one)).shard].sort(), [1, 2, 3]);
     firsts.add(first.shard);
     pool.close();
   }
@@ -235,21 +237,23 @@ test("each new member joins one random shard before the others", async () => {
   // The others wait for a first shard that does not answer, but not for ever.
   const began = performance.now();
   s.client.join();
-  await nextJoin();
-  await nextJoin();
+  await nextJoin(s.one);
+  await nextJoin(s.one);
   ok(performance.now() - began > 400);
 });
 
 for (const ending of ["granted", "refused", "silent"]) {
   test(`the other shards wait for the first borrow: ${ending}`, async (t) => {
     using s = await stage({}, [0, 1, 2]);
+    // An earlier member opens every shard, so that only the head start can hold a join back.
+    s.client.join();
+    for (let shards = 0; shards < 3; shards++) s.one.send(answer(await nextJoin(s.one)));
     // The test ends the head start's patience itself, however slow the machine is.
     const stopped = performance.now();
     const clock = t.mock.method(performance, "now", () => stopped);
     s.client.join({ concurrency: 16 });
-    for (let shards = 0; shards < 3; shards++) await s.one.open();
     const first = await s.one.call("join");
-    s.one.send(offer("far", first.shard), answer(first));
+    s.one.send(offer("far", first.shard, 2n), answer(first));
     const borrow = await s.one.call("attach");
     await sleep(100);
     equal(s.one.requests.length, 0);
