@@ -85,3 +85,4 @@ Hashing the next batch while one syncs was not built. It could save about 0.1 ms
 [The review](1510-seventh-review-of-changed-tests.md) showed that one zeroed sector after a power cut could drop an acknowledged batch, which format 5 had prevented, and that two fault tests had been loosened to allow it.
 No speed is worth that. So a receipt over zeros is now synced before its batch is reported, and small batches in new files get filler again, busy or not. Both tests are as strict as they were in format 5, and the known issue has gone.
 New files therefore cost what they did before, and all of the gain is in recycled ones. The design without that is `ce99cd59`.
+Six scripts with slow disks then failed, because their large batches took two syncs. So the filler for slow disks is back too, with its tests.

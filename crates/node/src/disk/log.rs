@@ -50,6 +50,7 @@ impl LogThread {
                     Err(error) => return synced(Err(error)),
                 };
                 let ended_at = Instant::now();
+                writer.record_duration(ended_at - began_at);
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
                 bells.ring();
                 written = Some(batch);

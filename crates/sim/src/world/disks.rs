@@ -142,6 +142,9 @@ impl World {
             Ok(()) => {
                 let node = self.node(id);
                 let delay = node.sync_delay * (node.drive.syncs() - syncs_before) as u32;
+                if work == Work::Sync {
+                    storage(node).writer.record_duration(delay);
+                }
                 self.disk_later(id, delay, DiskEvent::Report(work, done))
             }
             Err(error) => self.store_failed(id, work, error),

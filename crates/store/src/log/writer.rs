@@ -19,6 +19,7 @@
 use std::borrow::BorrowMut;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use runnel_model::message::Address;
 use runnel_model::storage::Done;
@@ -40,6 +41,13 @@ const REFILL_BYTES: usize = 512 << 10;
 const LOW_FILLER_BYTES: usize = 128 << 10;
 /// No filler is added with a larger batch than this, since too few syncs would gain from it.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
+/// Batches also grow when each sync is slow, and a second sync would then double every wait. That is taken to be the
+/// case after a batch that took this long, at fewer bytes a second than any sound disk can write.
+const SLOW_BATCH: Duration = Duration::from_millis(100);
+const SLOW_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// While syncs are slow, the filler has room for so many batches like the present one, within a limit.
+const BATCHES_OF_FILLER: usize = 4;
+const MAX_FILLER_BYTES: usize = 16 << 20;
 /// When the filler runs out, the file's length leaves room for so many batches like the present one,
 const BATCHES_AHEAD: usize = 4;
 /// and at least for a segment's size divided by this.
@@ -63,6 +71,9 @@ pub struct LogWriter {
     filled_to: usize,
     /// The durable length of `file` is at least this.
     length: usize,
+    /// What the last batch wrote, with its filler. Otherwise the filler itself would keep a disk looking slow.
+    last_written_bytes: usize,
+    are_syncs_slow: bool,
 }
 
 impl LogWriter {
@@ -74,12 +85,31 @@ impl LogWriter {
         end: Option<Address>,
     ) -> LogWriter {
         let (was_beyond_filler, file, old, filled_to, length) = Default::default();
-        LogWriter { parts, secret, throughput, number, end, was_beyond_filler, file, old, filled_to, length }
+        LogWriter {
+            parts,
+            secret,
+            throughput,
+            number,
+            end,
+            was_beyond_filler,
+            file,
+            old,
+            filled_to,
+            length,
+            last_written_bytes: 0,
+            are_syncs_slow: false,
+        }
     }
 
     /// Whether the log writes so much that bytes matter more than the time of one sync.
     pub fn is_busy(&self) -> bool {
         self.throughput.is_busy()
+    }
+
+    /// Tells the writer how long the last [`LogWriter::write`] took.
+    pub fn record_duration(&mut self, took: Duration) {
+        self.are_syncs_slow = took >= SLOW_BATCH
+            && (self.last_written_bytes as f64) < SLOW_BYTES_PER_SECOND * took.as_secs_f64();
     }
 
     /// Writes and syncs a batch, and gives [`Done::Synced`]. A caller that only lends the batch can reuse its memory.
@@ -95,6 +125,7 @@ impl LogWriter {
         bytes.resize(batch_bytes, 0);
         let end = Address(address.0 + batch_bytes as u64);
         self.throughput.add(batch_bytes);
+        self.last_written_bytes = batch_bytes;
 
         let file = self.file.clone().filter(|_| self.end == Some(address));
         let is_beyond_filler = file.is_some() && offset + batch_bytes >= self.filled_to;
@@ -176,13 +207,23 @@ impl LogWriter {
             file.uncache_from(written_end as u64);
         }
         self.filled_to = filled_to + added;
+        self.last_written_bytes += added;
         Ok(())
     }
 
     /// How much filler to add with a batch of `length` bytes, which leaves `left` of it.
     fn filler_wanted(&self, length: usize, left: usize) -> usize {
-        let pays = self.old.0.is_empty() && length <= SMALL_BATCH_BYTES;
-        if pays && left < LOW_FILLER_BYTES { REFILL_BYTES } else { 0 }
+        if !self.old.0.is_empty() {
+            0
+        } else if self.are_syncs_slow {
+            let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES - REFILL_BYTES);
+            // A little with every batch would make every sync lengthen the file.
+            ahead.saturating_sub(left).next_multiple_of(REFILL_BYTES)
+        } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
+            REFILL_BYTES
+        } else {
+            0
+        }
     }
 
     /// Writes filler at `address`, up to the end of the segment at most, and returns how much. This filler only saves

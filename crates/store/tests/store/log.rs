@@ -489,6 +489,7 @@ fn crashes_and_full_disks_among_large_batches_are_never_damage_and_leave_the_las
         drive.fail_after(Some(seed % 60));
         let result = drive.open(options).and_then(|mut opened| {
             (0..40).try_for_each(|_| {
+                opened.writer.record_duration([SLOW, SLOW, Duration::ZERO][random() as usize % 3]);
                 let length = [20, 70_000, 200_000, 900_000][random() as usize % 4];
                 written.write_one(&mut opened, vec![written.synced as u8; length])
             })
@@ -565,4 +566,41 @@ fn a_log_keeps_many_spares_only_while_it_is_busy_and_no_sums_outlive_their_use()
     SECONDS.store(2, Relaxed);
     tidy(&opened.store).unwrap();
     assert_eq!((count(".sums.spare"), count(".spare")), (4, 8));
+}
+
+const SLOW: Duration = Duration::from_secs(1);
+
+#[test]
+fn one_slow_batch_does_not_halve_the_bandwidth_of_a_disk_for_good() {
+    const BATCH_BYTES: u64 = 1 << 20;
+    const BYTES_PER_SECOND: f64 = (12 << 20) as f64;
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(Options { segment_bytes: 64 << 20, ..TINY }).unwrap();
+    written.write_one(&mut opened, vec![1; BATCH_BYTES as usize]).unwrap();
+    opened.writer.record_duration(SLOW);
+    let mut filler = 0;
+    for batch in 1..=20 {
+        let before = drive.used_bytes();
+        written.write_one(&mut opened, vec![1; BATCH_BYTES as usize]).unwrap();
+        let (length, end) = (drive.used_bytes(), (batch + 1) * (BATCH_BYTES + 512));
+        let added = length.saturating_sub(before.max(end));
+        opened
+            .writer
+            .record_duration(Duration::from_secs_f64((BATCH_BYTES + added) as f64 / BYTES_PER_SECOND));
+        filler += added;
+    }
+    assert!(filler < 6 * BATCH_BYTES, "{filler} bytes of filler were written");
+}
+
+#[test]
+fn small_batches_seldom_lengthen_the_file_although_syncs_are_slow() {
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(Options { segment_bytes: 64 << 20, ..TINY }).unwrap();
+    let mut lengths = std::collections::BTreeSet::new();
+    for _ in 0..100 {
+        written.write_one(&mut opened, vec![1; 4_000]).unwrap();
+        opened.writer.record_duration(SLOW);
+        lengths.insert(drive.used_bytes());
+    }
+    assert!(lengths.len() <= 2, "{} syncs had to write the file system's records too", lengths.len());
 }
