@@ -50,6 +50,9 @@ The drawn faults of `tokens` were kills, restarts, pauses, cuts, empty and old d
 | eef89dbd, with the panic's fix | `erasure-under-faults`; the audit's `failovers` | 150043; 150010 | held |
 | eef89dbd, with that fix | The audit's `relays` | 150011 | **failed** promises 11 and 12, as below |
 | 1d45f4cc | `erasure-under-faults` after an upgrade; `tokens` at 80,000 a second | 150044; 150033 | held. The generator gave up 17,000 of 6.6M sends. |
+| ecdcf070 | `erasure-under-faults` after an upgrade; the exact model with damage and losses of power; `tokens` at 40,000 a second | 150045; 150046; 150034 | held |
+| ecdcf070 | The audit's `relays`, at a load of about 25 | 150011 | held. Python's longest wait was 9.2 s. |
+| ecdcf070 | 1,500 simulator seeds of five families; the stored folders of formats 2 and 5 | from offset 720,000 | passed |
 
 **The failure of `relays` has no proven cause.** While clients reached only the balancer, pulses of all three libraries took up to 32 s, and one status gave no report. The audit's direct client waited 2 s at most, and no answer was wrong.
 The balancer is one Python process at a low priority, and the nodes logged three of its connections that had passed on no greeting in time. So it was probably starved.
