@@ -35,3 +35,17 @@ All commands but Kafka's also had `--set read_back.untouched=0`.
     WARMUP=20 STEP=5 ../candidate/compare/kafka/run 1200000 2000000 2400000 2800000 3200000
 
 The gain of [decoded records](1401-decoded-records.md) by themselves has not been timed on a quiet machine either.
+
+## `dense` has become worse
+
+A second machine was quiet, with at most 0.15 cores stolen. These are three alternating runs of 10 s, with all channels.
+
+| | `4c8de10f` | `54b4e837` |
+|---|---|---|
+| Median, ms | 2.8, 6.9, 9.7 | 4.8, 9.6, 8.0 |
+| p99, ms | 9.3, 22.3, 18.3 | 19.5, 35.1, 22.7 |
+| CPU for a message, µs | 94, 101, 97 | 102, 109, 111 |
+| Disk writes for a message, B | 4,988, 5,301, 4,308 | 5,700, 5,454, 5,115 |
+| Largest node, MB | 699, 702, 712 | 887, 888, 898 |
+
+The 2,790 B of [1450](1450-one-sync-for-each-batch.md) have gone, presumably because new files get filler again. The memory is that of journal 1393. The rest has not been traced.
