@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -15,6 +16,9 @@ from suites import CORES, PREPARATIONS, SUITES, Step
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 FAILURE_LINES = 200
+# A panic's place and message. The logs of a test's nodes can push them out of the last lines.
+PANIC = re.compile(r"^thread .* panicked at .*\n.{0,900}", re.MULTILINE)
+MAX_PANICS = 5
 # The kernel takes a core from an idle-class process at once, while a nice one may finish its time slice.
 BACKGROUND = ["chrt", "--idle", "0"] if shutil.which("chrt") else ["nice", "-n", "19"]
 
@@ -61,7 +65,7 @@ class Run:
                     (os.killpg if step.cores else os.kill)(pid, signal.SIGTERM)
 
     def report(self) -> bool:
-        """Prints the end of each failure and a table of all steps, and says whether all passed."""
+        """Prints the end of each failure, a table of all steps and the panics. Says whether all passed."""
         results = [(step, self.results.get(step.name, Result("unfinished"))) for step in self._steps]
         running = [step for step, _, _ in self._running.values()]
         for step, result in results:
@@ -72,6 +76,9 @@ class Run:
         for step, result in results:
             times = "".join(f"{clock(it):>7}" for it in (result.started, result.seconds, result.cpu_seconds))
             print(f"{step.name:<18}{result.verdict:<12}{times if result.seconds else ''}".rstrip())
+        for step, result in results:
+            if result.verdict == "FAILED":
+                print("", *PANIC.findall(self._output(step))[-MAX_PANICS:], sep="\n")
         bad = [step.name for step, result in results if not result.has_passed]
         outcome = f"These did not pass: {', '.join(bad)}." if bad else "All passed."
         print(f"\n{outcome} It took {clock(self._now())} on {self._cores} cores.")
