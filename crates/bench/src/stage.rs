@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use runnel_check::history::{Event, Writer};
 use runnel_client::Cluster;
 
+use crate::cluster::slow_disks::SlowDisks;
 use crate::faults::availability::Injected;
 use crate::scenario::Scenario;
 use crate::time::{Clock, Schedule};
@@ -22,6 +23,8 @@ pub struct Stage {
     pub access: Access,
     /// With every topic of the scenario.
     pub description: Arc<Cluster>,
+    /// Present if the nodes have preloaded it.
+    pub slow_disks: Option<Arc<SlowDisks>>,
     pub clock: Clock,
     pub history: Option<Writer>,
     /// Set once every worker has preloaded.

@@ -11,6 +11,7 @@ pub mod disk;
 mod keeper;
 pub mod probe;
 pub mod secured;
+pub(crate) mod slow_disks;
 pub mod streams;
 pub mod web;
 

@@ -20,7 +20,6 @@ use runnel_client::ReplicaRole;
 
 use self::clients::Clients;
 use self::conversations::Conversations;
-pub use self::disks::SlowReads;
 pub use self::report::{Report, Seen};
 pub use self::spec::Spec;
 use crate::cluster::LocalCluster;
@@ -39,13 +38,7 @@ pub struct Cold {
 
 impl Cold {
     /// Returns once the conversations are stored.
-    pub fn start(
-        spec: &Spec,
-        stage: &Arc<Stage>,
-        cluster: &LocalCluster,
-        slow_reads: Option<SlowReads>,
-        threads: usize,
-    ) -> Result<Cold> {
+    pub fn start(spec: &Spec, stage: &Arc<Stage>, cluster: &LocalCluster, threads: usize) -> Result<Cold> {
         let shares = Share::ALL.divide(spec.clients.min(threads as u64));
         let stored = in_parallel(shares, |share| {
             let mut clients =
@@ -62,7 +55,7 @@ impl Cold {
         let readers = readers.collect::<Result<_>>()?;
         let folders = Vec::from_iter(cluster.nodes().map(|node| cluster.folder(node)));
         let (every, for_disks) = (spec.evict_every, stage.clone());
-        let disks = thread::spawn(move || disks::keep_cold(&for_disks, &folders, every, slow_reads));
+        let disks = thread::spawn(move || disks::keep_cold(&for_disks, &folders, every));
         Ok(Cold { stage: stage.clone(), disks, readers })
     }
 

@@ -20,6 +20,7 @@ use runnel_client::{NodeId, NodeState, ReplicaRole, ShardId};
 use super::changes::Changes;
 use super::disturbance::Disturbance;
 use super::errand::Errand;
+use super::gray::Gray;
 use super::network::{Cut, Network};
 use super::placement::{CpuReading, Moves, Placement};
 use super::plan::Record;
@@ -46,6 +47,7 @@ pub(super) enum Undo {
     StartWhenEnded,
     Resume,
     Mend(Cut),
+    Relieve(Gray),
     RestartFrom(PathBuf),
     Nothing,
 }
@@ -146,6 +148,11 @@ impl Director {
                 self.undo(active)?;
                 self.publish_faults();
             }
+            for active in &mut self.active {
+                if let Undo::Relieve(gray) = &mut active.undo {
+                    gray.tend(now)?;
+                }
+            }
             if let Some(&fault) = queue.front().filter(|fault| !over && schedule.start + fault.at <= now)
                 && let Some(nodes) = self.choose(&fault)
             {
@@ -202,7 +209,8 @@ impl Director {
     }
 
     fn forget_faults(&mut self, node: NodeId) {
-        self.active.retain(|active| active.node != node || matches!(active.undo, Undo::Mend(_)));
+        self.active
+            .retain(|active| active.node != node || matches!(active.undo, Undo::Mend(_) | Undo::Relieve(_)));
         self.starting.retain(|starting| starting.node != node);
     }
 
@@ -365,7 +373,7 @@ pub(super) fn name(nodes: &[NodeId]) -> String {
 fn history_kind(kind: FaultKind) -> Option<history::FaultKind> {
     Some(match kind {
         FaultKind::Kill | FaultKind::Restart | FaultKind::Stop => history::FaultKind::Crash,
-        FaultKind::Pause => history::FaultKind::Pause,
+        FaultKind::Pause | FaultKind::SlowSyncs => history::FaultKind::Pause,
         FaultKind::Wipe | FaultKind::Destroy => history::FaultKind::DiskWiped,
         FaultKind::OldDisk => history::FaultKind::DiskRolledBack,
         FaultKind::FlipBit | FaultKind::Truncate => history::FaultKind::DiskDamaged,

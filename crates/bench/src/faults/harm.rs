@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use runnel_client::NodeId;
 
 use super::director::{Active, Director, Starting, Undo};
+use super::gray::{Gray, Symptom};
 use super::network::Link;
 use crate::cluster::disk;
 use crate::scenario::{Fault, FaultKind, Target};
@@ -28,6 +29,8 @@ impl Director {
         what: &mut String,
     ) -> Result<(Duration, Undo)> {
         let folder = self.cluster.folder(node);
+        let now = self.stage.clock.now();
+        let begin_gray = |symptom| Gray::begin(symptom, fault.on_and_off, now).map(Undo::Relieve);
         let undo = match fault.kind {
             FaultKind::Kill => self.cluster.kill(node).map(|()| Undo::Start)?,
             FaultKind::Restart => return self.cluster.kill(node).map(|()| (Duration::ZERO, Undo::Start)),
@@ -55,13 +58,22 @@ impl Director {
                 return Ok((fault.lasts.max(MIN_DISK_AGE), Undo::RestartFrom(copy)));
             }
             FaultKind::EvictCache => disk::evict(&folder).map(|()| Undo::Nothing)?,
+            FaultKind::SlowSyncs => {
+                let disks = self.stage.slow_disks.clone().expect("a run with slow syncs has built them");
+                let pid = self.cluster.pid(node).expect("a fault hits only nodes that are up");
+                begin_gray(Symptom::SlowSyncs { disks, pid, delay: fault.delay })?
+            }
             partition => {
                 let links = self.links(
                     partition,
                     node,
                     if matches!(fault.node, Target::Zone(_)) { hit } else { &[] },
                 );
-                Undo::Mend(self.network.as_mut().expect("a run with partitions has a network").cut(&links)?)
+                let network = self.network.as_mut().expect("a run with partitions has a network");
+                match partition {
+                    FaultKind::LosePackets => begin_gray(Symptom::Loss(network.loss(links, fault.loss)))?,
+                    _ => Undo::Mend(network.cut(&links)?),
+                }
             }
         };
         Ok((fault.lasts, undo))
@@ -73,8 +85,8 @@ impl Director {
         let peers = self.cluster.nodes().filter(|peer| *peer != node && !zone.contains(peer));
         let peers: Vec<Option<IpAddr>> = peers.map(|peer| Some(self.cluster.address(peer).ip())).collect();
         let others = match kind {
-            FaultKind::Isolate if zone.is_empty() => vec![None],
-            FaultKind::Isolate => [peers, vec![Some(CLIENTS)]].concat(),
+            FaultKind::Isolate | FaultKind::LosePackets if zone.is_empty() => vec![None],
+            FaultKind::Isolate | FaultKind::LosePackets => [peers, vec![Some(CLIENTS)]].concat(),
             FaultKind::PartialPartition => {
                 peers.sample(&mut self.random, peers.len().div_ceil(2)).copied().collect()
             }
@@ -90,6 +102,7 @@ impl Director {
             Undo::Nothing => return Ok(()),
             Undo::Resume => return self.cluster.resume(node),
             Undo::Mend(cut) => return self.network.as_mut().expect("it made the cut").mend(cut),
+            Undo::Relieve(gray) => return gray.end(),
             // The run has ended before the copy was old enough.
             Undo::RestartFrom(copy) if self.stage.clock.now() < ends => {
                 self.records[record].what += ", not put back";

@@ -5,6 +5,7 @@ mod changes;
 mod director;
 mod disturbance;
 mod errand;
+mod gray;
 mod harm;
 pub mod network;
 mod operator;

@@ -1,4 +1,4 @@
-//! Partitions between local nodes, as routing rules in a network namespace of the run's own.
+//! Partitions and packet loss between local nodes, as routing and firewall rules in a network namespace of the run's own.
 //!
 //! The host's network is never touched: no rule is added unless this process is in a namespace that it
 //! asked for. The namespace, with its rules, goes when the run's last process does.
@@ -48,6 +48,32 @@ impl Cut {
     }
 }
 
+/// Firewall rules that drop a share of the packets on some links. They drop them on arrival, since TCP would notice
+/// a packet that its own machine had dropped, and would not wait before it sent that again.
+#[derive(Debug)]
+pub struct Loss {
+    table: u32,
+    links: Vec<Link>,
+    share: f64,
+}
+
+impl Loss {
+    pub fn begin(&self) -> Result<()> {
+        let mut table = format!("table ip loss{} {{ chain input {{\n", self.table);
+        table += "type filter hook input priority 0\n";
+        let address = |address: Option<IpAddr>| address.map_or("0.0.0.0/0".to_owned(), |ip| ip.to_string());
+        for link in &self.links {
+            let (from, to, ppm) = (address(link.from), address(link.to), (self.share * 1e6) as u32);
+            writeln!(table, "ip saddr {from} ip daddr {to} numgen random mod 1000001 < {ppm} drop")?;
+        }
+        nft(&(table + "}\n}\n"))
+    }
+
+    pub fn end(&self) -> Result<()> {
+        nft(&format!("delete table ip loss{}\n", self.table))
+    }
+}
+
 impl Network {
     /// Replaces this process with the same command in a new namespace, and returns in that one. Call it
     /// before starting threads or nodes.
@@ -83,6 +109,12 @@ impl Network {
         Ok(Cut { priority: self.cuts, links: links.to_vec() })
     }
 
+    /// Prepares a loss of packets, which has yet to begin.
+    pub fn loss(&mut self, links: Vec<Link>, share: f64) -> Loss {
+        self.cuts += 1;
+        Loss { table: self.cuts, links, share }
+    }
+
     pub fn mend(&mut self, cut: Cut) -> Result<()> {
         ip(&format!("rule del pref {}\n", cut.priority).repeat(cut.links.len()))
     }
@@ -96,10 +128,18 @@ fn unshare() -> Command {
 }
 
 fn ip(commands: &str) -> Result<()> {
-    let mut ip =
-        Command::new("ip").args(["-batch", "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
-    ip.stdin.take().expect("it was piped").write_all(commands.as_bytes())?;
-    let output = ip.wait_with_output()?;
-    ensure!(output.status.success(), "ip: {}", String::from_utf8_lossy(&output.stderr).trim());
+    run_batch("ip", "-batch", commands)
+}
+
+fn nft(commands: &str) -> Result<()> {
+    run_batch("nft", "--file", commands).context("`lose_packets` needs the `nft` command, from nftables")
+}
+
+fn run_batch(program: &str, flag: &str, commands: &str) -> Result<()> {
+    let mut child =
+        Command::new(program).args([flag, "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    child.stdin.take().expect("it was piped").write_all(commands.as_bytes())?;
+    let output = child.wait_with_output()?;
+    ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(())
 }

@@ -36,7 +36,7 @@ impl Plan {
                 let kind = deck.pop().expect("a draw has kinds");
                 let node = if random.random() { Target::Any } else { Target::Leader };
                 let lasts = draw.lasts.draw(&mut random);
-                faults.push(Fault { at, kind, lasts, node, agents: 1, count: 1, wait: false });
+                faults.push(Fault::new(at, kind, lasts, node));
             }
         }
         faults.retain(|fault| fault.at < scenario.measure);

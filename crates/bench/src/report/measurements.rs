@@ -28,6 +28,8 @@ pub struct Measurements {
     pub steps: usize,
     /// The p99 up to which a step counts as held.
     pub held_p99: Duration,
+    /// How long the cluster is given to settle after a fault or a step has begun.
+    pub settle: Duration,
     /// Of the measured time.
     pub start: Moment,
     pub faults_planned: usize,

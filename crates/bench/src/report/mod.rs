@@ -50,6 +50,7 @@ pub struct Report {
     worst_window_p99_ms: Option<f64>,
     bystander_p99_ms: Option<f64>,
     longest_stall_ms: Option<f64>,
+    settled_p99_ms: Option<f64>,
     stall_ms_by_kind: BTreeMap<FaultKind, f64>,
     resume_p99_ms: Option<f64>,
     backlog_max_ms: Option<f64>,
@@ -113,6 +114,7 @@ struct FaultReport {
     whole_after_ms: Option<f64>,
     at_rest_after_ms: Option<f64>,
     worst_window_p99_ms: Option<f64>,
+    settled_p99_ms: Option<f64>,
 }
 
 /// One second of the series, or one step of a rising rate.
@@ -172,6 +174,10 @@ impl Report {
         let bystanders = first_fault.and_then(|fault| {
             worst_window(seconds.iter().skip(fault.at_s as usize).map(|it| &it.bystanders))
         });
+        let settled = match steps.last().filter(|_| of_nodes().next().is_none()) {
+            Some(last) => worst_window(waits.iter().skip(last.at_s + nearest_second(run.settle))),
+            None => highest(of_nodes().map(|fault| fault.settled_p99_ms)),
+        };
         let replicas = (tally.live * run.nodes.min(REPLICAS) as i64) as f64;
         let ratio = |total: Option<f64>, count: f64| total.filter(|_| count > 0.0).map(|total| total / count);
 
@@ -205,6 +211,7 @@ impl Report {
             worst_window_p99_ms: worst_window(&waits),
             bystander_p99_ms: bystanders,
             longest_stall_ms: highest(of_nodes().map(|fault| fault.stall_ms)),
+            settled_p99_ms: settled,
             stall_ms_by_kind: highest_by_kind(&fault_log, |fault| fault.stall_ms),
             resume_p99_ms: tally.resume.quantile_ms(0.99),
             backlog_max_ms: tally.backlog.quantile_ms(1.0),
@@ -287,6 +294,7 @@ impl FaultReport {
         let over = second(over.unwrap_or(Moment::NEVER)) + 1;
         let end = second(next - LEAD).max(over);
         let attaches = run.tally.seconds.iter().take(end).skip(first).map(|second| &second.attaches);
+        let settled = nearest_second(fault.began.since(run.start) + run.settle);
         let millis = |duration: Duration| duration.as_micros() as f64 / 1000.0;
         FaultReport {
             kind: fault.kind,
@@ -298,6 +306,7 @@ impl FaultReport {
             whole_after_ms: fault.recovered.map(|recovered| millis(recovered.since(fault.began))),
             at_rest_after_ms: fault.rested.map(|rested| millis(rested.since(fault.began))),
             worst_window_p99_ms: worst_window(waits.iter().take(end).skip(first)),
+            settled_p99_ms: worst_window(waits.iter().take(second(next - LEAD)).skip(settled)),
         }
     }
 }
@@ -347,6 +356,10 @@ fn worst_window<'a>(seconds: impl IntoIterator<Item = &'a Waits>) -> Option<f64>
     let seconds = Vec::from_iter(seconds);
     let windows = seconds.windows(seconds.len().clamp(1, WINDOW_SECONDS));
     highest(windows.map(|window| Waits::sum(window.iter().copied()).quantile_ms(0.99)))
+}
+
+fn nearest_second(time: Duration) -> usize {
+    time.as_secs_f64().round() as usize
 }
 
 /// Nothing, if only the generator was read.

@@ -60,7 +60,11 @@ impl Report {
         times(
             f,
             "worst 10 s",
-            &[("p99", self.worst_window_p99_ms), ("bystanders' p99", self.bystander_p99_ms)],
+            &[
+                ("p99", self.worst_window_p99_ms),
+                ("settled p99", self.settled_p99_ms),
+                ("bystanders' p99", self.bystander_p99_ms),
+            ],
         )?;
         times(f, "attach", &[("p99", self.attach_p99_ms), ("longest", self.attach_max_ms)])?;
         times(f, "resume", &[("p99", self.resume_p99_ms), ("longest whole backlog", self.backlog_max_ms)])?;
@@ -182,9 +186,10 @@ impl Report {
                 (format!("{} {}", fault.kind.name(), fault.what), format!("{:.1} s", fault.at_s));
             let over =
                 if fault.kind.changes_members() { fault.at_rest_after_ms } else { fault.whole_after_ms };
-            [what, at, time(fault.stall_ms), time(fault.attach_max_ms), time(fault.restart_ms), time(over)]
+            let (stall, settled) = (time(fault.stall_ms), time(fault.settled_p99_ms));
+            [what, at, stall, settled, time(fault.attach_max_ms), time(fault.restart_ms), time(over)]
         });
-        table(f, ["fault", "at", "stall", "attach", "restart", "over after"], faults)
+        table(f, ["fault", "at", "stall", "settled p99", "attach", "restart", "over after"], faults)
     }
 }
 

@@ -65,6 +65,24 @@ fn each_fault_gets_its_own_stall_and_bystanders_are_apart() {
 }
 
 #[test]
+fn the_settled_p99_leaves_out_only_the_start_of_each_fault_or_of_the_last_step() {
+    let waits = |second, _| match second {
+        0..10 => Some(700),
+        10..15 | 39..45 => Some(900),
+        15 => Some(80),
+        45 => Some(60),
+        _ => Some(10),
+    };
+    let mut run = Measurements { settle: Duration::from_secs(5), ..run(waits) };
+    assert_eq!(Report::new(&run).settled_p99_ms, None);
+    assert_about(Report::new(&Measurements { steps: 3, ..run.clone() }).settled_p99_ms, 60.0);
+    run.faults = [10, 40].map(|second| Record::new(FaultKind::Kill, String::new(), at(second))).into();
+    let report = Report::new(&run);
+    assert_about(report.settled_p99_ms, 80.0);
+    assert_about(report.fault_log[1].settled_p99_ms, 60.0);
+}
+
+#[test]
 fn each_kind_of_fault_gets_the_longest_attach_that_met_it_in_any_part() {
     let part = |part, attaches: &[(u64, Option<u64>)]| {
         let mut run = Measurements { part, ..run(|_, _| Some(10)) };

@@ -102,6 +102,7 @@ impl Conductor<'_> {
             classes: scenario.classes.keys().cloned().collect(),
             steps: scenario.steps.len(),
             held_p99: scenario.limits.held_p99,
+            settle: scenario.limits.settle,
             start: schedule.start,
             faults_planned: plan.of_nodes.len() + plan.of_agents.len() + scenario.outside.len(),
             faults,

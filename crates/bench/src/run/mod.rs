@@ -16,7 +16,8 @@ use anyhow::{Context, Result, ensure};
 use runnel_check::history::Event;
 
 use crate::cluster::LocalCluster;
-use crate::cold::{Cold, SlowReads};
+use crate::cluster::slow_disks::SlowDisks;
+use crate::cold::Cold;
 use crate::faults::network::Network;
 use crate::faults::{Director, Disturbance, Plan};
 use crate::machine::{self, CoreSplit};
@@ -83,9 +84,11 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
 
     let mut display = Display::new();
     display.show("starting", 0, 1, scenario.name.clone());
-    let slow_reads = SlowReads::build(scenario.cold.as_ref())?;
-    let cluster = setup::start_cluster(&scenario, &options, &cores, slow_reads.as_ref())?;
-    let stage = Arc::new(setup::set_stage(scenario, &options, cluster.as_ref())?);
+    let has_slow_syncs = plan.of_nodes.iter().any(|fault| fault.kind == FaultKind::SlowSyncs);
+    let slow_disks =
+        (has_slow_syncs || !scenario.read_delay().is_zero()).then(SlowDisks::build).transpose()?;
+    let cluster = setup::start_cluster(&scenario, &options, &cores, slow_disks.as_ref())?;
+    let stage = Arc::new(setup::set_stage(scenario, &options, cluster.as_ref(), slow_disks)?);
     let connections = (agents * stage.description.members.len()) as u64;
     ensure!(
         connections < open_files,
@@ -94,7 +97,7 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
 
     let cold = stage.scenario.cold.as_ref().zip(cluster.as_ref()).map(|(spec, cluster)| {
         display.show("storing", 0, 1, "cold conversations".into());
-        Cold::start(spec, &stage, cluster, slow_reads, cores.generator.len())
+        Cold::start(spec, &stage, cluster, cores.generator.len())
     });
     let cold = cold.transpose()?;
 

@@ -9,8 +9,8 @@ use runnel_check::history::{Event, Header, Writer};
 use runnel_client::{Client, Cluster, Code, Outcome, Tls, TopicChange};
 
 use super::{Brokers, Options};
+use crate::cluster::slow_disks::SlowDisks;
 use crate::cluster::{self, LocalCluster};
-use crate::cold::SlowReads;
 use crate::faults::Errand;
 use crate::machine::CoreSplit;
 use crate::scenario::Scenario;
@@ -22,7 +22,7 @@ pub fn start_cluster(
     scenario: &Scenario,
     options: &Options,
     cores: &CoreSplit,
-    slow_reads: Option<&SlowReads>,
+    slow_disks: Option<&SlowDisks>,
 ) -> Result<Option<LocalCluster>> {
     let Brokers::Local { binary, .. } = &options.brokers else { return Ok(None) };
     let addresses = cluster::free_addresses(scenario.nodes)?;
@@ -32,7 +32,7 @@ pub fn start_cluster(
         http,
         serve_args: scenario.serve_args.iter().map(Into::into).collect(),
         cores: cores.brokers.clone(),
-        environment: slow_reads.map(SlowReads::environment).unwrap_or_default(),
+        environment: slow_disks.map(SlowDisks::environment).unwrap_or_default(),
         zones: scenario.zones,
         tls: scenario.tls,
         as_node: scenario.access_tokens,
@@ -48,7 +48,12 @@ pub fn start_cluster(
     Ok(Some(cluster))
 }
 
-pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCluster>) -> Result<Stage> {
+pub fn set_stage(
+    scenario: Scenario,
+    options: &Options,
+    cluster: Option<&LocalCluster>,
+    slow_disks: Option<SlowDisks>,
+) -> Result<Stage> {
     let (servers, name_seed) = match &options.brokers {
         // Somebody else's cluster may still have the channels of an earlier run.
         Brokers::Servers(servers) => (servers.clone(), rand::random()),
@@ -72,6 +77,7 @@ pub fn set_stage(scenario: Scenario, options: &Options, cluster: Option<&LocalCl
         servers,
         tls,
         description,
+        slow_disks: slow_disks.map(Arc::new),
         clock: Clock::start(),
         schedule: Default::default(),
         healed: Default::default(),

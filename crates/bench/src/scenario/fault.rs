@@ -27,6 +27,23 @@ pub struct Fault {
     /// It begins only once `runnel cluster wait` has succeeded.
     #[serde(default)]
     pub wait: bool,
+    /// The share of the packets that `lose_packets` drops, in each direction.
+    #[serde(default = "usual_loss")]
+    pub loss: f64,
+    /// What `slow_syncs` adds to each sync.
+    #[serde(default = "usual_delay", with = "humantime_serde")]
+    pub delay: Duration,
+    /// Either of those two is on for so long, and then off for so long, in turn. With 0 it stays on.
+    #[serde(default, with = "humantime_serde")]
+    pub on_and_off: Duration,
+}
+
+impl Fault {
+    /// A fault whose other keys have their defaults.
+    pub fn new(at: Duration, kind: FaultKind, lasts: Duration, node: Target) -> Fault {
+        let (loss, delay, on_and_off) = (usual_loss(), usual_delay(), Duration::ZERO);
+        Fault { at, kind, lasts, node, agents: one(), count: one(), wait: false, loss, delay, on_and_off }
+    }
 }
 
 /// A fault that somebody else causes, in a cluster that is not the run's own.
@@ -46,6 +63,14 @@ pub struct OutsideFault {
 
 fn one() -> usize {
     1
+}
+
+fn usual_loss() -> f64 {
+    0.03
+}
+
+fn usual_delay() -> Duration {
+    Duration::from_millis(100)
 }
 
 /// Faults throughout the measured time. Every kind comes once before any comes again.
@@ -95,6 +120,10 @@ pub enum FaultKind {
     Mute,
     /// What other nodes send to it is lost.
     Deafen,
+    /// Some of the packets between the node and anyone are lost.
+    LosePackets,
+    /// Each of the node's syncs takes longer.
+    SlowSyncs,
     /// A kill, and a start with an empty folder.
     Wipe,
     /// The folder is copied during a pause. When the time is up, the node restarts from the copy.
@@ -132,7 +161,7 @@ impl FaultKind {
 
     pub fn hits_network(self) -> bool {
         use FaultKind::*;
-        matches!(self, Isolate | Partition | PartialPartition | Mute | Deafen)
+        matches!(self, Isolate | Partition | PartialPartition | Mute | Deafen | LosePackets)
     }
 
     pub fn hits_disk(self) -> bool {

@@ -122,7 +122,10 @@ impl Scenario {
         Ok(())
     }
 
-    fn validate_fault(&self, &Fault { kind, node, count, .. }: &Fault) -> Result<()> {
+    fn validate_fault(&self, &Fault { kind, node, count, loss, on_and_off, .. }: &Fault) -> Result<()> {
+        ensure!(are_shares(&[loss]), "its `loss` must be from 0 to 1");
+        let is_gray = matches!(kind, FaultKind::LosePackets | FaultKind::SlowSyncs);
+        ensure!(is_gray || on_and_off.is_zero(), "it can't be `on_and_off`");
         match node {
             Target::Node(node) => {
                 ensure!((1..=self.all_nodes()).contains(&(node as usize)), "it names no node")

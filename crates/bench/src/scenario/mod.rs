@@ -159,6 +159,9 @@ pub struct Limits {
     /// The p99 up to which one of the `steps` counts as held.
     #[serde(with = "humantime_serde")]
     pub held_p99: Duration,
+    /// `settled_p99_ms` leaves out so much after the start of each fault, or else of the last of the `steps`.
+    #[serde(with = "humantime_serde")]
+    pub settle: Duration,
 }
 
 impl Default for Limits {
@@ -168,6 +171,7 @@ impl Default for Limits {
             patience: Duration::from_secs(60),
             clock_tolerance: Duration::from_millis(250),
             held_p99: Duration::from_millis(100),
+            settle: Duration::from_secs(5),
         }
     }
 }
@@ -205,6 +209,11 @@ impl Scenario {
     pub fn all_nodes(&self) -> usize {
         let joins = self.faults.iter().filter(|fault| fault.kind == FaultKind::Join);
         self.nodes + joins.map(|join| join.count).sum::<usize>()
+    }
+
+    /// What is added to each of the nodes' reads of a file.
+    pub fn read_delay(&self) -> Duration {
+        self.cold.as_ref().map_or(Duration::ZERO, |cold| cold.read_delay)
     }
 
     /// What rates are multiplied by, so far into the measured time. The warm-up has the first step's.
