@@ -241,3 +241,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [188](188-a-test-for-each-old-bug.md) Each bug that a seed found, or that was planted by hand, has a mutant and a deterministic test.
 - [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found five defects.
 - [1305](1305-tests-of-assumptions.md) Twenty-three known issues became assumptions, and their tests must pass.
+- [1600](1600-a-new-client-met-the-old-machine-first.md) A test of restores failed by chance, because its client lacked the cluster's id.

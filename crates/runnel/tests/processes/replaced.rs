@@ -147,8 +147,10 @@ async fn a_machine_that_missed_a_restore_and_has_lost_its_log_deletes_no_restore
         std::fs::write(segment.unwrap().path(), "damaged").unwrap();
     }
     let returned = Running::start(&mut cluster.command(C));
+    // Without the id, a new client keeps to the first cluster that answers, which can be C's.
+    let read = format!("read order --topic restored --cluster {}", plan.trim());
     let has_stopped = async || {
-        assert!(operate(&cluster, "read order --topic restored").await.ok().contains("precious"));
+        assert!(operate(&cluster, &read).await.ok().contains("precious"));
         cluster.folder(C).join("superseded").exists()
     };
     until("it has stopped for good", has_stopped).await;
