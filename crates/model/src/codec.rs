@@ -70,7 +70,7 @@ impl<'a> Reader<'a> {
     }
 
     /// See [`Put::string`].
-    #[inline]
+    #[inline(always)]
     pub fn string(&mut self) -> Result<&'a [u8], Malformed> {
         let length = self.number()?;
         self.0.split_off(..length).ok_or(Malformed)

@@ -75,7 +75,7 @@ pub enum Command<'a> {
 }
 
 /// Who made a call, and what makes it recognisable when it is retried.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Origin {
     pub session: SessionId,
     pub number: u64,
@@ -165,6 +165,23 @@ mod tag {
     pub const ABANDON: u8 = 180;
     pub const ACQUIT: u8 = 181;
     pub const ABANDON_IN_DOUBT: u8 = 182;
+}
+
+impl Origin {
+    /// Takes what follows a call's `first` tag, and gives the tag of its action with it.
+    #[inline(always)]
+    fn decode(first: u8, reader: &mut Reader) -> Result<(u8, Origin), Malformed> {
+        let (previous, tag) =
+            if first == tag::PREVIOUS { (reader.number()?, reader.number()?) } else { (0, first) };
+        let origin = Origin {
+            session: SessionId(reader.number()?),
+            number: reader.number()?,
+            awaited: reader.number()?,
+            fingerprint: Fingerprint(reader.array()?),
+            previous,
+        };
+        Ok((tag, origin))
+    }
 }
 
 impl<'a> Command<'a> {
@@ -301,8 +318,20 @@ impl<'a> Command<'a> {
         }
     }
 
+    /// Takes the next command if it is a send, and gives its origin and its message.
+    #[inline(always)]
+    pub fn decode_send(reader: &mut Reader<'a>) -> Option<(Origin, &'a [u8])> {
+        let [first @ (tag::SEND | tag::PREVIOUS), rest @ ..] = reader.0 else { return None };
+        let mut rest = Reader(rest);
+        let (tag::SEND, origin) = Origin::decode(*first, &mut rest).ok()? else { return None };
+        let message = rest.string().ok()?;
+        *reader = rest;
+        Some((origin, message))
+    }
+
+    /// Takes the next command.
     #[inline]
-    fn decode(reader: &mut Reader<'a>) -> Result<Command<'a>, Malformed> {
+    pub fn decode(reader: &mut Reader<'a>) -> Result<Command<'a>, Malformed> {
         let tag = reader.number()?;
         match tag {
             tag::OPEN => return Ok(Command::Open(reader.array()?, SubjectId(reader.number()?))),
@@ -361,15 +390,7 @@ impl<'a> Command<'a> {
             tag::SWEPT => return Ok(Command::Swept(TopicId(reader.number()?), reader.number()?)),
             _ => {}
         }
-        let (previous, tag) =
-            if tag == tag::PREVIOUS { (reader.number()?, reader.number()?) } else { (0, tag) };
-        let origin = Origin {
-            session: SessionId(reader.number()?),
-            number: reader.number()?,
-            awaited: reader.number()?,
-            fingerprint: Fingerprint(reader.array()?),
-            previous,
-        };
+        let (tag, origin) = Origin::decode(tag, reader)?;
         let action = match tag {
             tag::SEND => Action::Send(reader.string()?),
             tag::APPEND => Action::Append(reader.string()?),
@@ -499,10 +520,16 @@ fn decode_lease_condition(flags: u64, rest: &mut Reader) -> Result<LeaseConditio
     Ok(LeaseCondition { committed, spares_attach: has(1), spares_loan: has(2), spares_lease: has(3) })
 }
 
+/// An entry's time, and its commands as they are encoded.
+#[inline]
+pub fn split_entry(data: &[u8]) -> (LogTime, Reader<'_>) {
+    let mut reader = Reader(data);
+    (reader.array().map_or(0, LogTime::from_le_bytes), reader)
+}
+
 /// An entry's time and its commands. Nothing may be taken after an error.
 pub fn decode_entry(data: &[u8]) -> (LogTime, impl Iterator<Item = Result<Command<'_>, Malformed>>) {
-    let mut reader = Reader(data);
-    let time = reader.array().map_or(0, LogTime::from_le_bytes);
+    let (time, mut reader) = split_entry(data);
     (time, std::iter::from_fn(move || (!reader.is_empty()).then(|| Command::decode(&mut reader))))
 }
 

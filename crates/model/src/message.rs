@@ -109,7 +109,7 @@ impl<'a> Stored<'a> {
     }
 
     /// Decodes bytes that another checksum has covered already.
-    #[inline]
+    #[inline(always)]
     pub fn decode(bytes: &'a [u8]) -> Result<Stored<'a>, Malformed> {
         let mut reader = Reader(bytes);
         reader.array::<4>()?;

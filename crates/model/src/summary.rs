@@ -329,6 +329,13 @@ impl Summary {
         }
     }
 
+    /// Whether [`Summary::settle`] would certainly change nothing.
+    #[inline]
+    pub fn is_settled(&self, topic: TopicId, record: &Record) -> bool {
+        self.eras(topic)
+            .is_some_and(|eras| record.is_settled(eras, self.time, |cursor| self.has_owner(cursor)))
+    }
+
     /// Whether the index's unread keys, with the table's flags, lead to all of a group's unread channels.
     pub fn lists_unread(&self, topic: TopicId, group: GroupId) -> bool {
         self.eras(topic).is_none_or(|eras| eras.stats.lists(group))

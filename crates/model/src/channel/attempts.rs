@@ -181,6 +181,9 @@ impl Record {
     /// Drops the reasons of attempts that no longer count, as the record's encoding does.
     #[inline]
     pub fn drop_stale_reasons(&mut self) {
+        if self.reasons.is_empty() {
+            return;
+        }
         self.reasons
             .retain(|(group, _)| self.cursors.iter().any(|it| it.group == *group && it.attempts != 0));
     }

@@ -192,15 +192,6 @@ impl Record {
         self.reasons.clone_from(reasons);
     }
 
-    /// Reads from each part that a send changes, to bring those into the processor's cache. The result means nothing.
-    #[inline]
-    pub fn touch(&self) -> u64 {
-        let cursor = self.cursors.first().map_or(0, |it| it.committed ^ it.token().0 ^ it.suspended_until);
-        let stamp = self.stamps.last().map_or(0, |stamp| stamp.seq);
-        let location = self.tail.last().map_or(0, |location| location.address.0);
-        self.last ^ cursor ^ stamp ^ location ^ self.backlog.since().unwrap_or(0)
-    }
-
     /// Whether the channel exists.
     pub fn exists(&self) -> bool {
         self.life != 0

@@ -53,13 +53,36 @@ impl Record {
         self.era = eras.number();
         self.age(eras.topic(), now);
         for cursor in &mut self.cursors {
-            if cursor.owner.is_some()
-                && (cursor.lease().is_some_and(|lease| lease.lapses_at <= now) || !has_owner(cursor))
-            {
+            if cursor.has_lapsed(now, &has_owner) {
                 cursor.release();
             }
         }
         self.is_uncounted = self.is_uncounted && self.is_in_use();
+    }
+
+    /// Whether [`Record::settle`] would certainly change nothing, as between most messages of a stream.
+    #[inline]
+    pub fn is_settled(&self, eras: &Eras, now: LogTime, has_owner: impl Fn(&Cursor) -> bool) -> bool {
+        let (topic, held) = (eras.topic(), self.last + 1 - self.first());
+        let stays = |cursor: &Cursor| {
+            cursor.suspended_until | cursor.operator_suspended_until | cursor.retry_at == 0
+                && !cursor.suspends_new_groups
+                && !cursor.has_lapsed(now, &has_owner)
+        };
+        let is_settled = self.exists()
+            && self.era == eras.number()
+            && self.suspended_without_groups_until == 0
+            && self.lives_until(topic) >= now
+            && self.abandons_at().is_none_or(|time| time > now)
+            && self.stamps.first().is_none_or(|stamp| stamp.time >= now.saturating_sub(topic.history))
+            && self.tail.len() as u64 <= held
+            && self.cursors.iter().all(stays);
+        if cfg!(debug_assertions) && is_settled {
+            let mut settled = self.clone();
+            settled.settle(eras, now, has_owner);
+            assert_eq!(*self, settled);
+        }
+        is_settled
     }
 
     /// A recount has passed this record over, so it had expired under settings that have been forgotten since.
@@ -152,6 +175,7 @@ impl Record {
 
     /// Adds a message, in a new life if need be. `lives` counts the shard's births. Gives the run
     /// that the message completed, if it did.
+    #[inline(always)]
     pub fn send(
         &mut self,
         topic: &Topic,
@@ -432,6 +456,12 @@ impl Record {
 }
 
 impl Cursor {
+    /// Whether it has a hold whose lease or session is over.
+    #[inline]
+    fn has_lapsed(&self, now: LogTime, has_owner: impl Fn(&Cursor) -> bool) -> bool {
+        self.owner.is_some() && (self.lease().is_some_and(|lease| lease.lapses_at <= now) || !has_owner(self))
+    }
+
     /// Forgets the suspensions and the back-off that have ended by `now`.
     #[inline]
     pub fn clear_ended_pauses(&mut self, now: LogTime) {

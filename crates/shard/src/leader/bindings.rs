@@ -17,6 +17,7 @@ use super::budget::{Budget, too_many_outcomes};
 use super::context::LeaderContext;
 use super::reply_to::ReplyTo;
 use crate::context::{Clients, NodeView};
+use crate::prefetch::prefetch;
 use crate::state::{State, Usage};
 
 /// An absent session that is in its own subject's way is forgotten this many times as soon.
@@ -94,6 +95,12 @@ impl Bindings {
     #[inline]
     pub fn get(&self, session: SessionId) -> Option<&Binding> {
         self.by_session.get(&session)
+    }
+
+    /// Brings the bindings of some sessions into the processor's cache.
+    #[inline]
+    pub fn warm(&self, sessions: impl Iterator<Item = SessionId>) {
+        sessions.filter_map(|session| self.get(session)).for_each(prefetch);
     }
 
     /// Whether a call's answer is still awaited where the call came from.

@@ -13,7 +13,7 @@ use super::leading::{Leading, Parts};
 use super::timer_queue::Timer;
 use super::topics::report_topics;
 use crate::context::Context;
-use crate::state::{Applied, Observer, Outcome, SlotId, State, Subject};
+use crate::state::{Applied, Observer, Outcome, Prepared, SlotId, State, Subject};
 
 /// Watches a replica apply its entries. On a follower it does nothing.
 pub struct Watch<'a> {
@@ -26,9 +26,10 @@ impl Observer for Watch<'_> {
         &mut self.cx.local.counters
     }
 
-    fn expect(&mut self, state: &State, slots: &[SlotId]) {
+    fn expect(&mut self, state: &State, commands: &[Prepared], slots: &[SlotId]) {
         if let Some(leader) = &self.leader {
             leader.parts.holds.warm(&state.table, slots);
+            leader.parts.bindings.warm(commands.iter().map(Prepared::session));
         }
     }
 

@@ -15,7 +15,7 @@ use runnel_proto::wire::{Admin, Cluster, Group, Paused, admin};
 use runnel_proto::{Code, Token};
 
 use super::table::{Keep, WARM_AT_ONCE};
-use super::{Outcome, Pending, SlotId, State};
+use super::{Outcome, Pending, Prepared, SlotId, State};
 
 /// A call that has just been applied.
 pub struct Applied<'a> {
@@ -44,8 +44,9 @@ pub struct Subject<'a> {
 /// Watches entries being applied, as a leader does. It may pin slots, and changes nothing else.
 pub trait Observer {
     fn counters(&mut self) -> &mut Counters;
-    /// The calls on these slots come next.
-    fn expect(&mut self, _: &State, _: &[SlotId]) {}
+    /// These commands come next, on these slots.
+    fn expect(&mut self, _: &State, _: &[Prepared], _: &[SlotId]) {}
+    /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
     fn abandoned(&mut self, _: &mut State, _: Subject) {}
@@ -71,6 +72,9 @@ const ERASURE_MARGIN: LogTime = 1_000;
 
 /// A channel whose calls come fewer milliseconds apart than this is streaming.
 const STREAMING_GAP: u64 = 250;
+
+/// A decoded record is fetched from memory while so many calls before its own are applied.
+const RECORDS_AHEAD: usize = 3;
 
 const CHECKED: &str = "an entry is checked when it is prepared";
 
@@ -103,7 +107,6 @@ impl State {
         if self.placed.len() != placed {
             self.recent.keep(entry.header.index, entry.address, &entry.data);
         }
-        self.sessions.settle();
         self.summary.advance_to(entry.header.index, entry.header.term);
         self.release(&entry);
         observer.counters().calls_applied += entry.slots.len() as u64;
@@ -166,7 +169,7 @@ impl State {
     }
 
     fn apply_commands(&mut self, entry: &Pending, observer: &mut impl Observer) {
-        let (time, commands) = command::decode_entry(&entry.data);
+        let (time, _) = command::split_entry(&entry.data);
         if time / 1_000 > self.summary.time / 1_000 {
             for eras in &mut self.summary.topics {
                 if eras.stats.pass(time) {
@@ -177,8 +180,11 @@ impl State {
         self.summary.time = self.summary.time.max(time);
         self.latest = self.summary.time;
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
-        for command in commands {
-            match command.expect(CHECKED) {
+        for (at, command) in entry.commands.iter().enumerate() {
+            if at % WARM_AT_ONCE == 0 {
+                self.warm(&entry.commands[at..], &entry.slots[entry.slots.len() - slots.len()..], observer);
+            }
+            match command.command(&entry.data) {
                 Command::Open(client, _) if self.sessions.of_client(&client).is_some() => {}
                 Command::Open(client, subject) => {
                     self.summary.last_session += 1;
@@ -313,17 +319,36 @@ impl State {
                 }
                 Command::Call(origin, action) => {
                     let (at, slot) = slots.next().expect(CHECKED);
-                    if at % WARM_AT_ONCE == 0 {
-                        let next = &entry.slots[at..entry.slots.len().min(at + WARM_AT_ONCE)];
-                        self.table.warm_records(next);
-                        observer.expect(self, next);
+                    if let Some(&later) = entry.slots.get(at + RECORDS_AHEAD) {
+                        self.table.prefetch_record(later);
                     }
-                    let topic = self.table.read(slot, &mut record);
-                    self.summary.settle(topic, &mut record);
-                    self.apply_call(origin, action, (slot, topic, &mut record), entry, observer);
+                    let topic = self.table.key(slot).topic;
+                    // Settling changes a record, and a call that is refused must leave the table as it was.
+                    let may_lend = |record: &Record| self.summary.is_settled(topic, record);
+                    let mut lent = if streams(action) { self.table.lend_if(slot, may_lend) } else { None };
+                    let record = lent.as_deref_mut().unwrap_or_else(|| {
+                        self.table.read(slot, &mut record);
+                        self.summary.settle(topic, &mut record);
+                        &mut record
+                    });
+                    self.apply_call(origin, action, (slot, topic, record), entry, observer);
+                    if let Some(record) = lent {
+                        self.table.give_back(slot, record);
+                    }
                 }
             }
         }
+    }
+
+    /// Brings what the first few of some commands will need into the processor's cache.
+    #[inline]
+    fn warm(&self, commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
+        let commands = &commands[..commands.len().min(WARM_AT_ONCE)];
+        let slots = &slots[..slots.len().min(WARM_AT_ONCE + RECORDS_AHEAD)];
+        self.table.warm(slots);
+        self.sessions.warm(commands.iter().map(Prepared::session));
+        slots.iter().take(RECORDS_AHEAD).for_each(|&slot| self.table.prefetch_record(slot));
+        observer.expect(self, commands, slots);
     }
 
     #[inline]
@@ -336,6 +361,7 @@ impl State {
         observer: &mut impl Observer,
     ) {
         let before = self.counted(topic, record);
+        let original = (cfg!(debug_assertions) && streams(action)).then(|| record.clone());
         // The borrow is then refused, and so does not write the record again.
         if let Action::Change(_, group, _, Change::Borrow { .. }) = action
             && record.park_if_due(group)
@@ -398,15 +424,19 @@ impl State {
                 _ => Keep::Encoded,
             };
             self.put_as(form, slot, record, before);
+        } else if let Some(original) = &original {
+            assert_eq!(record, original, "the table's own record may have been lent to the call");
         }
         self.sessions.record(origin, outcome);
         let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
         let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
         let entry = &entry.data;
+        self.table.forbid_reading(streams(action).then_some(slot));
         observer.call_applied(
             self,
             Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry },
         );
+        self.table.forbid_reading(None);
     }
 
     /// Keeps the stats' count of holds after `caller` has made a change. `attached` had the group's hold before it.
@@ -601,6 +631,12 @@ impl State {
         }
         Ok(())
     }
+}
+
+/// Whether it is one of the calls that a stream consists of, which change a decoded record in place.
+#[inline]
+fn streams(action: Action) -> bool {
+    matches!(action, Action::Send(_) | Action::Change(.., Change::Commit(_)))
 }
 
 /// The end of a suspension that lasts for `duration`. The entry's time is rounded down, so one millisecond is

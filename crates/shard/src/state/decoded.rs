@@ -11,7 +11,8 @@ const MAX_RECORDS: usize = 4_096;
 
 struct Entry<Owner> {
     owner: Owner,
-    record: Box<Record>,
+    /// Absent while it is lent.
+    record: Option<Box<Record>>,
 }
 
 /// Where a record is among the decoded ones.
@@ -38,7 +39,7 @@ impl<Owner: Copy> DecodedRecords<Owner> {
 
     pub fn insert(&mut self, owner: Owner, record: Record) -> Place {
         assert!(self.has_room());
-        Place(self.0.insert(Entry { owner, record: Box::new(record) }) as u16)
+        Place(self.0.insert(Entry { owner, record: Some(Box::new(record)) }) as u16)
     }
 
     pub fn remove(&mut self, place: Place) {
@@ -50,11 +51,12 @@ impl<Owner: Copy> DecodedRecords<Owner> {
 
     #[inline]
     pub fn get(&self, place: Place) -> &Record {
-        &self.0[place.0.into()].record
+        self.0[place.0.into()].record.as_ref().expect("a record is not read while it is lent")
     }
 
+    /// Holds nothing while the record is lent.
     #[inline]
-    pub fn get_mut(&mut self, place: Place) -> &mut Record {
+    pub fn get_mut(&mut self, place: Place) -> &mut Option<Box<Record>> {
         &mut self.0[place.0.into()].record
     }
 

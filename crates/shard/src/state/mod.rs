@@ -7,6 +7,7 @@
 mod appending;
 mod apply;
 mod decoded;
+mod prepared;
 mod recent;
 mod redating;
 mod runs;
@@ -23,8 +24,9 @@ use runnel_proto::wire::Cluster;
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
+pub use prepared::Prepared;
 pub use recent::Recent;
-use runnel_model::channel::{Key, RUN_LENGTH, Record};
+use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
 use runnel_model::command::{self, Command, Membership};
 use runnel_model::ids::{LogTime, Map, ReplicaId, SpaceId};
@@ -44,6 +46,7 @@ pub struct Pending {
     pub header: EntryHeader,
     pub address: Address,
     pub data: Bytes,
+    commands: Vec<Prepared>,
     /// One for each command that names a channel, in their order.
     slots: SmallVec<[SlotId; 4]>,
 }
@@ -134,7 +137,13 @@ impl State {
         }
         assert_eq!(header.index, self.summary.index + 1 + self.pending.len() as u64, "the log has no holes");
         self.pending_bytes += data.len() as u64;
-        self.pending.push_back(Pending { header, address, data, slots: SmallVec::new() });
+        self.pending.push_back(Pending {
+            header,
+            address,
+            data,
+            commands: Vec::new(),
+            slots: SmallVec::new(),
+        });
         self.unprepared += 1;
         replaced
     }
@@ -164,30 +173,29 @@ impl State {
 
     /// Whether this release can decode an entry.
     pub fn can_read(header: &EntryHeader, data: &[u8]) -> bool {
-        add_keys(header, data, &mut Vec::new()).is_ok()
+        prepared::prepare(header, data, &mut Vec::new()).is_ok()
     }
 
     /// Pins the records that the newest entries need. The lookups of all these entries are made together,
     /// because the processor can then wait for many cache misses at once.
     pub fn prepare(&mut self) {
-        if self.is_placeholder {
+        if self.is_placeholder || self.unprepared == 0 {
             return;
         }
         let first = self.pending.len() - std::mem::take(&mut self.unprepared);
-        let mut keys: SmallVec<[Key; 64]> = SmallVec::new();
+        let mut keys = Vec::new();
         let mut key_counts: SmallVec<[usize; 32]> = SmallVec::new();
-        for Pending { header, data, .. } in self.pending.range(first..) {
+        for Pending { header, data, commands, .. } in self.pending.range_mut(first..) {
             let before = keys.len();
-            if add_keys(header, data, &mut keys).is_err() {
+            let Ok(prepared) = prepared::prepare(header, data, &mut keys) else {
                 self.unreadable = Some(header.index);
                 keys.truncate(before);
                 break;
-            }
+            };
+            *commands = prepared;
             key_counts.push(keys.len() - before);
         }
-        let mut slots: SmallVec<[SlotId; 64]> = SmallVec::with_capacity(keys.len());
-        self.table.pin_all(&keys, &mut slots);
-        drop(keys);
+        let slots = self.table.pin_all(&keys);
         let mut rest = &slots[..];
         for (entry, count) in self.pending.range_mut(first..).zip(key_counts) {
             let (own, later) = rest.split_at(count);
@@ -318,19 +326,4 @@ impl State {
     pub fn saved_index(&self) -> u64 {
         self.saved_index
     }
-}
-
-/// Adds the name of each channel that an entry's commands change, and checks that the entry can be decoded.
-fn add_keys<'a>(
-    header: &EntryHeader,
-    data: &'a [u8],
-    keys: &mut impl Extend<Key<'a>>,
-) -> Result<(), Malformed> {
-    if header.membership {
-        return Membership::decode(data).map(drop);
-    }
-    for command in command::decode_entry(data).1 {
-        keys.extend(command?.key()?);
-    }
-    Ok(())
 }

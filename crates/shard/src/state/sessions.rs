@@ -17,6 +17,8 @@ use runnel_proto::limits::RESERVED_OUTCOMES;
 use runnel_proto::wire::Paused;
 use runnel_proto::{Code, Position, Token};
 
+use crate::prefetch::prefetch;
+
 /// About what a checkpoint writes for a session, and for each of its outcomes.
 const SESSION_BYTES: u64 = INDEX_ENTRY_BYTES + 32;
 pub const OUTCOME_BYTES: u64 = 16;
@@ -194,7 +196,6 @@ pub struct Sessions {
     dirty: Vec<SessionId>,
     /// What the next checkpoint must write for those.
     dirty_bytes: u64,
-    recent: Vec<(Origin, Outcome)>,
 }
 
 impl Sessions {
@@ -231,8 +232,7 @@ impl Sessions {
     }
 
     /// Whether a call is known to have succeeded, which may have been earlier in the entry that is being applied.
-    pub fn has_succeeded(&mut self, id: SessionId, number: u64) -> bool {
-        self.settle();
+    pub fn has_succeeded(&self, id: SessionId, number: u64) -> bool {
         match self.by_id.get(&id).and_then(|session| session.find(number)).map(|call| call.outcome) {
             None | Some(Outcome::Refused(_)) => false,
             Some(Outcome::Appended(receipt)) => receipt.is_success(),
@@ -240,7 +240,7 @@ impl Sessions {
         }
     }
 
-    /// What the sessions take up, as of the last [`Sessions::settle`].
+    /// What the sessions take up.
     pub fn sums(&self) -> &UsageSums {
         &self.sums
     }
@@ -283,7 +283,6 @@ impl Sessions {
     }
 
     pub fn forget(&mut self, id: SessionId) {
-        self.settle();
         if let Some(session) = self.by_id.remove(&id) {
             self.by_client.remove(&session.client);
             self.sums.remove(session.subject, session.usage());
@@ -294,26 +293,22 @@ impl Sessions {
         }
     }
 
-    /// Notes an outcome, which takes effect at the next [`Sessions::settle`].
+    /// Brings sessions into the processor's cache, with the outcomes that their next calls will drop and follow.
+    /// An entry's calls are of many sessions, and in a loop as short as this their misses overlap.
+    #[inline]
+    pub fn warm(&self, ids: impl Iterator<Item = SessionId>) {
+        for session in ids.filter_map(|id| self.by_id.get(&id)) {
+            prefetch(session);
+            if let (Some(oldest), Some(newest)) = (session.outcomes.front(), session.outcomes.back()) {
+                prefetch(oldest);
+                prefetch(newest);
+            }
+        }
+    }
+
+    /// Remembers a call's outcome, and drops those that the call says are no longer awaited.
     #[inline]
     pub fn record(&mut self, origin: Origin, outcome: Outcome) {
-        self.recent.push((origin, outcome));
-    }
-
-    /// Files what has been recorded. An entry's calls are of many sessions, none of them in the
-    /// processor's cache, so a first short loop has it fetch them all at the same time.
-    pub fn settle(&mut self) {
-        let mut recent = std::mem::take(&mut self.recent);
-        let oldest = |(origin, _): &(Origin, _)| {
-            self.by_id.get(&origin.session)?.outcomes.front().map(|call| call.number)
-        };
-        std::hint::black_box(recent.iter().filter_map(oldest).fold(0, |sum, number| sum ^ number));
-        recent.drain(..).for_each(|(origin, outcome)| self.file(origin, outcome));
-        self.recent = recent;
-    }
-
-    #[inline]
-    fn file(&mut self, origin: Origin, outcome: Outcome) {
         // A leader begins only once all earlier entries are applied, and keeps track from there.
         let session = self.by_id.get_mut(&origin.session).expect("a leader proposes only for open sessions");
         assert!(origin.number > session.last, "a leader proposes no call twice");
@@ -475,7 +470,6 @@ mod tests {
             );
         }
 
-        sessions.settle();
         let mut restored = Sessions::restore(&sessions.take_changed()).unwrap();
         assert_eq!(restored.of_client(&[9; 16]), Some(session));
         assert_eq!(
@@ -488,7 +482,6 @@ mod tests {
             Origin { session, number: 7, awaited: 2, fingerprint: PRINT, previous: 0 },
             Outcome::Done,
         );
-        restored.settle();
         assert_eq!(
             [4, 5, 6].map(|number| restored.recall(session, number, PRINT)),
             [Recollection::GivenUp, Recollection::Applied(outcomes[4]), Recollection::NeverApplied]
@@ -514,7 +507,6 @@ mod tests {
                 sent(number),
             );
         }
-        sessions.settle();
         let applied = |number| Recollection::Applied(sent(number));
         assert_eq!(
             [1, wrap - 1, wrap, wrap + 1].map(|number| sessions.recall(session, number, PRINT)),
@@ -530,7 +522,6 @@ mod tests {
             let origin =
                 Origin { session, number, awaited: 1_000, fingerprint: Fingerprint([0; 4]), previous: 0 };
             sessions.record(origin, Outcome::Sent(Position::new(number, number)));
-            sessions.settle();
             // One small call makes a checkpoint write all of its session's outcomes again.
             let debt = sessions.unsaved_bytes();
             let written: usize = sessions.take_changed().iter().map(|(_, bytes)| bytes.len()).sum();

@@ -16,9 +16,9 @@ use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::TopicId;
 use runnel_model::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
 use runnel_proto::id;
-use smallvec::SmallVec;
 
 use super::decoded::{DecodedRecords, Place};
+use crate::prefetch::prefetch;
 
 id! {
     /// A place in the table. It means the same name for as long as it is pinned.
@@ -31,7 +31,7 @@ id! {
 }
 
 /// How many slots are worth warming together: more would push the first out of the cache again.
-pub const WARM_AT_ONCE: usize = 64;
+pub const WARM_AT_ONCE: usize = 32;
 /// The time moves the hand by so many slots at once. A few at a time, each would be a miss in the processor's cache.
 const STRIDE: usize = 512;
 /// What a slot costs beyond its bytes: itself, and its share of the hash table and of what is spare.
@@ -109,7 +109,7 @@ impl Slot {
         &rest[..rest.len() - usize::from(self.slack)]
     }
 
-    #[inline]
+    #[inline(always)]
     fn parts(&self) -> (Key<'_>, &[u8]) {
         let mut reader = Reader(&self.bytes);
         let topic = TopicId(reader.number().expect("a slot has a topic"));
@@ -145,6 +145,7 @@ pub struct Table {
     by_key: HashTable<SlotId>,
     hasher: FixedState,
     decoded: DecodedRecords<SlotId>,
+    forbidden: Option<SlotId>,
     free: Vec<SlotId>,
     dirty: Vec<SlotId>,
     saving: Vec<SlotId>,
@@ -207,28 +208,46 @@ impl Table {
     #[inline]
     pub fn warm(&self, ids: &[SlotId]) {
         let slots = || ids.iter().map(|id| &self.slots[id.0 as usize]);
-        black_box(slots().fold(0, |sum, slot| sum ^ slot.flags ^ slot.bytes.len() as u8));
-        let ends = |bytes: &[u8]| {
-            [0, bytes.len() / 2, bytes.len().wrapping_sub(1)].map(|at| bytes.get(at).copied().unwrap_or(0))
-        };
-        black_box(slots().flat_map(|slot| ends(&slot.bytes)).fold(0, |sum, byte| sum ^ byte));
+        slots().for_each(prefetch);
+        slots().for_each(|slot| prefetch(&*slot.bytes));
     }
 
     /// As [`Table::warm`], and also for the slots' decoded records.
     #[inline]
-    pub(super) fn warm_records(&self, ids: &[SlotId]) {
+    fn warm_records(&self, ids: &[SlotId]) {
         self.warm(ids);
-        black_box(ids.iter().filter_map(|&id| self.decoded(id)).fold(0, |sum, record| sum ^ record.touch()));
+        ids.iter().for_each(|&id| self.prefetch_record(id));
+    }
+
+    /// Brings the decoded record of a slot that is warm into the processor's cache.
+    #[inline]
+    pub(super) fn prefetch_record(&self, id: SlotId) {
+        if let Some(record) = self.decoded(id) {
+            prefetch(record);
+        }
     }
 
     /// Pins names as [`Table::pin`] does, but faster.
-    pub fn pin_all(&mut self, keys: &[Key], ids: &mut impl Extend<SlotId>) {
+    pub fn pin_all(&mut self, keys: &[Key]) -> Vec<SlotId> {
+        let mut ids = Vec::with_capacity(keys.len());
         for keys in keys.chunks(WARM_AT_ONCE) {
-            let hashes: SmallVec<[u32; WARM_AT_ONCE]> = keys.iter().map(|&key| self.hash(key)).collect();
-            let likely = hashes.iter().filter_map(|&hash| self.by_key.find(spread(hash), |_| true).copied());
-            self.warm(&likely.collect::<SmallVec<[SlotId; WARM_AT_ONCE]>>());
-            ids.extend(keys.iter().zip(hashes).map(|(&key, hash)| self.pin_hashed(key, hash)));
+            let (mut hashes, start) = ([0; WARM_AT_ONCE], ids.len());
+            hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = self.hash(key));
+            // The first slot with the hash's tag is nearly always the name's.
+            let guess = |&hash: &u32| self.by_key.find(spread(hash), |_| true).copied().unwrap_or_default();
+            ids.extend(hashes[..keys.len()].iter().map(guess));
+            if !self.slots.is_empty() {
+                self.warm(&ids[start..]);
+            }
+            for ((id, &key), hash) in ids[start..].iter_mut().zip(keys).zip(hashes) {
+                let is_it = |slot: &Slot| slot.hash == hash && !slot.bytes.is_empty() && slot.key() == key;
+                match self.slots.get(id.0 as usize).is_some_and(is_it) {
+                    true => self.pin_again(*id),
+                    false => *id = self.pin_hashed(key, hash),
+                }
+            }
         }
+        ids
     }
 
     /// Keeps a name in the table until [`Table::unpin`], and has it loaded if it is not there.
@@ -319,6 +338,7 @@ impl Table {
     /// A slot's record, if it is kept decoded. It has not been settled.
     #[inline]
     pub(super) fn decoded(&self, id: SlotId) -> Option<&Record> {
+        debug_assert_ne!(self.forbidden, Some(id), "its record may be lent");
         self.slots[id.0 as usize].place().map(|place| self.decoded.get(place))
     }
 
@@ -332,6 +352,32 @@ impl Table {
                 .expect("a record is checked when it is loaded"),
         }
         self.key(id).topic
+    }
+
+    /// Takes out a slot's record if it is decoded and `may_lend` allows, so that a call can change it without a copy.
+    /// It must be [put](Table::put_as) if it has changed, and be [given back](Table::give_back) in any case.
+    #[inline]
+    pub(super) fn lend_if(
+        &mut self,
+        id: SlotId,
+        may_lend: impl FnOnce(&Record) -> bool,
+    ) -> Option<Box<Record>> {
+        self.decoded.get_mut(self.slots[id.0 as usize].place()?).take_if(|record| may_lend(record))
+    }
+
+    #[inline]
+    pub(super) fn give_back(&mut self, id: SlotId, record: Box<Record>) {
+        if let Some(place) = self.slots[id.0 as usize].place() {
+            *self.decoded.get_mut(place) = Some(record);
+        }
+    }
+
+    /// Has development builds panic if this slot's record is read. It may be lent, though in most tests it is not.
+    #[inline]
+    pub(super) fn forbid_reading(&mut self, id: Option<SlotId>) {
+        if cfg!(debug_assertions) {
+            self.forbidden = id;
+        }
     }
 
     fn encode_if(&mut self, is_due: impl Fn(&Slot) -> bool) {
@@ -352,7 +398,9 @@ impl Table {
                 assert_eq!(Record::decode(&bytes).as_ref(), Ok(record));
                 assert!(bytes.len() <= slot.parts().1.len() + DECODED_GROWTH as usize);
             }
-            self.decoded.get_mut(place).copy_from(record);
+            if let Some(own) = self.decoded.get_mut(place) {
+                own.copy_from(record);
+            }
         } else {
             self.replace(id, record, |out| encode(record, out));
             if form == Keep::Decoded && self.decoded.has_room() {

@@ -1,0 +1,75 @@
+//! What is kept of an entry's commands from its preparation until it is applied.
+//!
+//! By then the entry's bytes have left the processor's cache. A send is therefore kept taken apart, and a follower
+//! applies it without looking at them again.
+
+use std::ops::Range;
+
+use runnel_model::channel::Key;
+use runnel_model::codec::{Malformed, Reader};
+use runnel_model::command::{self, Action, Command, Membership, Origin};
+use runnel_model::ids::SessionId;
+use runnel_model::message::Stored;
+use runnel_model::storage::EntryHeader;
+
+/// Few commands take less. It decides only how much room their list starts with.
+const USUAL_COMMAND_BYTES: usize = 96;
+const MAX_FIRST_ROOM: usize = 256;
+
+/// One command, which is known to be well formed.
+pub struct Prepared {
+    /// All zero unless it is a call.
+    origin: Origin,
+    /// Where in the entry a send's message lies, or all of any other command.
+    bytes: Range<u32>,
+    is_send: bool,
+}
+
+impl Prepared {
+    /// `entry` is the data that it was prepared from.
+    #[inline(always)]
+    pub fn command<'a>(&self, entry: &'a [u8]) -> Command<'a> {
+        let bytes = &entry[self.bytes.start as usize..self.bytes.end as usize];
+        if self.is_send {
+            return Command::Call(self.origin, Action::Send(bytes));
+        }
+        Command::decode(&mut Reader(bytes)).expect("it has been decoded before")
+    }
+
+    /// Its caller, or 0 if it is no call.
+    #[inline]
+    pub fn session(&self) -> SessionId {
+        self.origin.session
+    }
+}
+
+/// Checks that an entry can be decoded, and gives its commands. Adds the name of each channel that one of them changes.
+#[inline]
+pub fn prepare<'a>(
+    header: &EntryHeader,
+    data: &'a [u8],
+    keys: &mut Vec<Key<'a>>,
+) -> Result<Vec<Prepared>, Malformed> {
+    if header.membership {
+        return Membership::decode(data).map(|_| Vec::new());
+    }
+    let (_, mut reader) = command::split_entry(data);
+    let room = reader.0.len().div_ceil(USUAL_COMMAND_BYTES).min(MAX_FIRST_ROOM);
+    let mut commands = Vec::with_capacity(room);
+    keys.reserve(room);
+    let offset = |reader: Reader| (data.len() - reader.0.len()) as u32;
+    while !reader.is_empty() {
+        if let Some((origin, message)) = Command::decode_send(&mut reader) {
+            let Stored { topic, channel, .. } = Stored::decode(message)?;
+            keys.push(Key { topic, name: channel });
+            let bytes = offset(reader) - message.len() as u32..offset(reader);
+            commands.push(Prepared { origin, bytes, is_send: true });
+        } else {
+            let (start, command) = (offset(reader), Command::decode(&mut reader)?);
+            keys.extend(command.key()?);
+            let origin = if let Command::Call(origin, _) = command { origin } else { Origin::default() };
+            commands.push(Prepared { origin, bytes: start..offset(reader), is_send: false });
+        }
+    }
+    Ok(commands)
+}
