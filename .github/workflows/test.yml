@@ -27,6 +27,8 @@ jobs:
       - uses: actions/setup-node@v4
         with:
           node-version: 22
+      # scripts/test installs its S3-compatible server from conda-forge.
+      - uses: mamba-org/setup-micromamba@v2
       - name: Install the oldest Rust that Cargo.toml allows
         run: |
           version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)

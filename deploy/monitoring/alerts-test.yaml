@@ -77,6 +77,20 @@ tests:
           - exp_labels: { severity: critical, instance: a }
             exp_annotations: { summary: "a is out of disk, so its shards have lost a replica or refuse sends" }
 
+  - name: an old backup is told once for the cluster, even if a node knows of no backup
+    interval: 1m
+    input_series:
+      - { series: 'runnel_backup_age_seconds{instance="a"}', values: 93000+60x20 }
+      - { series: 'runnel_backup_age_seconds{instance="b"}', values: 93001+60x20 }
+      - { series: 'runnel_backup_age_seconds{instance="c"}', values: 0x20 }
+    alert_rule_test:
+      - { alertname: RunnelBackupOld, eval_time: 10m }
+      - alertname: RunnelBackupOld
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The last complete backup is over 26 hours old" }
+
   - name: a node that has not erased is told once it has had an hour to catch up
     interval: 1m
     input_series:

@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} may still have deleted data in its files"
 
+      - alert: RunnelBackupOld
+        expr: min without (instance) (runnel_backup_age_seconds > 0) > 26 * 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The last complete backup is over 26 hours old"
+
       - alert: RunnelDiskFilling
         expr: runnel_disk_free_bytes / runnel_disk_size_bytes < 0.2
         for: 5m

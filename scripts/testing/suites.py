@@ -60,7 +60,7 @@ SUITES = [
     waiting(
         "processes",
         f"CLUSTERS_AT_ONCE={max(2, MANY)} {CARGO_TEST} --test processes -- --skip power::",
-        system=("curl", *NAMESPACES),
+        system=("curl", "weed", *NAMESPACES),
         clusters=MANY,
     ),
     computing("simulation", f"{CARGO_TEST} --test simulation", "build"),

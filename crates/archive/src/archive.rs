@@ -1,241 +1,180 @@
-//! The folder that holds one cluster's backups, those of the clusters restored from them, and the plans of those restores.
-//!
-//! Every file is written once under a name of its own, so the same layout will serve in an object store.
+//! The folder or bucket that holds one cluster's backups, those of the clusters restored from them, and the plans of those restores.
 
-use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
 use prost::Message;
-use runnel_proto::versions::{DISK_FORMAT, Versions};
-use runnel_proto::{NodeId, ShardId};
-use xxhash_rust::xxh3::xxh3_64;
+use runnel_proto::NodeId;
 
-use crate::Error;
+use crate::folders::{create_folder, is_ignored};
 use crate::format::{Manifest, Plan};
+use crate::objects::{Objects, split_url};
+use crate::sealing::{seal, unseal};
+use crate::{ArchiveKey, Error};
 
-const BACKUPS: &str = "backups";
+pub const BACKUPS: &str = "backups";
 const PLANS: &str = "plans";
-const MANIFEST: &str = "manifest";
+
+/// Where an archive is, and what opens it.
+#[derive(Clone)]
+pub struct Location {
+    /// A folder, or `s3://BUCKET/PREFIX`.
+    pub path: PathBuf,
+    /// All backups of an archive have the same key, or none.
+    pub key: Option<ArchiveKey>,
+}
+
+impl Location {
+    pub(crate) fn is_folder(&self) -> bool {
+        split_url(&self.path).is_none()
+    }
+}
 
 /// See the module.
-#[derive(Clone, Debug)]
-pub struct Archive(PathBuf);
+pub struct Archive {
+    location: Location,
+    pub(crate) objects: Objects,
+}
+
+/// The number that orders the backups, whatever the clocks of the machines that took them.
+pub fn backup_number(name: &str) -> Option<u64> {
+    let (number, rest) = name.split_once('-')?;
+    number.parse().ok().filter(|_| rest.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-'))
+}
+
+pub fn backup_folder(name: &str) -> String {
+    format!("{BACKUPS}/{name}")
+}
+
+pub fn manifest_file(name: &str) -> String {
+    format!("{BACKUPS}/{name}/manifest")
+}
+
+pub fn damage_mark(name: &str) -> String {
+    format!("{BACKUPS}/{name}/damaged")
+}
 
 impl Archive {
     /// An archive that exists.
-    pub fn open(path: &Path) -> Result<Archive, Error> {
-        if !names(path)?.iter().any(|name| name == BACKUPS) {
-            return Err(Error::Refused(format!(
-                "{} holds no backup. Name the folder that `runnel backup --to` was given. If you have copies of data \
-                 folders, run that command on them first",
-                path.display()
-            )));
+    pub fn open(location: &Location) -> Result<Archive, Error> {
+        if !location.is_folder() || location.path.try_exists().map_err(Error::io(&location.path))? {
+            let objects = Objects::open(&location.path)?;
+            if objects.children("")?.iter().any(|name| name == BACKUPS) {
+                return Ok(Archive { location: location.clone(), objects });
+            }
         }
-        Ok(Archive(path.into()))
+        Err(Error::Refused(format!(
+            "{} holds no backup. Name what `runnel backup --to` was given. If you have copies of data folders, run that \
+             command on them first",
+            location.path.display()
+        )))
     }
 
-    /// An archive that exists, or a new one in a folder that is empty or missing.
-    pub fn open_or_create(path: &Path) -> Result<Archive, Error> {
-        let names = names(path)?;
+    /// An archive that exists, or a new one in a place that is empty or missing.
+    pub fn open_or_create(location: &Location) -> Result<Archive, Error> {
+        if location.is_folder() {
+            create_folder(&location.path)?;
+        }
+        let objects = Objects::open(&location.path)?;
+        let names = objects.children("")?;
         if !names.iter().any(|name| name == BACKUPS)
             && let Some(name) = names.iter().find(|name| !is_ignored(name))
         {
-            let path = path.display();
+            let path = location.path.display();
             return Err(Error::Refused(format!(
                 "{path} holds {name:?} and no backups; choose an empty folder"
             )));
         }
-        create_folder(&path.join(BACKUPS))?;
-        Ok(Archive(path.into()))
+        Ok(Archive { location: location.clone(), objects })
     }
 
-    /// Its folder.
+    /// As the operator has named it.
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.location.path
     }
 
     /// The names of the backups that were finished, oldest first.
     pub fn backups(&self) -> Result<Vec<String>, Error> {
-        self.list(true)
+        let names = self.backup_folders()?;
+        let finished = self.objects.exist(names.iter().map(|name| manifest_file(name)))?;
+        Ok(names
+            .into_iter()
+            .zip(finished)
+            .filter_map(|(name, is_finished)| is_finished.then_some(name))
+            .collect())
     }
 
-    /// The names of the backups that are under way or were interrupted, oldest first.
+    /// The names of the backups after the last finished one, which are under way or were interrupted, oldest first.
     pub fn unfinished(&self) -> Result<Vec<String>, Error> {
-        self.list(false)
+        let last = self.backups()?.last().and_then(|name| backup_number(name));
+        Ok(self.backup_folders()?.into_iter().filter(|name| backup_number(name) > last).collect())
     }
 
-    fn list(&self, is_finished: bool) -> Result<Vec<String>, Error> {
-        let mut listed = Vec::new();
-        for name in names(&self.0.join(BACKUPS))? {
-            let folder = self.0.join(BACKUPS).join(&name);
-            if folder.is_dir() && exists(&folder.join(MANIFEST))? == is_finished {
-                listed.push(name);
-            }
-        }
-        Ok(listed)
+    /// The names of all backups that have a folder, oldest first. A pruned one keeps the packs that later ones use.
+    pub(crate) fn backup_folders(&self) -> Result<Vec<String>, Error> {
+        let mut names = self.objects.children(BACKUPS)?;
+        names.retain(|name| backup_number(name).is_some());
+        names.sort_by_key(|name| backup_number(name));
+        Ok(names)
     }
 
     /// A backup's manifest.
     pub fn manifest(&self, name: &str) -> Result<Manifest, Error> {
-        if !self.backups()?.iter().any(|known| known == name) {
-            let why = match self.unfinished()?.iter().any(|known| known == name) {
-                true => "was never finished, or has lost its manifest",
+        if backup_number(name).is_none() || !self.objects.exists(manifest_file(name))? {
+            let why = match self.backup_folders()?.iter().any(|known| known == name) {
+                true => "was never finished, has been pruned, or has lost its manifest",
                 false => "does not exist",
             };
-            return Err(Error::Refused(format!("the backup {name:?} in {} {why}", self.0.display())));
+            return Err(Error::Refused(format!("the backup {name:?} in {} {why}", self.path().display())));
         }
-        read_sealed(&self.0.join(BACKUPS).join(name).join(MANIFEST))
+        self.read_sealed(&manifest_file(name))
     }
 
-    /// The manifests that can be read. A damaged backup must not keep an operator from taking or restoring another.
-    pub(crate) fn intact_manifests(&self) -> Result<impl Iterator<Item = Manifest> + '_, Error> {
-        let read = |name| read_sealed(&self.0.join(BACKUPS).join(name).join(MANIFEST)).ok();
-        Ok(self.backups()?.into_iter().filter_map(read))
+    /// Whether the last [`verify`](crate::verify) of a backup has found damage.
+    pub fn is_marked_damaged(&self, name: &str) -> Result<bool, Error> {
+        self.objects.exists(damage_mark(name))
     }
 
-    /// Begins a backup at a time in milliseconds since the Unix epoch.
-    pub fn begin(&self, now: u64) -> Result<Draft, Error> {
-        // The number orders the backups whatever the clocks of the machines that took them.
-        let number = |name: &String| name.split_once('-')?.0.parse::<u64>().ok();
-        let next = names(&self.0.join(BACKUPS))?.iter().filter_map(number).max().unwrap_or(0) + 1;
-        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(now));
-        let name = format!("{next:06}-{}", time.to_string().replace(['-', ':'], ""));
-        let folder = self.0.join(BACKUPS).join(&name);
-        fs::DirBuilder::new().mode(0o700).create(&folder).map_err(Error::io(&folder))?;
-        Ok(Draft { root: self.0.clone(), name, is_finished: false })
+    /// The backups whose manifests can be read, newest first. A damaged backup must not keep an operator from taking or
+    /// restoring another.
+    pub(crate) fn intact_manifests(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<(String, Manifest), Error>>, Error> {
+        Ok(self.backups()?.into_iter().rev().filter_map(|name| {
+            match self.read_sealed(&manifest_file(&name)) {
+                Err(Error::Damaged { .. }) => None,
+                manifest => Some(manifest.map(|manifest| (name, manifest))),
+            }
+        }))
     }
 
     /// Every plan that has been made.
     pub fn plans(&self) -> Result<Vec<Plan>, Error> {
-        let names = names(&self.0.join(PLANS))?.into_iter().filter(|name| !name.contains('.'));
-        names.map(|name| read_sealed(&self.0.join(PLANS).join(name))).collect()
+        let is_plan = |name: &String| name.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let names = self.objects.children(PLANS)?.into_iter().filter(is_plan);
+        names.map(|name| self.read_sealed(&format!("{PLANS}/{name}"))).collect()
     }
 
     pub(crate) fn save_plan(&self, plan: &Plan) -> Result<(), Error> {
-        create_folder(&self.0.join(PLANS))?;
-        write_sealed(&self.0.join(PLANS).join(plan.name()), plan)
+        self.write_sealed(&format!("{PLANS}/{}", plan.name()), plan)
     }
 
     pub(crate) fn is_restored(&self, plan: &Plan, node: NodeId) -> Result<bool, Error> {
-        exists(&self.restored_mark(plan, node))
+        self.objects.exists(restored_mark(plan, node))
     }
 
     pub(crate) fn mark_restored(&self, plan: &Plan, node: NodeId) -> Result<(), Error> {
-        create_private(&self.restored_mark(plan, node))?;
-        sync_folder(&self.0.join(PLANS))
+        self.objects.put(&restored_mark(plan, node), Vec::new())
     }
 
-    fn restored_mark(&self, plan: &Plan, node: NodeId) -> PathBuf {
-        self.0.join(PLANS).join(format!("{}.node-{node}", plan.name()))
-    }
-}
-
-/// A backup that is being written. Its files are removed if it is dropped unfinished.
-pub struct Draft {
-    root: PathBuf,
-    name: String,
-    is_finished: bool,
-}
-
-impl Draft {
-    pub(crate) fn root(&self) -> &Path {
-        &self.root
+    pub(crate) fn write_sealed(&self, name: &str, message: &impl Message) -> Result<(), Error> {
+        self.objects.put(name, seal(message, self.location.key.as_ref()))
     }
 
-    pub(crate) fn file_prefix(&self, shard: ShardId) -> String {
-        format!("{BACKUPS}/{}/{shard}-", self.name)
-    }
-
-    fn folder(&self) -> PathBuf {
-        self.root.join(BACKUPS).join(&self.name)
-    }
-
-    /// Writes the manifest, once every shard's writer has finished, and gives the backup's name.
-    pub fn finish(mut self, manifest: &Manifest) -> Result<String, Error> {
-        sync_folder(&self.folder())?;
-        write_sealed(&self.folder().join(MANIFEST), manifest)?;
-        sync_folder(&self.root.join(BACKUPS))?;
-        self.is_finished = true;
-        Ok(self.name.clone())
+    fn read_sealed<T: Message + Default>(&self, name: &str) -> Result<T, Error> {
+        unseal(&self.objects.get(name)?, self.location.key.as_ref(), &self.objects.path(name))
     }
 }
 
-impl Drop for Draft {
-    fn drop(&mut self) {
-        if !self.is_finished {
-            // The manifest goes first, in case the rest can't be removed. Without it, what remains only takes room.
-            let _ = fs::remove_file(self.folder().join(MANIFEST));
-            let _ = fs::remove_dir_all(self.folder());
-        }
-    }
-}
-
-fn write_sealed(path: &Path, message: &impl Message) -> Result<(), Error> {
-    let body = [&DISK_FORMAT.newest.to_le_bytes()[..], &message.encode_to_vec()].concat();
-    let unfinished = path.with_extension("new");
-    let mut file = create_private(&unfinished)?;
-    file.write_all(&[&xxh3_64(&body).to_le_bytes()[..], &body].concat())
-        .and_then(|()| file.sync_all())
-        .and_then(|()| fs::rename(&unfinished, path))
-        .map_err(Error::io(path))?;
-    sync_folder(path.parent().expect("it is in the archive"))
-}
-
-fn read_sealed<T: Message + Default>(path: &Path) -> Result<T, Error> {
-    let bytes = fs::read(path).map_err(Error::reading(path))?;
-    let (format, message) = bytes
-        .split_first_chunk()
-        .filter(|(hash, body)| u64::from_le_bytes(**hash) == xxh3_64(body))
-        .and_then(|(_, body)| body.split_first_chunk())
-        .ok_or_else(|| Error::damaged(path, "fails its checksum"))?;
-    let format = u32::from_le_bytes(*format);
-    if DISK_FORMAT.agree(Versions::only(format)).is_err() {
-        return Err(Error::Refused(format!(
-            "{} has format {format}, and this runnel reads format {DISK_FORMAT}. Use the release that wrote it",
-            path.display()
-        )));
-    }
-    T::decode(message).map_err(|_| Error::damaged(path, "can't be decoded"))
-}
-
-/// What a file system or a file browser leaves in a folder that its owner calls empty.
-pub fn is_ignored(name: &str) -> bool {
-    name == "lost+found" || name.starts_with('.')
-}
-
-/// The sorted names in a folder, which may be missing.
-pub fn names(folder: &Path) -> Result<Vec<String>, Error> {
-    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    match fs::read_dir(folder).and_then(|entries| entries.map(name).collect::<io::Result<Vec<_>>>()) {
-        Ok(mut names) => {
-            names.sort_unstable();
-            Ok(names)
-        }
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        Err(error) => Err(Error::io(folder)(error)),
-    }
-}
-
-fn exists(path: &Path) -> Result<bool, Error> {
-    path.try_exists().map_err(Error::io(path))
-}
-
-/// Creates a file that only this user can open. The name must be unused.
-pub fn create_private(path: &Path) -> Result<fs::File, Error> {
-    fs::File::options().write(true).create_new(true).mode(0o600).open(path).map_err(Error::io(path))
-}
-
-/// Creates a folder and its missing ancestors, durably and closed to other users.
-pub fn create_folder(path: &Path) -> Result<(), Error> {
-    let path = std::path::absolute(path).map_err(Error::io(path))?;
-    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&path).map_err(Error::io(&path))?;
-    path.ancestors().skip(1).take(missing).try_for_each(sync_folder)
-}
-
-pub fn sync_folder(path: &Path) -> Result<(), Error> {
-    fs::File::open(path).and_then(|folder| folder.sync_all()).map_err(Error::io(path))
+fn restored_mark(plan: &Plan, node: NodeId) -> String {
+    format!("{PLANS}/{}.node-{node}", plan.name())
 }

@@ -2,40 +2,27 @@
 
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
 use rayon::prelude::*;
-use runnel_model::channel::Key;
-use runnel_model::message::Stored;
-use runnel_proto::wire::Cluster;
-use runnel_proto::{Position, ShardId};
+use runnel_model::backup::{MessageRange, MessageRanges, Messages, Page, Stop, Wanted};
+use runnel_proto::ShardId;
 
-use crate::format::{DamagedMessage, Manifest, ShardManifest};
+use crate::draft::Draft;
+use crate::format::{Manifest, ShardManifest};
+use crate::shard_writer::{ShardSource, write_shard};
 use crate::sources::{Gathered, ShardCopy, Source};
-use crate::{Archive, Draft, Error, ShardWriter};
-
-/// How many of a shard's damaged messages the manifest names.
-const DAMAGED_NAMED: usize = 10;
-
-/// A backup that has been written. Its manifest says what it lacks.
-#[derive(Debug)]
-pub struct Taken {
-    /// Its name in the archive.
-    pub name: String,
-    /// Its manifest.
-    pub manifest: Manifest,
-    /// Why some of the folders were left out.
-    pub left_out: Vec<Error>,
-}
+use crate::{Archive, BackupOptions, Error, Location, Taken};
 
 /// Adds a backup of some folders to the archive at `to`, which is created if need be. `now` is in milliseconds since the
 /// Unix epoch. A folder whose index or recent log is damaged is left out, as long as there is another.
-pub fn back_up(folders: &[PathBuf], to: &Path, now: u64) -> Result<Taken, Error> {
+pub fn back_up(folders: &[PathBuf], to: &Location, options: BackupOptions, now: u64) -> Result<Taken, Error> {
     let mut sources = folders.iter().map(|folder| Source::lock(folder)).collect::<Result<Vec<_>, _>>()?;
-    refuse_inside(to, folders)?;
+    if to.is_folder() {
+        refuse_inside(&to.path, folders)?;
+    }
     let (archive, mut left_out) = (Archive::open_or_create(to)?, Vec::new());
     loop {
-        let error = match write(&sources, &archive, now) {
-            Ok((name, manifest)) => return Ok(Taken { name, manifest, left_out }),
+        let error = match write(&sources, &archive, options, now) {
+            Ok(taken) => return Ok(Taken { left_out, ..taken }),
             Err(error) => error,
         };
         let Error::Folder { path, cause: runnel_store::Error::Damaged(_) } = &error else {
@@ -62,86 +49,49 @@ fn refuse_inside(to: &Path, folders: &[PathBuf]) -> Result<(), Error> {
     }
 }
 
-fn write(sources: &[Source], archive: &Archive, now: u64) -> Result<(String, Manifest), Error> {
+fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64) -> Result<Taken, Error> {
     let gathered = Gathered::new(sources, now)?;
-    refuse_another_cluster(archive, &gathered.cluster)?;
-    let draft = archive.begin(now)?;
-    let shards = gathered.cluster.shards[1..].par_iter().map(|shard| {
-        let shard = ShardId(shard.id);
-        match gathered.copies(shard) {
-            [] => Ok(ShardManifest { shard: shard.0, ..ShardManifest::default() }),
-            [best, others @ ..] => {
-                let written = write_shard(&draft, shard, best, others)?;
-                Ok(ShardManifest { may_be_behind: gathered.may_be_behind(shard), ..written })
-            }
-        }
+    let draft = Draft::begin(archive, &gathered.cluster, options, now)?;
+    let shards = Vec::from_iter(gathered.cluster.hash_ranges()).into_par_iter().map(|(shard, hashes)| {
+        let missing = ShardManifest {
+            shard: shard.0,
+            first_hash: hashes.start,
+            end_hash: hashes.end,
+            ..Default::default()
+        };
+        let Some((best, others)) = gathered.copies(shard).split_first() else { return Ok(missing) };
+        let written = write_shard(&draft, missing, &best.reader.summary, &mut StoppedShard { best, others })?;
+        Ok(ShardManifest { may_be_behind: gathered.may_be_behind(shard), ..written })
     });
     let manifest = Manifest {
         taken_at: now,
         shards: shards.collect::<Result<_, Error>>()?,
         topics_may_be_behind: gathered.may_be_behind(ShardId::CONTROL),
         cluster: gathered.cluster.clone(),
+        follows_erasure: options.follows_erasure,
     };
-    Ok((draft.finish(&manifest)?, manifest))
+    draft.finish(manifest)
 }
 
-/// A restore takes the archive's newest backup and replaces all of its clusters, so those must be one line.
-fn refuse_another_cluster(archive: &Archive, cluster: &Cluster) -> Result<(), Error> {
-    let ids: Vec<u64> = archive.intact_manifests()?.map(|manifest| manifest.cluster.id).collect();
-    match ids.last() {
-        Some(other) if !ids.iter().any(|id| *id == cluster.id || cluster.replaced_ids.contains(id)) => {
-            Err(Error::Refused(format!(
-                "{} has backups of cluster {other:016x}, and these folders are of cluster {:016x}. Give each cluster a \
-                 folder of its own",
-                archive.path().display(),
-                cluster.id
-            )))
-        }
-        _ => Ok(()),
+/// A shard's most complete copy, and those that can stand in for its damaged messages.
+struct StoppedShard<'a> {
+    best: &'a ShardCopy<'a>,
+    others: &'a [ShardCopy<'a>],
+}
+
+impl ShardSource for StoppedShard<'_> {
+    fn read(&mut self, wanted: Wanted) -> Result<Page, Error> {
+        self.best.reader.read(&wanted).map_err(Error::folder(self.best.folder))
     }
-}
 
-fn write_shard(
-    draft: &Draft,
-    shard: ShardId,
-    best: &ShardCopy,
-    others: &[ShardCopy],
-) -> Result<ShardManifest, Error> {
-    let summary = &*best.reader.summary;
-    let mut writer = ShardWriter::new(draft, shard, summary.clone())?;
-    let (mut damaged, mut damaged_messages) = (Vec::new(), 0);
-    for channel in best.reader.channels() {
-        let channel = channel.map_err(Error::folder(best.folder))?;
-        let key = Key { topic: channel.topic, name: &channel.name };
-        writer.channel(key, channel.record)?;
-        let mut messages = best.reader.messages(key, channel.life).map_err(Error::folder(best.folder))?;
-        for seq in channel.held {
-            let position = Position::new(channel.life, seq);
-            let found = match messages.get(seq).map_err(Error::folder(best.folder))? {
-                None => find_intact(others, key, position)?,
-                own => own,
-            };
-            if let Some(bytes) = &found {
-                let message = Stored::decode(bytes).expect("the store has verified it");
-                writer.message(seq, message.time, message.content())?;
-                continue;
-            }
-            writer.message(seq, summary.time, &[])?;
-            damaged_messages += 1;
-            if damaged.len() < DAMAGED_NAMED {
-                damaged.push(DamagedMessage { topic: key.topic.0, channel: key.name.to_vec(), position });
+    fn recover(&mut self, message: MessageRange, _: Stop) -> Result<Option<Messages>, Error> {
+        let wanted = Wanted::Messages(MessageRanges { ranges: vec![message] });
+        for copy in self.others {
+            if let Some(found) = copy.reader.read(&wanted).map_err(Error::folder(copy.folder))?.messages.pop()
+            {
+                return Ok(Some(found));
             }
         }
+        Ok(None)
     }
-    Ok(ShardManifest { damaged, damaged_messages, ..writer.finish()? })
-}
-
-fn find_intact(copies: &[ShardCopy], key: Key, position: Position) -> Result<Option<Bytes>, Error> {
-    for copy in copies {
-        let found = copy.reader.messages(key, position.life).and_then(|mut it| it.get(position.seq));
-        if let Some(bytes) = found.map_err(Error::folder(copy.folder))? {
-            return Ok(Some(bytes));
-        }
-    }
-    Ok(None)
 }

@@ -25,6 +25,12 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// A node has refused the caller.
+    #[error("{0}")]
+    Denied(runnel_proto::Error),
+    /// The cluster can't give a backup at present.
+    #[error("{0}")]
+    Unavailable(String),
     /// A data folder can't be used.
     #[error("{}: {cause}", path.display())]
     Folder {
@@ -46,14 +52,5 @@ impl Error {
 
     pub(crate) fn damaged(path: &Path, why: &'static str) -> Error {
         Error::Damaged { path: path.into(), why }
-    }
-
-    /// For a file that was written whole: it is damage if bytes are absent.
-    pub(crate) fn reading(path: &Path) -> impl Fn(io::Error) -> Error {
-        move |cause| match cause.kind() {
-            io::ErrorKind::NotFound => Error::damaged(path, "is missing"),
-            io::ErrorKind::UnexpectedEof => Error::damaged(path, "is cut short"),
-            _ => Error::io(path)(cause),
-        }
     }
 }

@@ -4,17 +4,28 @@
 //! backups/NAME/manifest          a sealed Manifest. It is written last, and without it there is no backup
 //! backups/NAME/SHARD-N.records   blobs, each of a Block: the shard's summary, and its channels' names and records
 //! backups/NAME/SHARD-N.pack      blobs, each of an extent: consecutive messages of one life, with no channel's name
+//! backups/NAME/damaged           empty: `verify` has found damage, so no later backup builds on this one
 //! plans/ID                       a sealed Plan
 //! plans/ID.node-N                empty: that node has been restored by that plan
 //!
-//! sealed  xxh3 (8) | format (4) | message        little-endian; the hash covers the rest
-//! blob    one zstd frame
-//! extent  (time | length | content)*             the content is a stored message's after its time; a tombstone has none
+//! sealed  xxh3 (8) | format (4) | 0 | message                       little-endian; the hash covers the rest
+//!         xxh3 (8) | format (4) | 1 | nonce (12) | message | tag    AES-256-GCM with the operator's key
+//! blob    one zstd frame | tag                                      AES-128-GCM with a random key of its own, and a nonce of zeros
+//! extent  (time | length | content)*      the content is a stored message's after its time; a tombstone has none
 //! ```
 //!
-//! The manifest has the hash of each block, and a block that of each of its extents. So no byte is used before it is checked.
+//! The manifest has the key of each block, and a block that of each of its extents. That one chain does three jobs. No byte is
+//! used before it is checked. Encrypting the manifest encrypts the whole backup. And an extent can't be read once no backup
+//! refers to it, even if its pack stays for the sake of others.
+//!
+//! Each backup writes all of its blocks, and refers to earlier backups' extents where it can.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use prost::Message;
+use runnel_model::channel::Key;
+use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::wire::Cluster;
@@ -34,6 +45,9 @@ pub struct Manifest {
     /// The sources may lack the last changes of topics, because too few of them have the control group.
     #[prost(bool, tag = "4")]
     pub topics_may_be_behind: bool,
+    /// It was taken for an operator's erasure, so nothing brings back a channel of an earlier backup that this one lacks.
+    #[prost(bool, tag = "5")]
+    pub follows_erasure: bool,
 }
 
 /// One shard of a backup.
@@ -42,9 +56,9 @@ pub struct ShardManifest {
     /// The shard's id.
     #[prost(uint32, tag = "1")]
     pub shard: u32,
-    /// Its files, from the top of the archive, so that a later backup can share an earlier one's.
-    #[prost(string, repeated, tag = "2")]
-    pub files: Vec<String>,
+    /// Its files, some of which earlier backups have written.
+    #[prost(message, repeated, tag = "2")]
+    pub files: Vec<File>,
     /// Its blocks, in order. There are none if no source had the shard.
     #[prost(message, repeated, tag = "3")]
     pub blocks: Vec<Blob>,
@@ -57,9 +71,6 @@ pub struct ShardManifest {
     /// How many messages it has, without the lost ones.
     #[prost(uint64, tag = "6")]
     pub messages: u64,
-    /// What its files take.
-    #[prost(uint64, tag = "7")]
-    pub bytes: u64,
     /// Replicas that were not among the sources may have acknowledged more.
     #[prost(bool, tag = "8")]
     pub may_be_behind: bool,
@@ -69,6 +80,32 @@ pub struct ShardManifest {
     /// The first few of those.
     #[prost(message, repeated, tag = "10")]
     pub damaged: Vec<DamagedMessage>,
+    /// The first hash that it owns. Shards split, so backups are compared by hashes and not by ids.
+    #[prost(uint64, tag = "11")]
+    pub first_hash: u64,
+    /// The first hash above those, up to 2^32.
+    #[prost(uint64, tag = "12")]
+    pub end_hash: u64,
+    /// The last life that it had given out.
+    #[prost(uint64, tag = "13")]
+    pub last_life: u64,
+    /// The time of its last entry.
+    #[prost(uint64, tag = "14")]
+    pub time: u64,
+}
+
+/// A file of blobs, as one shard of one backup uses it.
+#[derive(Clone, PartialEq, Message)]
+pub struct File {
+    /// From the top of the archive.
+    #[prost(string, tag = "1")]
+    pub name: String,
+    /// Its size.
+    #[prost(uint64, tag = "2")]
+    pub bytes: u64,
+    /// How much of that the shard refers to.
+    #[prost(uint64, tag = "3")]
+    pub used_bytes: u64,
 }
 
 /// A message that no source had intact.
@@ -85,7 +122,7 @@ pub struct DamagedMessage {
     pub position: Position,
 }
 
-/// Where some compressed bytes lie.
+/// Where some compressed and encrypted bytes lie.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Blob {
     /// A place in [`ShardManifest::files`].
@@ -97,9 +134,12 @@ pub struct Blob {
     /// In the file.
     #[prost(uint32, tag = "3")]
     pub length: u32,
-    /// The XXH3-64 of those bytes.
-    #[prost(fixed64, tag = "4")]
-    pub hash: u64,
+    /// The first half of its key, little-endian.
+    #[prost(fixed64, tag = "5")]
+    pub key_low: u64,
+    /// The second half.
+    #[prost(fixed64, tag = "6")]
+    pub key_high: u64,
 }
 
 /// About 1 MiB of a shard's channels, by topic and name.
@@ -108,7 +148,7 @@ pub struct Block {
     /// Only the first block has it. Sessions are not kept, since a restore ends them.
     #[prost(message, optional, tag = "1")]
     pub summary: Option<Summary>,
-    /// A channel with very many extents goes on in the next block, without its record.
+    /// The next channels.
     #[prost(message, repeated, tag = "2")]
     pub channels: Vec<Channel>,
 }
@@ -120,14 +160,17 @@ pub struct Channel {
     #[prost(uint32, tag = "1")]
     pub topic: u32,
     /// Its name.
-    #[prost(bytes = "vec", tag = "2")]
-    pub name: Vec<u8>,
-    /// Its record as an index has it, with no locations. Empty if the channel began in an earlier block.
-    #[prost(bytes = "vec", tag = "3")]
-    pub record: Vec<u8>,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub name: Bytes,
+    /// Its record as an index has it, with no locations.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub record: Bytes,
     /// The messages that it holds, in order.
     #[prost(message, repeated, tag = "4")]
     pub extents: Vec<Extent>,
+    /// Its present life, or 0 if the name is only held or suspended.
+    #[prost(uint64, tag = "5")]
+    pub life: u64,
 }
 
 /// Up to about 1 MiB of consecutive messages.
@@ -139,6 +182,9 @@ pub struct Extent {
     /// Where they lie.
     #[prost(message, required, tag = "2")]
     pub blob: Blob,
+    /// How many there are.
+    #[prost(uint64, tag = "3")]
+    pub count: u64,
 }
 
 /// One restore: which backup, and the cluster that is founded from it.
@@ -153,6 +199,12 @@ pub struct Plan {
     /// The new cluster replaces no other, and no later one replaces it.
     #[prost(bool, tag = "3")]
     pub is_copy: bool,
+    /// Only the channels whose names start so are restored.
+    #[prost(string, tag = "4")]
+    pub prefix: String,
+    /// Later backups. A channel that had gone by one of them is not restored.
+    #[prost(string, repeated, tag = "5")]
+    pub later_backups: Vec<String>,
 }
 
 impl Manifest {
@@ -169,6 +221,35 @@ impl Manifest {
     /// Whether it has every shard, and every message that those hold.
     pub fn is_complete(&self) -> bool {
         self.missing_shards().is_empty() && self.total(|shard| shard.damaged_messages) == 0
+    }
+}
+
+impl ShardManifest {
+    /// The hashes that it owns.
+    pub fn hashes(&self) -> Range<u64> {
+        self.first_hash..self.end_hash
+    }
+
+    /// Whether it owns any of these hashes.
+    pub fn overlaps(&self, hashes: &Range<u64>) -> bool {
+        self.first_hash < hashes.end && hashes.start < self.end_hash
+    }
+
+    /// Whether its state is no older than another's of the same history, so that each channel which it lacks has died.
+    pub fn follows(&self, earlier: &ShardManifest) -> bool {
+        !self.blocks.is_empty() && self.last_life >= earlier.last_life && self.time >= earlier.time
+    }
+
+    /// The size of its blobs.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.used_bytes).sum()
+    }
+}
+
+impl Channel {
+    /// Its topic and name.
+    pub fn key(&self) -> Key<'_> {
+        Key { topic: TopicId(self.topic), name: &self.name }
     }
 }
 

@@ -2,24 +2,69 @@
 //!
 //! A backup has each shard's replicated state once, and nothing of the nodes that held it.
 //!
-//! - [`format`]: what the files say. [`ShardWriter`] and [`read_shard`] write and read one shard's.
-//! - [`Archive`]: the folder that holds a cluster's backups and the plans of its restores.
-//! - [`back_up`]: stopped data folders to a backup.
+//! - [`format`]: what the files say.
+//! - [`Archive`]: the folder or bucket that holds a cluster's backups and the plans of its restores.
+//! - [`back_up_cluster`] and [`back_up`]: a running cluster, or stopped data folders, to a backup. They differ only in who
+//!   answers the [queries](runnel_model::backup).
+//! - [`verify`] and [`prune`]: upkeep.
 //! - [`plan`] and [`restore`]: a backup to the data folders of a new cluster.
 //!
-//! `docs/disasters.md` is the operator's guide.
+//! Every call blocks, so none may be made from an asynchronous task. `docs/backups.md` is the operator's guide.
 
 mod archive;
 mod backup;
+mod cut;
+mod draft;
 mod error;
+mod folders;
 pub mod format;
+mod objects;
+mod online;
 mod pack;
 mod restore;
-mod shard;
+mod sealing;
+mod selection;
+mod shard_reader;
+mod shard_writer;
 mod sources;
+mod upkeep;
 
-pub use archive::{Archive, Draft};
-pub use backup::{Taken, back_up};
+use std::sync::LazyLock;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tokio::runtime::{self, Runtime};
+
+pub use archive::{Archive, Location};
+pub use backup::back_up;
+pub use draft::{BackupOptions, Taken};
 pub use error::Error;
-pub use restore::{check_target, plan, restore};
-pub use shard::{Item, ShardWriter, read_shard};
+pub use online::{Progress, RunningCluster, back_up_cluster};
+pub use restore::{RestoreOptions, check_target, plan, restore};
+pub use sealing::ArchiveKey;
+pub use upkeep::{Pruned, Retention, prune, verify};
+
+/// How many shards a restore or a check reads at once.
+const READING_THREADS: usize = 8;
+
+/// Drives the connections to nodes and buckets, for threads that block on it.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .enable_all()
+        .build()
+        .expect("threads can be started")
+});
+
+/// Runs parallel iterators on so many threads. They mostly wait, so the number of cores is no guide.
+fn with_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(threads)
+        .build()
+        .expect("threads can be started")
+        .install(work)
+}
+
+/// This machine's time, in milliseconds since the Unix epoch.
+pub fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

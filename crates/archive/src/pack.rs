@@ -1,114 +1,140 @@
-//! Files of blobs. Each blob is compressed and checked by itself, so one ranged read fetches it.
+//! Files of blobs. Each blob is compressed and encrypted by itself, so one ranged read fetches it.
 
-use std::fs;
-use std::io::{BufWriter, Write};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::Error;
-use crate::archive::create_private;
-use crate::format::{Blob, ShardManifest};
+use crate::draft::Draft;
+use crate::format::{Blob, File, ShardManifest};
+use crate::{Archive, Error, RUNTIME};
 
-/// A file ends before it grows beyond this.
-const PACK_BYTES: u32 = 64 << 20;
-/// No blob is nearly as large, even before compression. The largest is a block with a summary of 256 topics.
+/// A file ends before it grows beyond this, unless it has only one blob. It is kept in memory until then.
+const PACK_BYTES: usize = 16 << 20;
+/// No blob is nearly as large, even before compression. The largest is a block with a channel of a terabyte.
 const MAX_BLOB_BYTES: u64 = 1 << 30;
 /// The fastest of zstd's ordinary levels.
 const COMPRESSION_LEVEL: i32 = 1;
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// Blobs that lie no further apart are read together.
+const MAX_GAP_BYTES: u64 = 4 << 10;
+/// How many files one reader has requests for at once.
+const CONCURRENT_FILES: usize = 8;
+
+fn cipher(blob: Blob) -> LessSafeKey {
+    let key = (u128::from(blob.key_high) << 64 | u128::from(blob.key_low)).to_le_bytes();
+    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).expect("it has the right length"))
+}
+
+/// Each key encrypts only once.
+fn nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; NONCE_LEN])
+}
 
 /// Writes one shard's files of one kind.
-pub struct PackWriter {
-    root: PathBuf,
-    /// A file's name from `root` is this, its number, and the extension.
-    prefix: String,
+pub struct PackWriter<'a> {
+    draft: &'a Draft<'a>,
     extension: &'static str,
-    open: Option<OpenPack>,
+    /// The present file's place in [`ShardManifest::files`], and its bytes.
+    open: Option<(u32, Vec<u8>)>,
     compressor: Compressor<'static>,
 }
 
-struct OpenPack {
-    path: PathBuf,
-    number: u32,
-    file: BufWriter<fs::File>,
-    length: u32,
-}
-
-impl PackWriter {
-    pub fn new(root: &Path, prefix: String, extension: &'static str) -> Result<PackWriter, Error> {
-        let compressor = Compressor::new(COMPRESSION_LEVEL).map_err(Error::io(root))?;
-        Ok(PackWriter { root: root.into(), prefix, extension, open: None, compressor })
+impl<'a> PackWriter<'a> {
+    pub fn new(draft: &'a Draft, extension: &'static str) -> Result<PackWriter<'a>, Error> {
+        let compressor = Compressor::new(COMPRESSION_LEVEL).map_err(Error::io(draft.archive.path()))?;
+        Ok(PackWriter { draft, extension, open: None, compressor })
     }
 
     /// Adds a blob, and lists any new file in `shard`.
     pub fn push(&mut self, plain: &[u8], shard: &mut ShardManifest) -> Result<Blob, Error> {
-        let bytes = self.compressor.compress(plain).map_err(Error::io(&self.root))?;
-        let length = bytes.len() as u32;
-        if self.open.as_ref().is_some_and(|open| open.length + length > PACK_BYTES) {
-            self.close()?;
+        let mut bytes = self.compressor.compress(plain).map_err(Error::io(self.draft.archive.path()))?;
+        let keyed = Blob { key_low: rand::random(), key_high: rand::random(), ..Blob::default() };
+        let sealed = cipher(keyed).seal_in_place_append_tag(nonce(), Aad::empty(), &mut bytes);
+        sealed.expect("a blob is far below the cipher's limit");
+        if self.open.as_ref().is_some_and(|(_, pack)| pack.len() + bytes.len() > PACK_BYTES) {
+            self.close(shard)?;
         }
-        let open = match &mut self.open {
-            Some(open) => open,
-            closed => {
-                let number = shard.files.len() as u32;
-                let name = format!("{}{number}.{}", self.prefix, self.extension);
-                let path = self.root.join(&name);
-                let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, create_private(&path)?);
-                shard.files.push(name);
-                closed.insert(OpenPack { path, number, file, length: 0 })
-            }
-        };
-        open.file.write_all(&bytes).map_err(Error::io(&open.path))?;
-        let blob = Blob { file: open.number, offset: open.length, length, hash: xxh3_64(&bytes) };
-        open.length += length;
-        shard.bytes += u64::from(length);
+        let (number, pack) = self.open.get_or_insert_with(|| {
+            shard.files.push(File {
+                name: self.draft.new_file_name(shard.shard, self.extension),
+                ..File::default()
+            });
+            (shard.files.len() as u32 - 1, Vec::with_capacity(PACK_BYTES))
+        });
+        let blob = Blob { file: *number, offset: pack.len() as u32, length: bytes.len() as u32, ..keyed };
+        pack.extend_from_slice(&bytes);
+        let file = &mut shard.files[*number as usize];
+        (file.bytes, file.used_bytes) = (pack.len() as u64, pack.len() as u64);
         Ok(blob)
     }
 
     /// Makes the present file durable.
-    pub fn close(&mut self) -> Result<(), Error> {
-        let Some(OpenPack { path, mut file, .. }) = self.open.take() else { return Ok(()) };
-        file.flush().and_then(|()| file.get_ref().sync_all()).map_err(Error::io(&path))
+    pub fn close(&mut self, shard: &ShardManifest) -> Result<(), Error> {
+        let Some((number, pack)) = self.open.take() else { return Ok(()) };
+        self.draft.put(&shard.files[number as usize].name, pack)
     }
 }
 
-/// Reads one shard's blobs. It keeps the last file open.
+/// Reads one shard's blobs, many at a time.
 pub struct PackReader<'a> {
-    root: &'a Path,
-    files: &'a [String],
-    open: Option<(u32, PathBuf, fs::File)>,
+    archive: &'a Archive,
+    files: &'a [File],
+    /// What was fetched last, by file and offset.
+    fetched: BTreeMap<(u32, u64), Bytes>,
     decompressor: Decompressor<'static>,
 }
 
 impl<'a> PackReader<'a> {
-    pub fn new(root: &'a Path, files: &'a [String]) -> Result<PackReader<'a>, Error> {
-        let decompressor = Decompressor::new().map_err(Error::io(root))?;
-        Ok(PackReader { root, files, open: None, decompressor })
+    pub fn new(archive: &'a Archive, shard: &'a ShardManifest) -> PackReader<'a> {
+        PackReader {
+            archive,
+            files: &shard.files,
+            fetched: BTreeMap::new(),
+            decompressor: Decompressor::default(),
+        }
     }
 
-    /// A blob's bytes, checked and decompressed.
-    pub fn read(&mut self, blob: Blob) -> Result<Vec<u8>, Error> {
-        self.open.take_if(|(number, ..)| *number != blob.file);
-        let (_, path, file) = match &mut self.open {
-            Some(open) => open,
-            closed => {
-                let name = self.files.get(blob.file as usize);
-                let path = self.root.join(name.ok_or_else(|| Error::damaged(self.root, "lacks a file"))?);
-                let file = fs::File::open(&path).map_err(Error::reading(&path))?;
-                closed.insert((blob.file, path, file))
+    /// Fetches some blobs with as few requests as it can, in place of the last ones.
+    pub fn fetch(&mut self, blobs: impl IntoIterator<Item = Blob>) -> Result<(), Error> {
+        let mut blobs = Vec::from_iter(blobs);
+        blobs.sort_unstable_by_key(|blob| (blob.file, blob.offset));
+        let mut wanted = BTreeMap::<u32, Vec<Range<u64>>>::new();
+        for blob in blobs {
+            let (ranges, start) = (wanted.entry(blob.file).or_default(), u64::from(blob.offset));
+            let end = start + u64::from(blob.length);
+            match ranges.last_mut() {
+                Some(last) if start <= last.end + MAX_GAP_BYTES => last.end = end.max(last.end),
+                _ => ranges.push(start..end),
             }
-        };
-        let mut bytes = vec![0; blob.length as usize];
-        file.read_exact_at(&mut bytes, blob.offset.into()).map_err(Error::reading(path))?;
-        if xxh3_64(&bytes) != blob.hash {
-            return Err(Error::damaged(path, "fails its checksum"));
         }
-        let size = zstd::zstd_safe::get_frame_content_size(&bytes).ok().flatten();
+        let (archive, files) = (self.archive, self.files);
+        let fetch_file = async |(number, ranges): (u32, Vec<Range<u64>>)| {
+            let file =
+                files.get(number as usize).ok_or_else(|| Error::damaged(archive.path(), "lacks a file"))?;
+            let parts = archive.objects.get_ranges(&file.name, &ranges).await?;
+            Ok::<_, Error>(Vec::from_iter(ranges.iter().map(|range| (number, range.start)).zip(parts)))
+        };
+        self.fetched.clear();
+        let parts = stream::iter(wanted).map(fetch_file).buffer_unordered(CONCURRENT_FILES);
+        self.fetched.extend(RUNTIME.block_on(parts.try_concat())?);
+        Ok(())
+    }
+
+    /// A blob that has been fetched, checked and decompressed.
+    pub fn open(&mut self, blob: Blob) -> Result<Vec<u8>, Error> {
+        let damaged =
+            |why| Error::damaged(&self.archive.objects.path(&self.files[blob.file as usize].name), why);
+        let ((_, start), part) =
+            self.fetched.range(..=(blob.file, blob.offset.into())).next_back().expect("it has been fetched");
+        let mut sealed = part[(u64::from(blob.offset) - start) as usize..][..blob.length as usize].to_vec();
+        let opened = cipher(blob).open_in_place(nonce(), Aad::empty(), &mut sealed);
+        let bytes = opened.map_err(|_| damaged("fails its checksum"))?;
+        let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
         let size = size.filter(|&size| size <= MAX_BLOB_BYTES);
-        let plain = size.and_then(|size| self.decompressor.decompress(&bytes, size as usize).ok());
-        plain.ok_or_else(|| Error::damaged(path, "can't be decompressed"))
+        let plain = size.and_then(|size| self.decompressor.decompress(bytes, size as usize).ok());
+        plain.ok_or_else(|| damaged("can't be decompressed"))
     }
 }

@@ -10,22 +10,35 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
+use rayon::prelude::*;
 use runnel_engine::offline;
 use runnel_model::storage::Mark;
-use runnel_model::summary::Summary;
 use runnel_proto::wire::{Cluster, Member};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
 
-use crate::archive::{create_folder, is_ignored, names, sync_folder};
+use crate::folders::{create_folder, is_ignored, names, sync_folder};
 use crate::format::{Manifest, Plan, ShardManifest};
-use crate::{Archive, Error, Item, read_shard};
+use crate::selection::{self, Selection};
+use crate::shard_reader::{Channels, Item, read_messages, read_summary};
+use crate::{Archive, Error};
 
 /// The store commits eight times this at once. Each commit is a table of the index, and merging those is most of a restore's work.
 const CHUNK_BYTES: usize = 4 << 20;
 const UNFINISHED: &str = "restoring";
 /// What a finished folder consists of, in the order in which it is moved into place.
 const PARTS: [&str; 3] = ["log", "index", "identity"];
+
+/// What is restored of a backup, and as what.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreOptions {
+    /// See [`Plan::is_copy`].
+    pub is_copy: bool,
+    /// See [`Plan::prefix`]. A part of a cluster must not replace the whole, so this makes a copy too.
+    pub prefix: String,
+    /// Also restores the channels that have been deleted since, unless an operator has had them erased.
+    pub undelete: bool,
+}
 
 /// Records a plan to restore a backup on `founders`, of which it needs the addresses and zones. `now` is in milliseconds since
 /// the Unix epoch.
@@ -36,12 +49,13 @@ pub fn plan(
     archive: &Archive,
     backup: &str,
     founders: Vec<Member>,
-    is_copy: bool,
+    options: RestoreOptions,
     now: u64,
 ) -> Result<Plan, Error> {
     let manifest = archive.manifest(backup)?;
     let (mut replaced, mut highest) = (BTreeSet::new(), 0);
     for known in archive.intact_manifests()? {
+        let (_, known) = known?;
         highest = known.shards.iter().map(|shard| shard.highest_number).fold(highest, u64::max);
         highest = highest.max(known.cluster.version);
         replaced.extend(known.cluster.replaced_ids.into_iter().chain([known.cluster.id]));
@@ -53,10 +67,12 @@ pub fn plan(
     let random_id = || rand::random::<u64>().max(1);
     let founders = founders.into_iter().map(|founder| Member { founding_disk: random_id(), ..founder });
     let mut cluster = offline::refound(&manifest.cluster, random_id(), founders.collect(), highest, now);
+    let is_copy = options.is_copy || !options.prefix.is_empty();
     if !is_copy {
         cluster.replace(replaced);
     }
-    let plan = Plan { backup: backup.into(), cluster, is_copy };
+    let later_backups = selection::later_backups(archive, backup, &manifest, options.undelete)?;
+    let plan = Plan { backup: backup.into(), cluster, is_copy, prefix: options.prefix, later_backups };
     archive.save_plan(&plan).map_err(|error| {
         Error::Refused(format!("the plan can't be recorded in the archive, which must be writable: {error}"))
     })?;
@@ -88,7 +104,7 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     let folder = Folder::lock(&unfinished).map_err(Error::folder(data))?;
     remove_parts(data)?;
     remove_parts(&unfinished)?;
-    let built = build(archive, &manifest, &plan.cluster, member, &folder, data)
+    let built = build(archive, &manifest, plan, member, &folder, data)
         .and_then(|()| archive.mark_restored(plan, NodeId(member.id)));
     if built.is_ok() {
         for part in PARTS {
@@ -131,12 +147,13 @@ fn remove_parts(folder: &Path) -> Result<(), Error> {
 fn build(
     archive: &Archive,
     manifest: &Manifest,
-    cluster: &Cluster,
+    plan: &Plan,
     member: &Member,
     folder: &Folder,
     data: &Path,
 ) -> Result<(), Error> {
-    let (failed, node) = (Error::folder(data), NodeId(member.id));
+    let (failed, node, cluster) = (Error::folder(data), NodeId(member.id), &plan.cluster);
+    let selection = Selection::of(archive, plan, manifest)?;
     let identity = Identity {
         disk: member.founding_disk,
         secret: rand::random(),
@@ -152,24 +169,30 @@ fn build(
 
     let is_here =
         |shard: &&ShardManifest| cluster.shard(ShardId(shard.shard)).is_some_and(|it| it.is_on(node));
-    manifest.shards.iter().filter(is_here).try_for_each(|shard| load(archive, shard, cluster, &store, data))
+    let shards = manifest.shards.par_iter().with_max_len(1).filter(is_here);
+    crate::with_threads(crate::READING_THREADS, || {
+        shards.try_for_each(|shard| load(archive, shard, &selection, cluster, &store, data))
+    })
 }
 
 fn load(
     archive: &Archive,
     shard: &ShardManifest,
+    selection: &Selection,
     cluster: &Cluster,
     store: &Store,
     data: &Path,
 ) -> Result<(), Error> {
     let (failed, id) = (Error::folder(data), ShardId(shard.shard));
+    let mut summary = read_summary(archive, shard)?;
+    selection.uncount_others(shard, &mut summary)?;
+    let mut filter = selection.filter(shard, &summary);
     let mut loader = Loader::new(store, offline::refounded_space(id));
-    if shard.blocks.is_empty() {
-        loader.summary(&offline::refounded_summary(cluster, id, Summary::default())).map_err(&failed)?;
-    }
-    read_shard(archive, shard, |item| {
+    loader.summary(&offline::refounded_summary(cluster, id, summary)).map_err(&failed)?;
+    let channels = Channels::new(archive, shard)
+        .filter_map(|channel| channel.and_then(|it| Ok(filter.selects(&it)?.then_some(it))).transpose());
+    read_messages(archive, shard, channels, |item| {
         match item {
-            Item::Summary(before) => loader.summary(&offline::refounded_summary(cluster, id, before.clone())),
             Item::Channel(key, record) => loader.record(key, record),
             Item::Message(seq, message) => loader.message(seq, message),
         }

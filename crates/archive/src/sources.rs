@@ -153,13 +153,7 @@ impl<'a> Gathered<'a> {
                 self.cluster = newer.clone();
             }
         }
-        if let Some(newest) = summaries.max_by_key(|summary| summary.topics_version)
-            && newest.topics_version > self.cluster.topics_version
-        {
-            self.cluster.topics = newest.topics.iter().map(|eras| eras.topic().clone()).collect();
-            self.cluster.topics_version = newest.topics_version;
-            self.cluster.version = self.cluster.version.max(newest.topics_version);
-        }
+        summaries.for_each(|summary| adopt_newer_topics(&mut self.cluster, summary));
     }
 
     /// A shard's copies, the most complete first. A position means the same message in all of them.
@@ -183,5 +177,14 @@ impl<'a> Gathered<'a> {
         absent_are_majority
             || summary.term < placed.salvaged_version
             || logs.iter().any(|log| log.end() > LogEnd::of(summary))
+    }
+}
+
+/// A shard may have logged a change of topics that the description lacks.
+pub fn adopt_newer_topics(cluster: &mut Cluster, summary: &Summary) {
+    if summary.topics_version > cluster.topics_version {
+        cluster.topics = summary.topics.iter().map(|eras| eras.topic().clone()).collect();
+        cluster.topics_version = summary.topics_version;
+        cluster.version = cluster.version.max(summary.topics_version);
     }
 }

@@ -87,6 +87,8 @@ pub enum Operation {
     SetEraseWithin(Duration),
     /// Has every node begin to erase what has been deleted or has expired.
     Erase,
+    /// Records the moment of a backup that has been completed, in milliseconds since the Unix epoch.
+    RecordBackup(u64),
     /// Asks the control group for the cluster's description.
     Describe,
     /// Ends with the client's own copy of the description, as soon as it has one.
@@ -225,6 +227,7 @@ impl Operation {
             Operation::SetHealAfter(span) => return administer(admin::Kind::HealAfter(millis(span))),
             Operation::SetEraseWithin(span) => return administer(admin::Kind::EraseWithin(millis(span))),
             Operation::Erase => return administer(admin::Kind::Erase(true)),
+            Operation::RecordBackup(time) => return administer(admin::Kind::BackedUpAt(time)),
             Operation::Describe => return Ok(in_shard(ShardId::CONTROL, Kind::Describe(Empty {}))),
             Operation::Ready => return Ok(wire::Call::default()),
         };

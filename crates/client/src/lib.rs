@@ -69,6 +69,6 @@ pub use protocol::{
     Channel, Failure, Held, HoldEvent, Lent, Location, Message, Outcome, Page, Pool, Reply, Start, Stats,
 };
 pub use runtime::{
-    Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report, Survey, Worker,
-    node_status, vouch,
+    BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report,
+    Survey, Worker, node_status, vouch,
 };

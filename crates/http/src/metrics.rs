@@ -79,6 +79,11 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("waiting_reads", "waiting_reads", "Clients' reads that are queued for the disk, or running."),
     ("recent_bytes", "recent_bytes", "Memory taken by the messages of the last seconds."),
     ("erasure_overdue", "erasure_overdue", "1 while its files may hold what died over `erase_within` ago."),
+    (
+        "backup_age_seconds",
+        "backup_age_seconds",
+        "Age of the last complete online backup, or 0 if there is none.",
+    ),
     ("has_set_aside", "has_set_aside", "1 while its data folder has data that was set aside."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
     (

@@ -7,6 +7,7 @@
 //! - [`config`]: limits and timings.
 
 pub mod append;
+pub mod backup;
 pub mod channel;
 pub mod codec;
 pub mod command;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
 use runnel_proto::{Position, id, wire};
 
+use crate::backup::BackupRead;
 use crate::channel::{Extent, Key, Run};
 use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
@@ -154,6 +155,8 @@ pub enum Job {
     Repair(JobId, Repair),
     /// Gives [`Done::Copies`].
     FindCopies(JobId, FindCopies),
+    /// Gives [`Done::BackupPage`].
+    Backup(JobId, BackupRead),
 }
 
 impl Job {
@@ -168,6 +171,7 @@ impl Job {
             | Job::Export(id, _)
             | Job::Import(id, _)
             | Job::Repair(id, _)
+            | Job::Backup(id, _)
             | Job::FindCopies(id, _) => Some(id),
         }
     }
@@ -216,6 +220,8 @@ pub enum Done {
     Repaired(JobId, Repaired),
     /// What a [`FindCopies`] has found.
     Copies(JobId, Copies),
+    /// An encoded [page](crate::backup::Page), or nothing if the checkpoint is no longer kept.
+    BackupPage(JobId, Option<Bytes>),
     /// Unasked, or before a job's result: messages of this space have been found damaged, and need a [`Repair`].
     DamagedMessages(SpaceId),
     /// Unasked, or before a job's result: this space's part of the index is wrong, so all of it must be replaced.
@@ -484,6 +490,8 @@ pub struct Checkpoint {
     pub room_wanted: RoomWanted,
     /// What to erase, and how fast.
     pub erasure: ErasureOrder,
+    /// The backup that is under way. The store keeps the first checkpoint that names it, until one does not.
+    pub backup: Option<u64>,
 }
 
 /// What has changed in one space.

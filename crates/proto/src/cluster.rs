@@ -29,6 +29,16 @@ impl Cluster {
         self.shards.get(id.0 as usize).filter(is_it).or_else(|| self.shards.iter().find(is_it))
     }
 
+    /// Each shard but the control group, with the hashes that it owns.
+    pub fn hash_ranges(&self) -> impl Iterator<Item = (ShardId, std::ops::Range<u64>)> {
+        let ends = self.shards.iter().skip(2).map(|next| next.first_hash.into()).chain([1 << 32]);
+        self.shards
+            .iter()
+            .skip(1)
+            .zip(ends)
+            .map(|(shard, end)| (ShardId(shard.id), shard.first_hash.into()..end))
+    }
+
     /// A member by its id.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         // Members are added in the order of their ids, but a description that a user has made may have any.

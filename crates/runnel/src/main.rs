@@ -34,7 +34,7 @@ enum Command {
     Serve(Box<serve::Args>),
     /// Convert a stopped node's data folder from disk format 2
     Migrate(migrate::Args),
-    /// Write a portable backup from stopped nodes' folders, or from one node's snapshot
+    /// Back up a running cluster or stopped nodes' folders, or list, verify and prune backups
     Backup(backup::BackupArgs),
     /// Found a new cluster from a backup, offline
     Restore(backup::RestoreArgs),

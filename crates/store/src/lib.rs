@@ -5,6 +5,7 @@
 //!
 //! Start at [`Folder`] and [`Store`]. `docs/storage.md` describes every file, frame and key.
 
+mod backup;
 mod catalog;
 mod checkpoint;
 mod contents;
@@ -38,6 +39,7 @@ mod store;
 mod summaries;
 mod transfer;
 
+pub use backup::SpaceReader;
 pub use disk::{Disk, File, files_to_keep_open};
 pub use error::Error;
 pub use folder::{Folder, Identity};
@@ -45,6 +47,6 @@ pub use format2::{Migrated, MigrationError, migrate};
 pub use index::{Entries, Filter, Index, Lsm, Reach, Snapshot, Value, Verdict, Write};
 pub use log::{Batch, LogBuffer, LogWriter};
 pub use options::Options;
-pub use stopped::{ChannelReader, SpaceReader, StoppedFolder, StoredChannel};
+pub use stopped::StoppedFolder;
 pub use store::{Opened, Store};
 pub use transfer::Loader;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::backup::BackupPin;
 use crate::counters::Counters;
 use crate::disk::Disk;
 use crate::erasure::ListedOffsets;
@@ -20,5 +21,6 @@ pub struct Parts {
     pub spares: Spares,
     pub suspects: Suspects,
     pub listed_offsets: ListedOffsets,
+    pub backup_pin: BackupPin,
     pub counters: Arc<Counters>,
 }

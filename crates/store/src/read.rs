@@ -303,7 +303,7 @@ impl<'a> Finder<'a> {
     }
 
     /// Unless some are planned already, plans to read a few messages from `first` on: up to `last`, and about `bytes`.
-    fn plan(
+    pub fn plan(
         &mut self,
         parts: &Parts,
         runs: &dyn Snapshot,
@@ -334,7 +334,7 @@ impl<'a> Finder<'a> {
     }
 
     /// Like [`Finder::find`], for the next message that is planned.
-    fn find_planned(
+    pub fn find_planned(
         &mut self,
         parts: &Parts,
         runs: &dyn Snapshot,

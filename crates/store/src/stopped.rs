@@ -5,29 +5,18 @@
 
 use std::fs;
 use std::io;
-use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use lsm_tree::file::TABLES_FOLDER;
-use runnel_model::channel::{Key, Record};
-use runnel_model::ids::{SpaceId, TopicId};
-use runnel_model::message::Location;
-use runnel_model::summary::Summary;
-use runnel_proto::Position;
 
 use crate::disk::{Directory, Disk, File};
-use crate::error::{Error, Fault};
+use crate::error::Error;
 use crate::folder::{IDENTITY, INDEX, Identity, LOCK, LOG, if_present};
 use crate::index::Lsm;
-use crate::keys::{self, IndexKey};
-use crate::ledger::View;
 use crate::log::Secret;
 use crate::options::Options;
-use crate::parts::Parts;
-use crate::read::Finder;
 use crate::reserve::Reserve;
 use crate::store::{Opened, Store};
 
@@ -152,98 +141,5 @@ impl File for Original {
 
     fn length(&self) -> io::Result<u64> {
         Ok(self.0.metadata()?.len())
-    }
-}
-
-/// One space's last checkpoint, in a store that reclaims nothing meanwhile.
-pub struct SpaceReader {
-    parts: Arc<Parts>,
-    view: View,
-    space: SpaceId,
-    /// The checkpoint's summary.
-    pub summary: Arc<Summary>,
-}
-
-/// A name whose record is not vacant.
-pub struct StoredChannel {
-    /// Its topic.
-    pub topic: TopicId,
-    /// Its name.
-    pub name: Vec<u8>,
-    /// Its record as it is stored, but without this node's locations.
-    pub record: Vec<u8>,
-    /// Its present life.
-    pub life: u64,
-    /// The messages that it holds.
-    pub held: RangeInclusive<u64>,
-}
-
-impl SpaceReader {
-    pub(crate) fn new(parts: Arc<Parts>, space: SpaceId) -> Option<SpaceReader> {
-        let view = parts.ledger.view();
-        let summary = view.catalog.summaries.get(&space)?.clone();
-        Some(SpaceReader { parts, view, space, summary })
-    }
-
-    /// Every channel, by topic and name.
-    pub fn channels(&self) -> impl Iterator<Item = Result<StoredChannel, Error>> + '_ {
-        let entries = self.view.index.range(keys::replicated(self.space));
-        entries.filter_map(|entry| entry.and_then(|(key, value)| self.channel(&key, &value)).transpose())
-    }
-
-    fn channel(&self, key: &[u8], value: &[u8]) -> Result<Option<StoredChannel>, Error> {
-        let IndexKey::Record(_, key) = IndexKey::decode(key).map_err(|_| Error::malformed("key"))? else {
-            return Ok(None);
-        };
-        let malformed = |_| Error::malformed("record");
-        let settled = self.summary.record(key.topic, value).map_err(malformed)?;
-        if settled.is_vacant() {
-            return Ok(None);
-        }
-        let (mut stored, mut record) = (Record::decode(value).map_err(malformed)?, Vec::new());
-        stored.clear_tail();
-        stored.encode(&mut record);
-        let (life, held) = (settled.life, settled.first()..=settled.last);
-        Ok(Some(StoredChannel { topic: key.topic, name: key.name.to_vec(), record, life, held }))
-    }
-
-    /// The messages of one life of a channel.
-    pub fn messages<'a>(&'a self, key: Key<'a>, life: u64) -> Result<ChannelReader<'a>, Error> {
-        let bytes = self.view.index.get(&IndexKey::Record(self.space, key).to_vec())?;
-        let record = Record::decode(bytes.as_deref().unwrap_or_default());
-        let record = record.map_err(|_| Error::malformed("record"))?;
-        let last = if record.life == life { record.last } else { 0 };
-        let (tail, runs) = (record.tail().collect(), Finder::new(self.space, key, &[]));
-        Ok(ChannelReader { space: self, key, life, last, tail, runs })
-    }
-}
-
-/// See [`SpaceReader::messages`].
-pub struct ChannelReader<'a> {
-    space: &'a SpaceReader,
-    key: Key<'a>,
-    life: u64,
-    last: u64,
-    /// The locations that the record has. `runs` finds the others.
-    tail: Vec<(u64, Location)>,
-    runs: Finder<'a>,
-}
-
-impl ChannelReader<'_> {
-    /// A message as it is stored, or `None` if this space does not have it intact.
-    pub fn get(&mut self, seq: u64) -> Result<Option<Bytes>, Error> {
-        let (SpaceReader { parts, view, space, .. }, at) = (self.space, Position::new(self.life, seq));
-        let found = if seq > self.last {
-            Ok(None)
-        } else if self.tail.first().is_some_and(|&(first, _)| seq >= first) {
-            Finder::new(*space, self.key, &self.tail).find(parts, &*view.index, at)
-        } else {
-            self.runs.find(parts, &*view.index, at)
-        };
-        match found {
-            Ok(message) => Ok(message.filter(|it| !it.stored().is_tombstone()).map(|it| it.0)),
-            Err(Fault::Disk(error)) if !matches!(error, Error::Damaged(_)) => Err(error),
-            Err(_) => Ok(None),
-        }
     }
 }

@@ -8,6 +8,7 @@ use runnel_model::storage::{
     Copies, Done, ErasurePace, Job, Missing, Recovered, Remainder, Repaired, Room, RoomWanted,
 };
 
+use crate::backup::{self, SpaceReader};
 use crate::catalog::{self, Catalog};
 use crate::counters::Counters;
 use crate::disk::Disk;
@@ -24,7 +25,6 @@ use crate::reclaim::{Gauge, Reclaimer, measure_room};
 use crate::scrub::{Scrubber, Survey};
 use crate::segments::{SegmentId, Segments};
 use crate::spares::Spares;
-use crate::stopped::SpaceReader;
 use crate::transfer::{Exports, Imports};
 use crate::{checkpoint, read, repair};
 
@@ -105,6 +105,7 @@ impl Store {
             spares,
             suspects: Default::default(),
             listed_offsets: Default::default(),
+            backup_pin: Default::default(),
             counters,
         });
         Ok(Opened {
@@ -172,12 +173,16 @@ impl Store {
                 let failed = Copies { remainder: Remainder::Unreadable, ..Copies::default() };
                 Done::Copies(id, or_damaged(repair::find_copies(parts, &job), failed, done)?)
             }
+            Job::Backup(id, read) => {
+                Done::BackupPage(id, or_damaged(backup::read(&self.parts, read), None, done)?)
+            }
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
-                let pace = checkpoint.erasure.pace;
+                let (pace, backup) = (checkpoint.erasure.pace, checkpoint.backup);
                 checkpoint::store(parts, checkpoint)?;
                 *self.erasure_pace.lock() = pace;
+                parts.backup_pin.follow(backup, parts);
                 let catalog = parts.ledger.view().catalog;
                 self.imports.expire(&catalog);
                 parts.suspects.expire(&catalog);
@@ -298,7 +303,7 @@ impl Store {
 
     /// A space's last checkpoint, if it has one. Nothing may be reclaimed while it is read.
     pub fn read_space(&self, space: SpaceId) -> Option<SpaceReader> {
-        SpaceReader::new(self.parts.clone(), space)
+        SpaceReader::new(self.parts.clone(), self.parts.ledger.view(), space)
     }
 
     /// Whether less is free than a node needs in order to take sends.

@@ -20,6 +20,7 @@ export interface Cluster {
   survivingDisks: bigint[];
   eraseWithin: bigint;
   eraseBefore: bigint;
+  backedUpAt: bigint;
 }
 
 export interface Member {
@@ -81,6 +82,7 @@ export interface Admin {
     | { $case: "healAfter"; value: bigint }
     | { $case: "eraseWithin"; value: bigint }
     | { $case: "erase"; value: boolean }
+    | { $case: "backedUpAt"; value: bigint }
     | undefined;
 }
 
@@ -117,6 +119,150 @@ export interface Source {
   disk: bigint;
 }
 
+export interface BackupStep {
+  id: bigint;
+  kind: BackupStep_Kind;
+  pauseLimit: number;
+  clusterVersion: bigint;
+}
+
+export const BackupStep_Kind = { POLL: "POLL", PREPARE: "PREPARE", PAUSE: "PAUSE", RESUME: "RESUME" } as const;
+
+export type BackupStep_Kind = typeof BackupStep_Kind[keyof typeof BackupStep_Kind];
+
+export namespace BackupStep_Kind {
+  export type POLL = typeof BackupStep_Kind.POLL;
+  export type PREPARE = typeof BackupStep_Kind.PREPARE;
+  export type PAUSE = typeof BackupStep_Kind.PAUSE;
+  export type RESUME = typeof BackupStep_Kind.RESUME;
+}
+
+export function backupStep_KindFromJSON(object: any): BackupStep_Kind {
+  switch (object) {
+    case 0:
+    case "POLL":
+      return BackupStep_Kind.POLL;
+    case 1:
+    case "PREPARE":
+      return BackupStep_Kind.PREPARE;
+    case 2:
+    case "PAUSE":
+      return BackupStep_Kind.PAUSE;
+    case 3:
+    case "RESUME":
+      return BackupStep_Kind.RESUME;
+    default:
+      return BackupStep_Kind.POLL;
+  }
+}
+
+export function backupStep_KindToNumber(object: BackupStep_Kind): number {
+  switch (object) {
+    case BackupStep_Kind.POLL:
+      return 0;
+    case BackupStep_Kind.PREPARE:
+      return 1;
+    case BackupStep_Kind.PAUSE:
+      return 2;
+    case BackupStep_Kind.RESUME:
+      return 3;
+    default:
+      return 0;
+  }
+}
+
+export interface BackupStatus {
+  stage: BackupStatus_Stage;
+  cuts: BackupStatus_Cut[];
+  cluster: Cluster | undefined;
+  format: number;
+}
+
+export const BackupStatus_Stage = {
+  NONE: "NONE",
+  BUSY: "BUSY",
+  PREPARING: "PREPARING",
+  PREPARED: "PREPARED",
+  PAUSED: "PAUSED",
+  SAVING: "SAVING",
+  SAVED: "SAVED",
+} as const;
+
+export type BackupStatus_Stage = typeof BackupStatus_Stage[keyof typeof BackupStatus_Stage];
+
+export namespace BackupStatus_Stage {
+  export type NONE = typeof BackupStatus_Stage.NONE;
+  export type BUSY = typeof BackupStatus_Stage.BUSY;
+  export type PREPARING = typeof BackupStatus_Stage.PREPARING;
+  export type PREPARED = typeof BackupStatus_Stage.PREPARED;
+  export type PAUSED = typeof BackupStatus_Stage.PAUSED;
+  export type SAVING = typeof BackupStatus_Stage.SAVING;
+  export type SAVED = typeof BackupStatus_Stage.SAVED;
+}
+
+export function backupStatus_StageFromJSON(object: any): BackupStatus_Stage {
+  switch (object) {
+    case 0:
+    case "NONE":
+      return BackupStatus_Stage.NONE;
+    case 1:
+    case "BUSY":
+      return BackupStatus_Stage.BUSY;
+    case 2:
+    case "PREPARING":
+      return BackupStatus_Stage.PREPARING;
+    case 3:
+    case "PREPARED":
+      return BackupStatus_Stage.PREPARED;
+    case 4:
+    case "PAUSED":
+      return BackupStatus_Stage.PAUSED;
+    case 5:
+    case "SAVING":
+      return BackupStatus_Stage.SAVING;
+    case 6:
+    case "SAVED":
+      return BackupStatus_Stage.SAVED;
+    default:
+      return BackupStatus_Stage.NONE;
+  }
+}
+
+export function backupStatus_StageToNumber(object: BackupStatus_Stage): number {
+  switch (object) {
+    case BackupStatus_Stage.NONE:
+      return 0;
+    case BackupStatus_Stage.BUSY:
+      return 1;
+    case BackupStatus_Stage.PREPARING:
+      return 2;
+    case BackupStatus_Stage.PREPARED:
+      return 3;
+    case BackupStatus_Stage.PAUSED:
+      return 4;
+    case BackupStatus_Stage.SAVING:
+      return 5;
+    case BackupStatus_Stage.SAVED:
+      return 6;
+    default:
+      return 0;
+  }
+}
+
+export interface BackupStatus_Cut {
+  shard: number;
+  term: bigint;
+  index: bigint;
+  isProven: boolean;
+  endHash: bigint;
+}
+
+export interface BackupQuery {
+  id: bigint;
+  shard: number;
+  query: Uint8Array;
+}
+
 function createBaseCluster(): Cluster {
   return {
     id: 0n,
@@ -134,6 +280,7 @@ function createBaseCluster(): Cluster {
     survivingDisks: [],
     eraseWithin: 0n,
     eraseBefore: 0n,
+    backedUpAt: 0n,
   };
 }
 
@@ -225,6 +372,12 @@ export const Cluster: MessageFns<Cluster> = {
         throw new globalThis.Error("value provided for field message.eraseBefore of type uint64 too large");
       }
       writer.uint32(120).uint64(message.eraseBefore);
+    }
+    if (message.backedUpAt !== 0n) {
+      if (BigInt.asUintN(64, message.backedUpAt) !== message.backedUpAt) {
+        throw new globalThis.Error("value provided for field message.backedUpAt of type uint64 too large");
+      }
+      writer.uint32(320).uint64(message.backedUpAt);
     }
     return writer;
   },
@@ -390,6 +543,14 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.eraseBefore = reader.uint64() as bigint;
+            continue;
+          }
+          case 40: {
+            if (tag !== 320) {
+              break;
+            }
+
+            message.backedUpAt = reader.uint64() as bigint;
             continue;
           }
         }
@@ -1147,6 +1308,12 @@ export const Admin: MessageFns<Admin> = {
       case "erase":
         writer.uint32(72).bool(message.kind.value);
         break;
+      case "backedUpAt":
+        if (BigInt.asUintN(64, message.kind.value) !== message.kind.value) {
+          throw new globalThis.Error("value provided for field message.kind.value of type uint64 too large");
+        }
+        writer.uint32(320).uint64(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -1234,6 +1401,14 @@ export const Admin: MessageFns<Admin> = {
             }
 
             message.kind = { $case: "erase", value: reader.bool() };
+            continue;
+          }
+          case 40: {
+            if (tag !== 320) {
+              break;
+            }
+
+            message.kind = { $case: "backedUpAt", value: reader.uint64() as bigint };
             continue;
           }
         }
@@ -1704,6 +1879,340 @@ export const Source: MessageFns<Source> = {
             }
 
             message.disk = reader.fixed64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseBackupStep(): BackupStep {
+  return { id: 0n, kind: BackupStep_Kind.POLL, pauseLimit: 0, clusterVersion: 0n };
+}
+
+export const BackupStep: MessageFns<BackupStep> = {
+  encode(message: BackupStep, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.id !== 0n) {
+      if (BigInt.asUintN(64, message.id) !== message.id) {
+        throw new globalThis.Error("value provided for field message.id of type fixed64 too large");
+      }
+      writer.uint32(9).fixed64(message.id);
+    }
+    if (message.kind !== BackupStep_Kind.POLL) {
+      writer.uint32(16).int32(backupStep_KindToNumber(message.kind));
+    }
+    if (message.pauseLimit !== 0) {
+      writer.uint32(24).uint32(message.pauseLimit);
+    }
+    if (message.clusterVersion !== 0n) {
+      if (BigInt.asUintN(64, message.clusterVersion) !== message.clusterVersion) {
+        throw new globalThis.Error("value provided for field message.clusterVersion of type uint64 too large");
+      }
+      writer.uint32(32).uint64(message.clusterVersion);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): BackupStep {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseBackupStep();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 9) {
+              break;
+            }
+
+            message.id = reader.fixed64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.kind = backupStep_KindFromJSON(reader.int32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.pauseLimit = reader.uint32();
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.clusterVersion = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseBackupStatus(): BackupStatus {
+  return { stage: BackupStatus_Stage.NONE, cuts: [], cluster: undefined, format: 0 };
+}
+
+export const BackupStatus: MessageFns<BackupStatus> = {
+  encode(message: BackupStatus, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.stage !== BackupStatus_Stage.NONE) {
+      writer.uint32(8).int32(backupStatus_StageToNumber(message.stage));
+    }
+    for (const v of message.cuts) {
+      BackupStatus_Cut.encode(v!, writer.uint32(18).fork()).join();
+    }
+    if (message.cluster !== undefined) {
+      Cluster.encode(message.cluster, writer.uint32(26).fork()).join();
+    }
+    if (message.format !== 0) {
+      writer.uint32(32).uint32(message.format);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): BackupStatus {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseBackupStatus();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.stage = backupStatus_StageFromJSON(reader.int32());
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.cuts.push(BackupStatus_Cut.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.cluster = Cluster.decode(reader, reader.uint32());
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.format = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseBackupStatus_Cut(): BackupStatus_Cut {
+  return { shard: 0, term: 0n, index: 0n, isProven: false, endHash: 0n };
+}
+
+export const BackupStatus_Cut: MessageFns<BackupStatus_Cut> = {
+  encode(message: BackupStatus_Cut, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.shard !== 0) {
+      writer.uint32(8).uint32(message.shard);
+    }
+    if (message.term !== 0n) {
+      if (BigInt.asUintN(64, message.term) !== message.term) {
+        throw new globalThis.Error("value provided for field message.term of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.term);
+    }
+    if (message.index !== 0n) {
+      if (BigInt.asUintN(64, message.index) !== message.index) {
+        throw new globalThis.Error("value provided for field message.index of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.index);
+    }
+    if (message.isProven !== false) {
+      writer.uint32(32).bool(message.isProven);
+    }
+    if (message.endHash !== 0n) {
+      if (BigInt.asUintN(64, message.endHash) !== message.endHash) {
+        throw new globalThis.Error("value provided for field message.endHash of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.endHash);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): BackupStatus_Cut {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseBackupStatus_Cut();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.shard = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.term = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.index = reader.uint64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.isProven = reader.bool();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.endHash = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseBackupQuery(): BackupQuery {
+  return { id: 0n, shard: 0, query: new Uint8Array(0) };
+}
+
+export const BackupQuery: MessageFns<BackupQuery> = {
+  encode(message: BackupQuery, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.id !== 0n) {
+      if (BigInt.asUintN(64, message.id) !== message.id) {
+        throw new globalThis.Error("value provided for field message.id of type fixed64 too large");
+      }
+      writer.uint32(9).fixed64(message.id);
+    }
+    if (message.shard !== 0) {
+      writer.uint32(16).uint32(message.shard);
+    }
+    if (message.query.length !== 0) {
+      writer.uint32(26).bytes(message.query);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): BackupQuery {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseBackupQuery();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 9) {
+              break;
+            }
+
+            message.id = reader.fixed64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.shard = reader.uint32();
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.query = reader.bytes();
             continue;
           }
         }

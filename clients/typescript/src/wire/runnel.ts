@@ -3,7 +3,7 @@
 
 /* eslint-disable */
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
-import { Admin, Cluster, Salvage } from "./cluster.js";
+import { Admin, BackupQuery, BackupStatus, BackupStep, Cluster, Salvage } from "./cluster.js";
 
 export const Code = {
   UNSPECIFIED: "UNSPECIFIED",
@@ -380,6 +380,8 @@ export interface Request {
     | { $case: "hungUp"; value: Empty }
     | { $case: "unreachable"; value: Empty }
     | { $case: "deferred"; value: Deferred }
+    | { $case: "backupStep"; value: BackupStep }
+    | { $case: "backupQuery"; value: BackupQuery }
     | undefined;
 }
 
@@ -403,6 +405,8 @@ export interface Event {
     | { $case: "renewed"; value: Renewed }
     | { $case: "finished"; value: Finished }
     | { $case: "invite"; value: Invite }
+    | { $case: "backupStatus"; value: BackupStatus }
+    | { $case: "backupPage"; value: Uint8Array }
     | undefined;
 }
 
@@ -1513,6 +1517,12 @@ export const Request: MessageFns<Request> = {
       case "deferred":
         Deferred.encode(message.kind.value, writer.uint32(802).fork()).join();
         break;
+      case "backupStep":
+        BackupStep.encode(message.kind.value, writer.uint32(322).fork()).join();
+        break;
+      case "backupQuery":
+        BackupQuery.encode(message.kind.value, writer.uint32(330).fork()).join();
+        break;
     }
     return writer;
   },
@@ -1642,6 +1652,22 @@ export const Request: MessageFns<Request> = {
             message.kind = { $case: "deferred", value: Deferred.decode(reader, reader.uint32()) };
             continue;
           }
+          case 40: {
+            if (tag !== 322) {
+              break;
+            }
+
+            message.kind = { $case: "backupStep", value: BackupStep.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 41: {
+            if (tag !== 330) {
+              break;
+            }
+
+            message.kind = { $case: "backupQuery", value: BackupQuery.decode(reader, reader.uint32()) };
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1718,6 +1744,12 @@ export const Event: MessageFns<Event> = {
         break;
       case "invite":
         Invite.encode(message.kind.value, writer.uint32(802).fork()).join();
+        break;
+      case "backupStatus":
+        BackupStatus.encode(message.kind.value, writer.uint32(322).fork()).join();
+        break;
+      case "backupPage":
+        writer.uint32(330).bytes(message.kind.value);
         break;
     }
     return writer;
@@ -1878,6 +1910,22 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "invite", value: Invite.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 40: {
+            if (tag !== 322) {
+              break;
+            }
+
+            message.kind = { $case: "backupStatus", value: BackupStatus.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 41: {
+            if (tag !== 330) {
+              break;
+            }
+
+            message.kind = { $case: "backupPage", value: reader.bytes() };
             continue;
           }
         }

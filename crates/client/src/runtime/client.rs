@@ -428,6 +428,11 @@ impl Client {
         self.call(Operation::Erase, DONE)
     }
 
+    /// Records the moment of a backup that has been completed, from which the nodes count `runnel_backup_age_seconds`.
+    pub fn record_backup(&self, unix_millis: u64) -> Pending<()> {
+        self.call(Operation::RecordBackup(unix_millis), DONE)
+    }
+
     /// The client's own copy of the description, as soon as any node has welcomed it. It needs no leader.
     pub fn ready(&self) -> Pending<Arc<Cluster>> {
         self.call(Operation::Ready, CLUSTER)

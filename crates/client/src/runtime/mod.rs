@@ -27,7 +27,7 @@ pub use hold::{Hold, Holder};
 pub use inbox::{Event, Inbox};
 pub use lease::Lease;
 pub use listing::Listing;
-pub use node::{node_status, vouch};
+pub use node::{BackupConnection, node_status, vouch};
 pub use pending::Pending;
 pub use pool::{Loan, Worker};
 pub use survey::{Report, Survey};

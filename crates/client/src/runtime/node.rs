@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use runnel_proto::limits::NO_DESCRIPTION;
 use runnel_proto::wire::{
-    Empty, Event, Hello, NodeStatus, Request, Salvage, StatusRequest, Welcome, event, request,
+    BackupQuery, BackupStatus, BackupStep, Empty, Event, Hello, NodeStatus, Request, Salvage, StatusRequest,
+    Welcome, event, request,
 };
 use runnel_proto::{Code, Error, frame};
 use runnel_tls::Tls;
@@ -30,6 +31,8 @@ const READ_BYTES: usize = 16 << 10;
 const RELAY_STAGGER: Duration = Duration::from_millis(250);
 /// A load balancer may give any attempt to a node that is frozen or dead.
 const RELAY_ATTEMPTS: usize = 16;
+/// How often a backup's connections show their access token again.
+const RENEWAL_GAP: Duration = Duration::from_secs(5);
 
 /// [`Builder::node_status`], for a node that needs no credentials.
 pub async fn node_status(address: &str, deadline: Duration) -> Outcome<NodeStatus> {
@@ -80,6 +83,71 @@ impl Builder {
     /// status. This can lose acknowledged messages. `runnel cluster salvage` works out such an order.
     pub async fn salvage(&self, address: &str, order: Salvage) -> Outcome<NodeStatus> {
         Ok(ask(self, address, request::Kind::Salvage(order), Limit::whole(self)).await?.0)
+    }
+}
+
+/// A connection to one node for `runnel backup`, which asks one thing at a time. After an error it is of no more use.
+pub struct BackupConnection {
+    settings: Builder,
+    address: String,
+    line: Line,
+    renewed_at: Instant,
+}
+
+impl BackupConnection {
+    /// Connects within the builder's deadline, through a relay if need be.
+    pub async fn open(settings: &Builder, address: &str) -> Result<BackupConnection, Error> {
+        let limit = Limit::whole(settings);
+        let line = limit.apply_to(reach(settings, address, &limit)).await.ok_or_else(|| late(address))??;
+        Ok(BackupConnection {
+            settings: settings.clone(),
+            address: address.into(),
+            line,
+            renewed_at: Instant::now(),
+        })
+    }
+
+    /// Takes one step of the cut. It has no deadline.
+    pub async fn step(&mut self, step: BackupStep) -> Result<BackupStatus, Error> {
+        match self.exchange(request::Kind::BackupStep(step)).await? {
+            event::Kind::BackupStatus(status) => Ok(status),
+            _ => Err(unavailable(&self.address, "it has answered another question")),
+        }
+    }
+
+    /// Reads one page, which is empty if the node no longer has the checkpoint. It has no deadline.
+    pub async fn query(&mut self, query: BackupQuery) -> Result<Bytes, Error> {
+        match self.exchange(request::Kind::BackupQuery(query)).await? {
+            event::Kind::BackupPage(page) => Ok(page),
+            _ => Err(unavailable(&self.address, "it has answered another question")),
+        }
+    }
+
+    /// Shows the node the present access token, unless it has just seen one. A backup may outlast its first token.
+    pub async fn renew_token(&mut self) -> Result<(), Error> {
+        if self.renewed_at.elapsed() < RENEWAL_GAP {
+            return Ok(());
+        }
+        self.renewed_at = Instant::now();
+        match self.settings.present_token().await {
+            Ok(token) if !token.is_empty() => {
+                let sent = self.line.send(&framed(request::Kind::Renew(token))).await;
+                sent.map_err(|error| unavailable(&self.address, error))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn exchange(&mut self, question: request::Kind) -> Result<event::Kind, Error> {
+        let broken = |error| unavailable(&self.address, error);
+        self.line.send(&framed(question)).await.map_err(broken)?;
+        loop {
+            match self.line.next_event().await.map_err(broken)? {
+                answer @ (event::Kind::BackupStatus(_) | event::Kind::BackupPage(_)) => return Ok(answer),
+                event::Kind::Fatal(error) => return Err(error),
+                _ => {}
+            }
+        }
     }
 }
 
@@ -142,15 +210,14 @@ async fn ask(
     question: request::Kind,
     limit: Limit,
 ) -> Outcome<(NodeStatus, Line)> {
-    let late = || unavailable(address, "no answer came by the deadline");
     // The question is sent only after the `Welcome`, since a node takes little before it knows who is asking.
     let reached = limit.apply_to(reach(settings, address, &limit)).await;
-    let mut line = reached.unwrap_or_else(|| Err(late())).map_err(Failure::Refused)?;
+    let mut line = reached.unwrap_or_else(|| Err(late(address))).map_err(Failure::Refused)?;
     limit.reach(Step::Welcomed);
     match timeout_at(limit.deadline(), line.exchange(question)).await {
         Ok(Ok(answer)) => Ok((answer.map_err(Failure::Refused)?, line)),
         Ok(Err(error)) => Err(Failure::Unknown(unavailable(address, error))),
-        Err(_) => Err(Failure::Unknown(late())),
+        Err(_) => Err(Failure::Unknown(late(address))),
     }
 }
 
@@ -158,6 +225,10 @@ async fn ask(
 fn as_refusal(failure: Failure) -> Failure {
     let (Failure::Unknown(error) | Failure::Refused(error)) = failure;
     Failure::Refused(error)
+}
+
+fn late(address: &str) -> Error {
+    unavailable(address, "no answer came by the deadline")
 }
 
 fn unavailable(address: &str, cause: impl Display) -> Error {

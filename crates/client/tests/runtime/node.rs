@@ -53,6 +53,8 @@ impl Node {
                 }
                 request::Kind::Credit(_)
                 | request::Kind::Deferred(_)
+                | request::Kind::BackupStep(_)
+                | request::Kind::BackupQuery(_)
                 | request::Kind::Cluster(_)
                 | request::Kind::Pass(_)
                 | request::Kind::HungUp(_)

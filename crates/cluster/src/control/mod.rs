@@ -109,6 +109,7 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
             let message = format!("erase_within must be {} seconds or more", MIN_ERASE_WITHIN / 1_000);
             return Err(Error::new(Code::BadRequest, message));
         }
+        admin::Kind::BackedUpAt(time) => cluster.backed_up_at = *time,
         // `erase_before` is set where the entry's time is known.
         admin::Kind::Erase(true) => {}
         admin::Kind::Erase(false) => return Err(Error::new(Code::BadRequest, "`erase` must be true")),

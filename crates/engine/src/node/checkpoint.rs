@@ -51,6 +51,11 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
+    /// Whether one could begin now.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.phase, Phase::Idle)
+    }
+
     /// The work since the last one began, in bytes of log.
     pub fn work_since(&self, tally: &Tally, counters: &Counters) -> u64 {
         work(tally, counters) - self.last.work + self.replayed_bytes
@@ -65,7 +70,7 @@ pub fn work(tally: &Tally, counters: &Counters) -> u64 {
 impl Node {
     pub(super) fn continue_checkpoint(&mut self, driver: &mut impl Driver<Node>) -> Result<(), Distrusted> {
         match self.checkpoints.phase {
-            Phase::Idle if self.is_checkpoint_due(&self.tally) => {
+            Phase::Idle if self.is_checkpoint_due(&self.tally) && !self.backup_defers_checkpoint() => {
                 self.write_shards(driver);
                 let first_note = self.append(driver, |node, log| node.write_first_note(log))?;
                 self.begin_collecting(first_note);
@@ -171,6 +176,7 @@ impl Node {
         checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
         checkpoint.room_wanted = self.room_keeper.wanted;
         checkpoint.erasure = self.erasure.order;
+        checkpoint.backup = self.backup_to_keep();
         checkpoint.next_space = self.workers.quotas().next_space();
         // Once this is durable, so is every entry that the changes reflect and every note on a space.
         let last_note =

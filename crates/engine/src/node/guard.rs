@@ -51,6 +51,9 @@ pub(super) fn check_request(grants: &Grants, kind: &request::Kind) -> Result<(),
     };
     match kind {
         Status(_) | Vouch(_) | Salvage(_) => grants.check(Action::Admin, Scope::Cluster),
+        request::Kind::BackupStep(_) | request::Kind::BackupQuery(_) => {
+            grants.check(Action::Admin, Scope::Cluster)
+        }
         // These touch only the connection's own session, holds and members.
         Call(_) | Cluster(_) | Credit(_) | Deferred(_) | Hello(_) | Open(_) | Pass(_) | Ping(_)
         | HungUp(_) | Unreachable(_) | Renew(_) => Ok(()),

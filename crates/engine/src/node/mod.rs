@@ -5,6 +5,7 @@
 //! methods, and calls [`Node::step`]. All that a turn gathers, in whatever shards, shares one sync
 //! and one write to each socket. With several workers, such a turn is a [`control_step`].
 
+mod backup;
 mod checkpoint;
 mod control_step;
 mod controller;
@@ -55,6 +56,7 @@ use runnel_shard::state::Eviction;
 
 use crate::driver::{Distrusted, Driver};
 use crate::worker::{Appends, CountedLog, Stepped, Tick, Worker, Workers};
+use backup::Backup;
 use checkpoint::Checkpoints;
 use controller::Controller;
 use erasure::Erasure;
@@ -126,6 +128,7 @@ pub struct Node {
     tally: Tally,
     checkpoints: Checkpoints,
     erasure: Erasure,
+    backup: Option<Backup>,
     /// Names this start, so that an echo of an earlier one is not taken for one of its own.
     process: u64,
     ticks: Ticks,
@@ -300,6 +303,7 @@ impl Node {
         self.workers.local_mut().counters.ticks += 1;
         self.tick_room();
         self.tick_peers();
+        self.tick_backup();
         if now >= self.clients_checked_at + CLIENT_CHECK && now >= self.view.pause_grace_until {
             self.clients_checked_at = now;
             self.view.health.clients = self.workers.local().clients.heard_lately(now);

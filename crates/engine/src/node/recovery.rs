@@ -122,6 +122,7 @@ impl Node {
             first_run: FirstRun::new(start.now),
             controller: Default::default(),
             joiners: Default::default(),
+            backup: None,
             erasure: Default::default(),
             usages: Default::default(),
             tally: Default::default(),

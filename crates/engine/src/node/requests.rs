@@ -53,6 +53,7 @@ impl Node {
 
     /// A client's connection has ended, and with it its holds.
     pub fn handle_disconnected(&mut self, id: ConnectionId) {
+        self.end_backup_of(id);
         self.open_requests_of(id);
         self.workers.iter_mut().for_each(|worker| worker.unbind(id, &self.view, self.now));
         self.workers.iter_mut().for_each(|worker| worker.local.clients.remove(id));
@@ -238,6 +239,7 @@ impl Node {
             Some(request::Kind::Hello(hello)) if !is_greeted => {
                 self.greet(id, hello, None).unwrap_or_else(|error| self.dismiss(id, error));
             }
+            Some(request::Kind::BackupStep(step)) if is_greeted => self.step_backup(id, step),
             Some(request::Kind::Renew(token)) if is_greeted => self.renew(id, token),
             Some(request::Kind::HungUp(_)) if is_greeted => self.end_relayed(id),
             Some(_) => {
@@ -379,6 +381,10 @@ impl Node {
         });
         let read_wait = waits.max().unwrap_or_default();
         let erasure = self.erasure_status();
+        let backup_age_seconds = match self.view.cluster.backed_up_at {
+            0 => 0,
+            time => 1 + self.view.clock.wall().saturating_sub(time) / 1_000,
+        };
         let sizes = [
             ("cached_channels", sum(|replica| replica.state.table.channels())),
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
@@ -388,6 +394,7 @@ impl Node {
             ("disk_nearly_full", self.view.health.nearly_full.into()),
             ("erasure_overdue", erasure.is_some_and(|it| it.is_overdue).into()),
             ("has_set_aside", erasure.is_some_and(|it| it.has_set_aside).into()),
+            ("backup_age_seconds", backup_age_seconds),
             ("disk_short", self.view.health.subject_share.is_some().into()),
             ("refuses_subjects", refuses_subjects.into()),
             ("recent_bytes", sum(|replica| replica.state.recent.bytes())),

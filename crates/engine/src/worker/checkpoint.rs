@@ -70,7 +70,10 @@ impl Worker {
         let Worker { shards, local, quotas, out, collection, .. } = self;
         let mut cx = Context { now, view, local, quotas, out };
         let CheckpointPlan { number, stale, may_carry } = collection.plan;
-        while let Some(shard) = collection.remaining.pop_first() {
+        // Clients wait for the leaders that have paused for a backup, so those go first, and all in this step.
+        let mut paused = Vec::from_iter(shards.iter().filter(|it| it.awaits_checkpoint()).map(|it| it.shard));
+        paused.retain(|shard| collection.remaining.remove(shard));
+        while let Some(shard) = paused.pop().or_else(|| collection.remaining.pop_first()) {
             let Some(replica) = shards.get_mut(shard) else { continue };
             let unapplied = replica.unapplied_from(stale, may_carry, &mut cx, log);
             let mut note = replica.checkpoint_note();
@@ -86,7 +89,10 @@ impl Worker {
                 replica.state.take_changes()
             });
             collection.collected.push(Collected { note, changes, needs_log_from });
-            if has_changes {
+            if replica.checkpoint_collected() {
+                shards.touch(shard);
+            }
+            if has_changes && paused.is_empty() {
                 break;
             }
         }

@@ -20,6 +20,7 @@ pub fn shard_of_request(request: &Request) -> Option<ShardId> {
         request::Kind::Deferred(report) => Some(ShardId(report.shard)),
         request::Kind::Pass(pass) => Some(ShardId(pass.shard)),
         request::Kind::Open(open) => Some(ShardId(open.shard)),
+        request::Kind::BackupQuery(query) => Some(ShardId(query.shard)),
         _ => None,
     }
 }
@@ -90,6 +91,7 @@ impl Worker {
                 self.split(view, now).1.announce_to(id);
                 self.local.clients.send(id, event::Kind::Closed(route));
             }
+            Some(request::Kind::BackupQuery(query)) => self.read_for_backup(id, query, view, now),
             _ => unreachable!("it is for a shard"),
         }
     }

@@ -5,6 +5,7 @@ use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Job, JobId, Missing};
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
+use runnel_proto::wire::event;
 use runnel_shard::context::{Jobs, Local, NodeEvent, NodeView, Purpose};
 
 use super::Worker;
@@ -37,6 +38,7 @@ impl Addressee {
             | Done::Imported(job, _)
             | Done::Unrepaired(job, _)
             | Done::Repaired(job, _)
+            | Done::BackupPage(job, _)
             | Done::Copies(job, _) => Addressee::Shard(Jobs::shard_of(job)),
         }
     }
@@ -154,6 +156,11 @@ impl Worker {
                             data: data.unwrap_or_default(),
                         }),
                     );
+                }
+            }
+            Done::BackupPage(job, page) => {
+                if let (_, Purpose::Backup(connection)) = finish(cx.local, job) {
+                    cx.local.clients.send(connection, event::Kind::BackupPage(page.unwrap_or_default()));
                 }
             }
             Done::Imported(job, result) => {

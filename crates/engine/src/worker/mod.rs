@@ -6,6 +6,7 @@
 //! several run.
 
 mod assignment;
+mod backup;
 mod checkpoint;
 mod clients;
 mod disk;

@@ -61,6 +61,8 @@ impl Readers {
             (Job::Load(..), _) => (&self.loads, Place::default()),
             (_, Some(ticket)) if ticket.is_small => (&self.small_reads, ticket.place),
             (_, Some(ticket)) => (&self.reads, ticket.place),
+            // A backup takes turns with the subjects that read backlogs and pages, as one more of them.
+            (Job::Backup(..), None) => (&self.reads, Place::of(u64::MAX)),
             // Each kind is an owner, so that entries wait for one chunk and one sweep at most.
             (Job::Entries(..), None) => (&self.own_reads, Place::of(0)),
             (Job::Export(..), None) => (&self.own_reads, Place::of(1)),

@@ -1,5 +1,6 @@
 //! `runnel cluster erase`, and what `runnel cluster status` says about erasure.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -10,6 +11,7 @@ use serde_json::{Value, json};
 
 use super::connection::Connection;
 use super::status;
+use crate::backup::{KeyFile, record_erasure};
 use crate::output::{note, printable};
 use crate::{exit, units};
 
@@ -26,11 +28,32 @@ pub struct Args {
     /// Stop waiting after this long, with status 1. The nodes go on erasing
     #[arg(long, value_name = "DURATION", default_value = "6h", value_parser = units::parse_finite_duration)]
     timeout: Duration,
+    /// The cluster's archive of backups. A backup is added to it, after which no restore brings back what has been erased
+    #[arg(long, value_name = "ARCHIVE")]
+    archive: Vec<PathBuf>,
+    #[command(flatten)]
+    key: KeyFile,
+    /// Erase only the nodes' files, although the cluster has backups
+    #[arg(long, conflicts_with = "archive")]
+    ignore_backups: bool,
 }
 
-pub async fn erase(Args { timeout }: Args, connection: &Connection) -> Result<()> {
+pub async fn erase(
+    Args { timeout, archive, key, ignore_backups }: Args,
+    connection: &Connection,
+) -> Result<()> {
+    for archive in &archive {
+        let (location, client) = (key.locate(archive)?, connection.builder()?);
+        tokio::task::spawn_blocking(move || record_erasure(&location, client)).await??;
+    }
     let (began, mut cutoff) = (Instant::now(), 0);
     let request = async |client: &Client| {
+        if archive.is_empty() && !ignore_backups && client.describe().await?.backed_up_at != 0 {
+            bail!(
+                "the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
+                 with --archive, or add --ignore-backups"
+            );
+        }
         client.erase().await?;
         let described = client.describe().await;
         cutoff = described.map_err(|it| exit::after_effect(it.into(), "the nodes are erasing"))?.erase_before;
@@ -84,7 +107,7 @@ fn activity(erasure: &ErasureStatus) -> String {
     let ErasureStatus { done, total, shard, .. } = erasure;
     match (erasure.obstacle(), erasure.stage()) {
         (Obstacle::ReplicaBehind, _) => format!("waits for its replica of shard {shard} to catch up"),
-        (Obstacle::Transfer, _) => "waits for a transfer to another node to end".into(),
+        (Obstacle::Transfer, _) => "waits for a transfer to another node, or a backup, to end".into(),
         (Obstacle::Room, _) => {
             "has no room for a second copy of its index; grow the disk or add a node".into()
         }

@@ -22,7 +22,7 @@ use clap::{Args, Subcommand};
 use runnel_client::Failure;
 
 use crate::output::say;
-use connection::Connection;
+pub use connection::Connection;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {

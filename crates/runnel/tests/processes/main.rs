@@ -6,6 +6,7 @@ mod harness;
 
 mod alone;
 mod appends;
+mod archives;
 mod backups;
 mod bad_input;
 mod bounds;
@@ -49,6 +50,7 @@ mod live_reads;
 mod metrics;
 #[cfg(target_os = "linux")]
 mod names;
+mod online_backups;
 #[cfg(target_os = "linux")]
 mod partitions;
 mod pauses;

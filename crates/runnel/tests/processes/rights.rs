@@ -48,7 +48,9 @@ fn every<M: Message + Default, K>(kind: impl Fn(M) -> Option<K>) -> Vec<K> {
 fn rule_of_request(kind: &request::Kind) -> Rule {
     use request::Kind::*;
     match kind {
-        Status(_) | Vouch(_) | Salvage(_) => Some((Action::Admin, Reach::Cluster)),
+        Status(_) | Vouch(_) | Salvage(_) | BackupStep(_) | BackupQuery(_) => {
+            Some((Action::Admin, Reach::Cluster))
+        }
         Call(_) | Credit(_) | Deferred(_) | Open(_) | Hello(_) | Ping(_) | Cluster(_) | Pass(_)
         | HungUp(_) | Unreachable(_) | Renew(_) => None,
     }
@@ -91,6 +93,7 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
                 *name = TOPIC.into();
                 (Action::Admin, Reach::Topic)
             }
+            BackedUpAt(_) => (Action::Admin, Reach::Cluster),
             DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_) | EraseWithin(_) | Erase(_) => {
                 (Action::Admin, Reach::Cluster)
             }

@@ -36,6 +36,8 @@ pub enum Purpose {
     /// A step of a replica's repair of its missing messages.
     Repair,
     Copies(CopyRequest),
+    /// A page for the backup that asks on this connection.
+    Backup(ConnectionId),
     /// A page of channels for the shard's leader itself.
     Sweep,
 }
@@ -177,6 +179,11 @@ impl Jobs {
         self.expected.get_mut(&id).expect("it has just been added").ticket =
             Some(Ticket::new(id, place, is_small));
         id
+    }
+
+    /// Whether a page of a backup is being read for a connection.
+    pub fn has_backup_read(&self, connection: ConnectionId) -> bool {
+        self.expected.values().any(|it| matches!(it.purpose, Purpose::Backup(asker) if asker == connection))
     }
 
     /// How the driver should queue a job, if it is for a client.

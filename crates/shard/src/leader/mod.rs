@@ -219,6 +219,11 @@ impl Leader {
         self.proposals.postpone(until);
     }
 
+    /// Has an entry proposed now, even one that holds only the time.
+    pub fn hurry(&mut self, now: Instant) {
+        self.proposals.hurry(now);
+    }
+
     /// When commands that are waiting for company must be proposed without it.
     pub fn batch_due(&self) -> Option<Instant> {
         self.proposals.due()

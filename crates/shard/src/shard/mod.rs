@@ -3,6 +3,7 @@
 //! [`Shard::advance`] is a replica's turn, in the order that safety needs: propose,
 //! write, apply, send. What nobody waits for is left to [`Shard::finish`].
 
+mod cut;
 mod election;
 mod exchange;
 mod followers;
@@ -44,6 +45,7 @@ use crate::consensus::Consensus;
 use crate::context::{Context, Load, NodeEvent, ReadContext};
 use crate::leader::{Lap, Leader, Leading, Progress, Watch};
 use crate::state::State;
+use cut::ApplyPause;
 use election::{ElectionTimer, PreVoteRequest};
 use followers::Followers;
 use lag::ApplyLag;
@@ -82,6 +84,7 @@ pub struct Shard {
     pre_vote_request: Option<PreVoteRequest>,
     leases: Leases,
     apply_lag: ApplyLag,
+    apply_pause: ApplyPause,
     followers: Followers,
     transfer: Transfer,
     pub demand: Demand,
@@ -127,6 +130,7 @@ impl Shard {
             pre_vote_request: None,
             leases: Leases::new(cx.now),
             apply_lag: ApplyLag::default(),
+            apply_pause: ApplyPause::default(),
             followers: Followers::default(),
             transfer: Transfer::default(),
             demand: Demand::default(),
@@ -420,6 +424,9 @@ impl Shard {
         let committed = self.consensus.committed();
         if let Some(mut leading) = self.leading(cx) {
             leading.committed(committed);
+        }
+        if self.apply_pause.is_on() {
+            return;
         }
         let mut lap = Lap::of(&cx.local.counters);
         // A change of members may commit further entries.

@@ -81,6 +81,8 @@ impl Reclaimer {
 
         let wanted =
             exports.log_wanted_from(&catalog).filter(|_| self.has_room_for_transfers).map(SegmentId::of);
+        // A backup must not be the reason why sends are refused.
+        let backed_up = parts.backup_pin.view().filter(|_| !self.pressure.is_short).map(|view| view.catalog);
         let (mut emptied, mut haul) = (Vec::new(), Haul::default());
         for _ in 0..SEGMENTS_PER_STEP {
             let Some(segment) = self.agenda.pop() else { break };
@@ -88,7 +90,8 @@ impl Reclaimer {
                 continue;
             }
             self.sizes.invalidate(segment);
-            if !segment.is_kept() && wanted.is_some_and(|first| segment >= first) {
+            let is_pinned = backed_up.as_ref().is_some_and(|it| it.segments.contains_key(&segment));
+            if is_pinned || !segment.is_kept() && wanted.is_some_and(|first| segment >= first) {
                 self.agenda.defer(segment, catalog.version, catalog.now());
             } else if let Some(survivors) = self.consider(parts, kept, segment, haul.bytes(), done)? {
                 emptied.push(segment);
@@ -150,6 +153,9 @@ impl Reclaimer {
             free_bytes: free, threshold_bytes: threshold, merge_bytes, reserve_bytes: reserve, ..
         } = measure_room(parts)?;
         let nearly_full = gauge.judge_fullness(free, threshold);
+        if nearly_full {
+            parts.backup_pin.release();
+        }
         let headroom = free.saturating_sub(merge_bytes + reserve / 2);
         // A nearly full node leads only shards that refuse sends anyway, and moving those is what makes room.
         self.has_room_for_transfers =

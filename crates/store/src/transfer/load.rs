@@ -61,6 +61,9 @@ impl<'a> Loader<'a> {
         let mut done = Vec::new();
         self.store.run(Job::Import(JobId(0), import), &mut done)?;
         match done.pop() {
+            Some(Done::Imported(_, Ok(_))) if self.store.has_imports_to_commit() => {
+                self.store.commit_imports()
+            }
             Some(Done::Imported(_, Ok(_))) => Ok(()),
             // An import that would need the disk's reserve is refused just as a malformed one is.
             _ if self.store.is_short_of_room()? => {

@@ -1,4 +1,5 @@
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
@@ -6,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -22,6 +23,7 @@ class Cluster(_message.Message):
     SURVIVING_DISKS_FIELD_NUMBER: _ClassVar[int]
     ERASE_WITHIN_FIELD_NUMBER: _ClassVar[int]
     ERASE_BEFORE_FIELD_NUMBER: _ClassVar[int]
+    BACKED_UP_AT_FIELD_NUMBER: _ClassVar[int]
     id: int
     version: int
     members: _containers.RepeatedCompositeFieldContainer[Member]
@@ -37,7 +39,8 @@ class Cluster(_message.Message):
     surviving_disks: _containers.RepeatedScalarFieldContainer[int]
     erase_within: int
     erase_before: int
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ...) -> None: ...
+    backed_up_at: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version", "emptied_version")
@@ -128,7 +131,7 @@ class Group(_message.Message):
     def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class Admin(_message.Message):
-    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after", "erase_within", "erase")
+    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after", "erase_within", "erase", "backed_up_at")
     CREATE_TOPIC_FIELD_NUMBER: _ClassVar[int]
     SET_TOPIC_FIELD_NUMBER: _ClassVar[int]
     DELETE_TOPIC_FIELD_NUMBER: _ClassVar[int]
@@ -138,6 +141,7 @@ class Admin(_message.Message):
     HEAL_AFTER_FIELD_NUMBER: _ClassVar[int]
     ERASE_WITHIN_FIELD_NUMBER: _ClassVar[int]
     ERASE_FIELD_NUMBER: _ClassVar[int]
+    BACKED_UP_AT_FIELD_NUMBER: _ClassVar[int]
     create_topic: TopicChange
     set_topic: TopicChange
     delete_topic: str
@@ -147,7 +151,8 @@ class Admin(_message.Message):
     heal_after: int
     erase_within: int
     erase: bool
-    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ...) -> None: ...
+    backed_up_at: int
+    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ..., backed_up_at: _Optional[int] = ...) -> None: ...
 
 class TopicChange(_message.Message):
     __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns")
@@ -208,3 +213,76 @@ class Source(_message.Message):
     node: int
     disk: int
     def __init__(self, shard: _Optional[int] = ..., node: _Optional[int] = ..., disk: _Optional[int] = ...) -> None: ...
+
+class BackupStep(_message.Message):
+    __slots__ = ("id", "kind", "pause_limit", "cluster_version")
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        POLL: _ClassVar[BackupStep.Kind]
+        PREPARE: _ClassVar[BackupStep.Kind]
+        PAUSE: _ClassVar[BackupStep.Kind]
+        RESUME: _ClassVar[BackupStep.Kind]
+    POLL: BackupStep.Kind
+    PREPARE: BackupStep.Kind
+    PAUSE: BackupStep.Kind
+    RESUME: BackupStep.Kind
+    ID_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    PAUSE_LIMIT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    kind: BackupStep.Kind
+    pause_limit: int
+    cluster_version: int
+    def __init__(self, id: _Optional[int] = ..., kind: _Optional[_Union[BackupStep.Kind, str]] = ..., pause_limit: _Optional[int] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+
+class BackupStatus(_message.Message):
+    __slots__ = ("stage", "cuts", "cluster", "format")
+    class Stage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        NONE: _ClassVar[BackupStatus.Stage]
+        BUSY: _ClassVar[BackupStatus.Stage]
+        PREPARING: _ClassVar[BackupStatus.Stage]
+        PREPARED: _ClassVar[BackupStatus.Stage]
+        PAUSED: _ClassVar[BackupStatus.Stage]
+        SAVING: _ClassVar[BackupStatus.Stage]
+        SAVED: _ClassVar[BackupStatus.Stage]
+    NONE: BackupStatus.Stage
+    BUSY: BackupStatus.Stage
+    PREPARING: BackupStatus.Stage
+    PREPARED: BackupStatus.Stage
+    PAUSED: BackupStatus.Stage
+    SAVING: BackupStatus.Stage
+    SAVED: BackupStatus.Stage
+    class Cut(_message.Message):
+        __slots__ = ("shard", "term", "index", "is_proven", "end_hash")
+        SHARD_FIELD_NUMBER: _ClassVar[int]
+        TERM_FIELD_NUMBER: _ClassVar[int]
+        INDEX_FIELD_NUMBER: _ClassVar[int]
+        IS_PROVEN_FIELD_NUMBER: _ClassVar[int]
+        END_HASH_FIELD_NUMBER: _ClassVar[int]
+        shard: int
+        term: int
+        index: int
+        is_proven: bool
+        end_hash: int
+        def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., index: _Optional[int] = ..., is_proven: bool = ..., end_hash: _Optional[int] = ...) -> None: ...
+    STAGE_FIELD_NUMBER: _ClassVar[int]
+    CUTS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_FIELD_NUMBER: _ClassVar[int]
+    stage: BackupStatus.Stage
+    cuts: _containers.RepeatedCompositeFieldContainer[BackupStatus.Cut]
+    cluster: Cluster
+    format: int
+    def __init__(self, stage: _Optional[_Union[BackupStatus.Stage, str]] = ..., cuts: _Optional[_Iterable[_Union[BackupStatus.Cut, _Mapping]]] = ..., cluster: _Optional[_Union[Cluster, _Mapping]] = ..., format: _Optional[int] = ...) -> None: ...
+
+class BackupQuery(_message.Message):
+    __slots__ = ("id", "shard", "query")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    shard: int
+    query: bytes
+    def __init__(self, id: _Optional[int] = ..., shard: _Optional[int] = ..., query: _Optional[bytes] = ...) -> None: ...

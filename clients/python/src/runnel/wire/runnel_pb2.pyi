@@ -117,7 +117,7 @@ class ServerFrame(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew", "hung_up", "unreachable", "deferred")
+    __slots__ = ("call", "credit", "open", "hello", "ping", "status", "vouch", "cluster", "salvage", "renew", "hung_up", "unreachable", "deferred", "backup_step", "backup_query")
     CALL_FIELD_NUMBER: _ClassVar[int]
     CREDIT_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
@@ -132,6 +132,8 @@ class Request(_message.Message):
     HUNG_UP_FIELD_NUMBER: _ClassVar[int]
     UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
     DEFERRED_FIELD_NUMBER: _ClassVar[int]
+    BACKUP_STEP_FIELD_NUMBER: _ClassVar[int]
+    BACKUP_QUERY_FIELD_NUMBER: _ClassVar[int]
     call: Call
     credit: Credit
     open: Open
@@ -145,10 +147,12 @@ class Request(_message.Message):
     hung_up: Empty
     unreachable: Empty
     deferred: Deferred
-    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., hung_up: _Optional[_Union[Empty, _Mapping]] = ..., unreachable: _Optional[_Union[Empty, _Mapping]] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., **kwargs) -> None: ...
+    backup_step: _cluster_pb2.BackupStep
+    backup_query: _cluster_pb2.BackupQuery
+    def __init__(self, call: _Optional[_Union[Call, _Mapping]] = ..., credit: _Optional[_Union[Credit, _Mapping]] = ..., open: _Optional[_Union[Open, _Mapping]] = ..., hello: _Optional[_Union[Hello, _Mapping]] = ..., ping: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[StatusRequest, _Mapping]] = ..., vouch: _Optional[_Union[Empty, _Mapping]] = ..., cluster: _Optional[_Union[Empty, _Mapping]] = ..., salvage: _Optional[_Union[_cluster_pb2.Salvage, _Mapping]] = ..., renew: _Optional[str] = ..., hung_up: _Optional[_Union[Empty, _Mapping]] = ..., unreachable: _Optional[_Union[Empty, _Mapping]] = ..., deferred: _Optional[_Union[Deferred, _Mapping]] = ..., backup_step: _Optional[_Union[_cluster_pb2.BackupStep, _Mapping]] = ..., backup_query: _Optional[_Union[_cluster_pb2.BackupQuery, _Mapping]] = ..., **kwargs) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "invite")
+    __slots__ = ("answer", "delivery", "interrupt", "opened", "closed", "route", "welcome", "cluster", "pong", "status", "fatal", "newest", "placed", "offer", "rejoin", "renewed", "finished", "invite", "backup_status", "backup_page")
     ANSWER_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_FIELD_NUMBER: _ClassVar[int]
     INTERRUPT_FIELD_NUMBER: _ClassVar[int]
@@ -167,6 +171,8 @@ class Event(_message.Message):
     RENEWED_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
     INVITE_FIELD_NUMBER: _ClassVar[int]
+    BACKUP_STATUS_FIELD_NUMBER: _ClassVar[int]
+    BACKUP_PAGE_FIELD_NUMBER: _ClassVar[int]
     answer: Answer
     delivery: Delivery
     interrupt: Interrupt
@@ -185,7 +191,9 @@ class Event(_message.Message):
     renewed: Renewed
     finished: Finished
     invite: Invite
-    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., invite: _Optional[_Union[Invite, _Mapping]] = ...) -> None: ...
+    backup_status: _cluster_pb2.BackupStatus
+    backup_page: bytes
+    def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., delivery: _Optional[_Union[Delivery, _Mapping]] = ..., interrupt: _Optional[_Union[Interrupt, _Mapping]] = ..., opened: _Optional[_Union[Opened, _Mapping]] = ..., closed: _Optional[_Union[Route, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., welcome: _Optional[_Union[Welcome, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., pong: _Optional[_Union[Empty, _Mapping]] = ..., status: _Optional[_Union[NodeStatus, _Mapping]] = ..., fatal: _Optional[_Union[Error, _Mapping]] = ..., newest: _Optional[int] = ..., placed: _Optional[_Union[Placed, _Mapping]] = ..., offer: _Optional[_Union[Offer, _Mapping]] = ..., rejoin: _Optional[_Union[Rejoin, _Mapping]] = ..., renewed: _Optional[_Union[Renewed, _Mapping]] = ..., finished: _Optional[_Union[Finished, _Mapping]] = ..., invite: _Optional[_Union[Invite, _Mapping]] = ..., backup_status: _Optional[_Union[_cluster_pb2.BackupStatus, _Mapping]] = ..., backup_page: _Optional[bytes] = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()

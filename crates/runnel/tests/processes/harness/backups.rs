@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use runnel_bench::cluster::disk;
 
 use super::Cluster;
-use super::program::{Ended, run, runnel};
+use super::program::{Ended, Running, run, runnel};
 
 /// Runs `runnel backup`.
 pub async fn back_up(archive: &Path, folders: &[PathBuf]) -> Ended {
@@ -13,6 +13,16 @@ pub async fn back_up(archive: &Path, folders: &[PathBuf]) -> Ended {
 }
 
 impl Cluster {
+    /// Starts `runnel backup --json` for the running cluster, with further `flags`.
+    pub fn begin_backup(&self, archive: &Path, flags: &str) -> Running {
+        self.begin(&format!("backup --json {flags} --to '{}'", archive.display()))
+    }
+
+    /// Takes a backup of the running cluster, and gives what the command has printed.
+    pub async fn back_up(&self, archive: &Path, flags: &str) -> serde_json::Value {
+        self.begin_backup(archive, flags).end().await.json()
+    }
+
     /// Every node's data folder.
     pub fn folders(&self) -> Vec<PathBuf> {
         self.nodes().map(|node| self.folder(node)).collect()

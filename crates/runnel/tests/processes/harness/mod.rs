@@ -5,6 +5,7 @@
 pub mod backups;
 #[cfg(target_os = "linux")]
 pub mod balancer;
+pub mod bucket;
 mod cluster;
 pub mod disasters;
 pub mod guarded;

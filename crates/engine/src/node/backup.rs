@@ -1,0 +1,178 @@
+//! The node's part in the **cut** of an online backup: one state of every shard, all of the same moment.
+//!
+//! `runnel backup` has a connection to every node, and takes them through these steps:
+//!
+//! 1. **Prepare.** The node takes a checkpoint, and then defers the next. So that one can begin at once, and is small.
+//! 2. **Pause.** Its leaders stop applying entries, and it begins a checkpoint, which the store keeps for the backup.
+//! 3. **Resume,** once every shard has paused. Each leader goes on as soon as the checkpoint has collected it, and proposes an entry.
+//! 4. The command waits until the checkpoint is durable and that entry is applied in the same term. That proves that no newer
+//!    leader existed at the resume.
+//!
+//! A call is answered or delivered only when its leader applies it. So whatever the cut lacks took effect after the last
+//! pause, and whatever it has was asked for before then. No clock takes part, and nothing is logged.
+//!
+//! A pause ends by itself after its limit, and the whole backup ends with its connection.
+
+use std::time::Duration;
+
+use runnel_model::ids::ConnectionId;
+use runnel_model::time::Instant;
+use runnel_proto::ShardId;
+use runnel_proto::versions::DISK_FORMAT;
+use runnel_proto::wire::backup_status::{Cut, Stage};
+use runnel_proto::wire::{BackupStatus, BackupStep, backup_step, event};
+
+use super::Node;
+
+/// No request makes the leaders pause for longer.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// A prepared node defers its next checkpoint for at most this long, and until it has so many times the usual work.
+const MAX_DEFERRAL: Duration = Duration::from_secs(10);
+const MAX_DEFERRED_WORK: u64 = 2;
+
+/// The backup that this node takes part in.
+pub struct Backup {
+    id: u64,
+    connection: ConnectionId,
+    phase: Phase,
+    /// When a deferral or a pause ends by itself.
+    deadline: Option<Instant>,
+    /// How many checkpoints the node has stored once that of this phase is durable.
+    checkpoints: u64,
+    shards: Vec<PausedShard>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Preparing,
+    Paused,
+    Resumed,
+}
+
+struct PausedShard {
+    cut: Cut,
+    /// The first entry that was proposed after the resume.
+    proof_index: u64,
+}
+
+impl Node {
+    /// Takes a step, if it is the next one, and answers with the backup's status.
+    pub(super) fn step_backup(&mut self, connection: ConnectionId, step: BackupStep) {
+        let is_own = |backup: &&Backup| (backup.id, backup.connection) == (step.id, connection);
+        match (step.kind(), self.backup.as_ref().filter(is_own).map(|backup| backup.phase)) {
+            (backup_step::Kind::Prepare, _) if self.backup.is_none() && self.view.health.serving => {
+                self.prepare_backup(step.id, connection)
+            }
+            (backup_step::Kind::Pause, Some(Phase::Preparing)) if self.checkpoints.is_idle() => {
+                self.pause_leaders(Duration::from_millis(step.pause_limit.into()).min(MAX_PAUSE))
+            }
+            (backup_step::Kind::Resume, Some(Phase::Paused)) => self.resume_leaders(),
+            _ => {}
+        }
+        let (stage, cuts) = match &self.backup {
+            Some(backup) if is_own(&backup) => self.backup_stage(backup),
+            Some(_) => (Stage::Busy, Vec::new()),
+            None => (Stage::None, Vec::new()),
+        };
+        let cluster = (step.cluster_version < self.view.cluster.version).then(|| self.view.cluster.clone());
+        let status = BackupStatus { stage: stage.into(), cuts, cluster, format: DISK_FORMAT.newest };
+        self.workers.local_mut().clients.send(connection, event::Kind::BackupStatus(status));
+    }
+
+    fn prepare_backup(&mut self, id: u64, connection: ConnectionId) {
+        self.is_checkpoint_wanted = true;
+        self.backup = Some(Backup {
+            id,
+            connection,
+            phase: Phase::Preparing,
+            deadline: Some(self.now + MAX_DEFERRAL),
+            checkpoints: self.counters().checkpoints + if self.checkpoints.is_idle() { 1 } else { 2 },
+            shards: Vec::new(),
+        });
+    }
+
+    fn pause_leaders(&mut self, limit: Duration) {
+        let shards = Vec::from_iter(self.cuts().map(|cut| PausedShard { cut, proof_index: u64::MAX }));
+        for paused in &shards {
+            self.with_shard(ShardId(paused.cut.shard), |replica, _| replica.pause_applying());
+        }
+        self.is_checkpoint_wanted = true;
+        let (deadline, checkpoints) = (Some(self.now + limit), self.counters().checkpoints + 1);
+        self.backup =
+            self.backup.take().map(|it| Backup { phase: Phase::Paused, deadline, checkpoints, shards, ..it });
+    }
+
+    fn resume_leaders(&mut self) {
+        let Some(mut backup) = self.backup.take() else { return };
+        for PausedShard { cut, proof_index } in &mut backup.shards {
+            self.with_shard(ShardId(cut.shard), |replica, cx| *proof_index = replica.resume_applying(cx));
+        }
+        self.backup = Some(Backup { phase: Phase::Resumed, ..backup });
+    }
+
+    fn cuts(&self) -> impl Iterator<Item = Cut> {
+        self.view
+            .cluster
+            .hash_ranges()
+            .filter_map(|(shard, hashes)| self.workers.shard(shard)?.cut(hashes.end))
+    }
+
+    fn backup_stage(&self, backup: &Backup) -> (Stage, Vec<Cut>) {
+        let is_saved = self.counters().checkpoints >= backup.checkpoints;
+        let judged = backup.shards.iter().map(|&PausedShard { cut, proof_index }| {
+            let replica = self.workers.shard(ShardId(cut.shard));
+            let ends = replica.map(|replica| replica.state.summary.term_ends()).unwrap_or_default();
+            Cut { is_proven: ends.iter().any(|end| end.term == cut.term && end.index >= proof_index), ..cut }
+        });
+        match backup.phase {
+            Phase::Preparing if is_saved => (Stage::Prepared, self.cuts().collect()),
+            Phase::Preparing => (Stage::Preparing, Vec::new()),
+            Phase::Paused => (Stage::Paused, backup.shards.iter().map(|paused| paused.cut).collect()),
+            Phase::Resumed if is_saved => (Stage::Saved, judged.collect()),
+            Phase::Resumed => (Stage::Saving, judged.collect()),
+        }
+    }
+
+    /// Whether a checkpoint that is due should wait for the pause.
+    pub(super) fn backup_defers_checkpoint(&self) -> bool {
+        self.backup.as_ref().is_some_and(|backup| {
+            backup.phase == Phase::Preparing
+                && backup.deadline.is_some()
+                && self.counters().checkpoints >= backup.checkpoints
+                && !self.workers.quotas().room.is_running_out()
+                && self.checkpoints.work_since(&self.tally, self.counters())
+                    < MAX_DEFERRED_WORK * self.view.config.checkpoint_bytes
+        })
+    }
+
+    /// See [`runnel_model::storage::Checkpoint::backup`].
+    pub(super) fn backup_to_keep(&self) -> Option<u64> {
+        self.backup.as_ref().filter(|backup| backup.phase != Phase::Preparing).map(|backup| backup.id)
+    }
+
+    pub(super) fn tick_backup(&mut self) {
+        let (now, Some(backup)) = (self.now, &mut self.backup) else { return };
+        if backup.deadline.take_if(|deadline| *deadline <= now).is_some() {
+            match backup.phase {
+                Phase::Preparing => {}
+                Phase::Paused => self.end_backup(),
+                // The command notices if a shard has gone on before the checkpoint came to it.
+                Phase::Resumed => self.with_shards(|replica, _| replica.cancel_pause()),
+            }
+        }
+    }
+
+    /// Ends the backup, if it is this connection's.
+    pub(super) fn end_backup_of(&mut self, connection: ConnectionId) {
+        if self.backup.as_ref().is_some_and(|backup| backup.connection == connection) {
+            self.end_backup();
+        }
+    }
+
+    fn end_backup(&mut self) {
+        // Only a checkpoint tells the store to let go.
+        self.is_checkpoint_wanted |= self.backup_to_keep().is_some();
+        self.backup = None;
+        self.with_shards(|replica, _| replica.cancel_pause());
+    }
+}

@@ -1,0 +1,123 @@
+//! `runnel backup` with its subcommands, and `runnel restore`. `docs/backups.md` describes them.
+
+mod restore;
+mod take;
+mod upkeep;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use runnel_archive::format::Manifest;
+use runnel_archive::{ArchiveKey, Location};
+use serde_json::{Value, json};
+
+pub use restore::{RestoreArgs, restore};
+pub use take::record_erasure;
+
+use crate::calls::Connection;
+use crate::output::{note, printable};
+
+#[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct BackupArgs {
+    #[command(subcommand)]
+    upkeep: Option<upkeep::Command>,
+    #[command(flatten)]
+    take: take::Args,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct KeyFile {
+    /// A file with the key that encrypts the archive, as `openssl rand -hex 32` prints it
+    #[arg(long, env = "RUNNEL_BACKUP_KEY_FILE", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+}
+
+impl KeyFile {
+    pub fn locate(&self, archive: &Path) -> Result<Location> {
+        Ok(Location {
+            path: archive.into(),
+            key: self.key_file.as_deref().map(ArchiveKey::read).transpose()?,
+        })
+    }
+}
+
+pub fn back_up(BackupArgs { upkeep, take, connection }: BackupArgs) -> Result<ExitCode> {
+    match upkeep {
+        Some(command) => upkeep::run(command, &connection).map(|()| ExitCode::SUCCESS),
+        None => take::run(take, &connection),
+    }
+}
+
+fn taken_at(manifest: &Manifest) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(manifest.taken_at)).to_string()
+}
+
+fn to_json(name: &str, manifest: &Manifest) -> Value {
+    json!({
+        "backup": name,
+        "cluster": format!("{:016x}", manifest.cluster.id),
+        "taken_at": manifest.taken_at,
+        "channels": manifest.total(|shard| shard.channels),
+        "messages": manifest.total(|shard| shard.messages),
+        "bytes": manifest.total(|shard| shard.bytes()),
+        "state": if manifest.is_complete() { "complete" } else { "incomplete" },
+    })
+}
+
+fn contents(manifest: &Manifest) -> String {
+    format!(
+        "Cluster {:016x}, backed up at {}: {} channels and {} messages in {} shards, {}.",
+        manifest.cluster.id,
+        taken_at(manifest),
+        manifest.total(|shard| shard.channels),
+        manifest.total(|shard| shard.messages),
+        manifest.shards.len(),
+        ByteSize(manifest.total(|shard| shard.bytes())),
+    )
+}
+
+fn warn_of_gaps(manifest: &Manifest) {
+    let missing = manifest.missing_shards();
+    if !missing.is_empty() {
+        note!(
+            "warning: no folder had {}. All of their channels are MISSING.",
+            name_shards(&missing, manifest)
+        );
+    }
+    let behind = Vec::from_iter(manifest.shards.iter().filter(|it| it.may_be_behind).map(|it| it.shard));
+    if !behind.is_empty() {
+        note!(
+            "warning: too few replicas were given of {}. They may be behind, and lack what those replicas had not received.",
+            name_shards(&behind, manifest)
+        );
+    }
+    if manifest.topics_may_be_behind {
+        note!(
+            "warning: too few replicas were given of the control group. The topics' settings may be behind."
+        );
+    }
+    let damaged = manifest.total(|shard| shard.damaged_messages);
+    if damaged > 0 {
+        note!(
+            "warning: no source had an intact copy of {damaged} of the messages, which are MISSING. Among them:"
+        );
+    }
+    for message in manifest.shards.iter().flat_map(|shard| &shard.damaged) {
+        let topic = manifest.cluster.topics.iter().find(|topic| topic.id == message.topic);
+        let (topic, channel) = (topic.map_or("?", |topic| &topic.name), printable(&message.channel));
+        note!("  {} in channel {channel} of topic {topic}", message.position);
+    }
+}
+
+fn name_shards(shards: &[u32], manifest: &Manifest) -> String {
+    if shards.len() == manifest.shards.len() {
+        return "all shards".into();
+    }
+    format!("shards {}", Vec::from_iter(shards.iter().map(u32::to_string)).join(", "))
+}

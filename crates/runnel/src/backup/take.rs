@@ -1,0 +1,130 @@
+//! `runnel backup --to`, of a running cluster or of stopped nodes' folders.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use runnel_archive::{Archive, BackupOptions, Error, Location, Progress, RunningCluster, Taken, now};
+use runnel_client::{Builder, Client, Failure};
+
+use super::{KeyFile, contents, to_json, warn_of_gaps};
+use crate::calls::Connection;
+use crate::output::note;
+use crate::serve::raise_open_file_limit;
+use crate::units;
+
+const DEFAULT_STREAMS: u8 = 2;
+const DEFAULT_PATIENCE: &str = "1m";
+/// How often the progress is printed.
+const REMARK_GAP: Duration = Duration::from_secs(10);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The folder that holds this cluster's backups, which is created if it is missing, or s3://BUCKET/PREFIX
+    #[arg(long, required = true, value_name = "ARCHIVE")]
+    to: Option<PathBuf>,
+    /// The data folders of stopped nodes, or atomic snapshots of them, which are only read [default: the running cluster]
+    #[arg(value_name = "FOLDER")]
+    folders: Vec<PathBuf>,
+    #[command(flatten)]
+    key: KeyFile,
+    /// Copy every message, also those that the archive has already
+    #[arg(long)]
+    full: bool,
+    /// How many shards to read from each node at once. Each can keep one of the node's cores busy
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_STREAMS, value_parser = clap::value_parser!(u8).range(1..=32))]
+    streams: u8,
+    /// How long to wait for every shard to have a leader, and for another backup to end
+    #[arg(long, value_name = "DURATION", default_value = DEFAULT_PATIENCE, value_parser = units::parse_finite_duration)]
+    wait: Duration,
+}
+
+pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
+    raise_open_file_limit();
+    let location = args.key.locate(&args.to.expect("it is required"))?;
+    let options = BackupOptions { is_full: args.full, follows_erasure: false };
+    let taken = if args.folders.is_empty() {
+        let open = || Archive::open_or_create(&location);
+        back_up_cluster(open, connection.builder()?, options, args.streams, args.wait)?
+    } else {
+        runnel_archive::back_up(&args.folders, &location, options, now())?
+    };
+    let Taken { name, manifest, written_bytes, left_out } = taken;
+    let mut json = to_json(&name, &manifest);
+    json["written_bytes"] = written_bytes.into();
+    connection
+        .answer(format!("backup {name}\n{} Wrote {}.", contents(&manifest), ByteSize(written_bytes)), json)?;
+    for error in left_out {
+        note!("warning: a folder has been left out. {error}");
+    }
+    warn_of_gaps(&manifest);
+    if !manifest.is_complete() {
+        match args.folders.is_empty() {
+            true => note!("error: the backup is INCOMPLETE. Start any node that is down, and take it again"),
+            false => note!(
+                "error: the backup is INCOMPLETE. Take it again with more nodes' folders, if you have them"
+            ),
+        }
+        return Ok(ExitCode::FAILURE);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Takes the backup by which restores know what `runnel cluster erase` has erased.
+pub fn record_erasure(location: &Location, client: Builder) -> Result<()> {
+    let options = BackupOptions { is_full: false, follows_erasure: true };
+    let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
+    let taken = back_up_cluster(|| Archive::open(location), client, options, DEFAULT_STREAMS, patience)?;
+    note!(
+        "After backup {}, no restore from {} brings back what has been deleted.",
+        taken.name,
+        location.path.display()
+    );
+    Ok(())
+}
+
+/// The archive is opened only once the cluster has answered, so that a mistaken address creates no folder.
+fn back_up_cluster(
+    open: impl FnOnce() -> Result<Archive, Error>,
+    client: Builder,
+    options: BackupOptions,
+    streams: u8,
+    patience: Duration,
+) -> Result<Taken> {
+    let description = (*call(&client, async |client| client.ready().await)?).clone();
+    let remarked_at = Mutex::new(Instant::now());
+    let report = |progress: Progress| match (progress, remarked_at.lock()) {
+        (Progress::Interrupted(why), _) => note!("{why}. Going on from a later moment."),
+        (Progress::Copied { shards, of, bytes }, Ok(mut at)) if at.elapsed() >= REMARK_GAP => {
+            *at = Instant::now();
+            note!("{shards} of {of} shards, {}", ByteSize(bytes));
+        }
+        _ => {}
+    };
+    let streams_per_node = streams.into();
+    let source =
+        RunningCluster { client: client.clone(), description, streams_per_node, patience, report: &report };
+    let taken = match runnel_archive::back_up_cluster(source, &open()?, options) {
+        Err(Error::Denied(error)) => return Err(Failure::Refused(error).into()),
+        taken => taken?,
+    };
+    if taken.manifest.is_complete()
+        && let Err(error) = call(&client, async |client| client.record_backup(taken.manifest.taken_at).await)
+    {
+        note!("warning: the backup is whole, but the cluster's metric of its age may not show it: {error}");
+    }
+    Ok(taken)
+}
+
+fn call<T>(builder: &Builder, call: impl AsyncFnOnce(&Client) -> Result<T, Failure>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let client = builder.clone().build().map_err(Failure::Refused)?;
+        let outcome = call(&client).await;
+        client.close().await;
+        Ok(outcome?)
+    })
+}

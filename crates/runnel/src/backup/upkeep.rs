@@ -1,0 +1,111 @@
+//! `runnel backup list`, `verify` and `prune`, which need only the archive.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use runnel_archive::{Archive, Error, Retention, now};
+use serde_json::json;
+
+use super::{KeyFile, contents, to_json, warn_of_gaps};
+use crate::calls::Connection;
+use crate::units;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// List an archive's backups, oldest first
+    List(Place),
+    /// Read and check every byte of a backup
+    Verify {
+        #[command(flatten)]
+        place: Place,
+        /// Which backup [default: the newest]
+        #[arg(long, value_name = "NAME")]
+        backup: Option<String>,
+    },
+    /// Remove old backups, and the files that no other needs. The newest complete one always stays
+    #[command(group = clap::ArgGroup::new("keep").required(true).multiple(true))]
+    Prune {
+        #[command(flatten)]
+        place: Place,
+        /// Keep so many of the newest backups
+        #[arg(long, value_name = "N", group = "keep")]
+        keep_last: Option<usize>,
+        /// Keep the backups that are no older than this
+        #[arg(long, value_name = "DURATION", group = "keep", value_parser = units::parse_finite_duration)]
+        keep_within: Option<Duration>,
+        /// Only say what would be removed
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Place {
+    /// The folder or bucket that `runnel backup --to` was given
+    #[arg(value_name = "ARCHIVE")]
+    archive: PathBuf,
+    #[command(flatten)]
+    key: KeyFile,
+}
+
+impl Place {
+    fn open(&self) -> Result<Archive> {
+        Ok(Archive::open(&self.key.locate(&self.archive)?)?)
+    }
+}
+
+pub fn run(command: Command, output: &Connection) -> Result<()> {
+    match command {
+        Command::List(place) => list(&place.open()?, output),
+        Command::Verify { place, backup } => verify(&place.open()?, backup, output),
+        Command::Prune { place, keep_last, keep_within, dry_run } => {
+            let since = keep_within.map_or(u64::MAX, |span| now().saturating_sub(span.as_millis() as u64));
+            prune(&place.open()?, Retention { last: keep_last.unwrap_or(0), since }, dry_run, output)
+        }
+    }
+}
+
+fn list(archive: &Archive, output: &Connection) -> Result<()> {
+    let unusable = |name: &str, state: &str| {
+        output.answer(format!("{name}  {state}"), json!({ "backup": name, "state": state }))
+    };
+    for name in archive.backups()? {
+        match archive.manifest(&name) {
+            Err(Error::Damaged { .. }) => unusable(&name, "damaged")?,
+            Err(error) => return Err(error.into()),
+            Ok(manifest) => {
+                let mut json = to_json(&name, &manifest);
+                if archive.is_marked_damaged(&name)? {
+                    json["state"] = "damaged".into();
+                }
+                let state = json["state"].as_str().unwrap_or_default();
+                output.answer(format!("{name}  {state:10}  {}", contents(&manifest)), json)?;
+            }
+        }
+    }
+    archive.unfinished()?.iter().try_for_each(|name| unusable(name, "unfinished"))
+}
+
+fn verify(archive: &Archive, backup: Option<String>, output: &Connection) -> Result<()> {
+    let name = match backup {
+        Some(name) => name,
+        None => archive
+            .backups()?
+            .pop()
+            .with_context(|| format!("{} has no finished backup", archive.path().display()))?,
+    };
+    let manifest = runnel_archive::verify(archive, &name)?;
+    warn_of_gaps(&manifest);
+    ensure!(manifest.is_complete(), "backup {name} is as it was written, but is INCOMPLETE");
+    output.answer(format!("backup {name} is intact\n{}", contents(&manifest)), to_json(&name, &manifest))
+}
+
+fn prune(archive: &Archive, retention: Retention, is_dry_run: bool, output: &Connection) -> Result<()> {
+    let pruned = runnel_archive::prune(archive, retention, is_dry_run)?;
+    let names = String::from_iter(pruned.backups.iter().map(|name| format!("{name}\n")));
+    let verb = if is_dry_run { "Would remove" } else { "Removed" };
+    let text = format!("{names}{verb} {} backups and {}.", pruned.backups.len(), ByteSize(pruned.bytes));
+    output.answer(text, json!({ "backups": pruned.backups, "bytes": pruned.bytes, "dry_run": is_dry_run }))
+}

@@ -1,0 +1,78 @@
+//! A real S3-compatible server on loopback. `scripts/needs weed` installs it.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+
+use runnel_bench::cluster::free_addresses;
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::program::{RUNNEL, Running, run};
+use super::waiting::until;
+
+pub const BUCKET: &str = "runnel-test";
+const KEY_ID: &str = "test-key";
+const SECRET: &str = "test-secret";
+const SERVICES: [&str; 4] = ["s3", "master", "volume", "filer"];
+
+pub struct Bucket {
+    address: SocketAddr,
+    _server: Running,
+    _folder: TempDir,
+}
+
+impl Bucket {
+    pub async fn start() -> Bucket {
+        let (folder, addresses) = (tempfile::tempdir().unwrap(), free_addresses(2 * SERVICES.len()).unwrap());
+        let credentials = json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
+        let config =
+            json!({ "identities": [{ "name": "test", "credentials": credentials, "actions": ["Admin"] }] });
+        fs::write(folder.path().join("s3.json"), config.to_string()).unwrap();
+
+        let installed = Path::new(RUNNEL).with_file_name("../tools/usr/bin/weed");
+        let mut server = Command::new(if installed.exists() { &installed } else { Path::new("weed") });
+        server.current_dir(folder.path()).env("TMPDIR", folder.path());
+        server.args([
+            "server",
+            "-s3",
+            "-dir=.",
+            "-s3.config=s3.json",
+            "-master.telemetry=false",
+            "-master.peers=none",
+        ]);
+        server.args(["-s3.port.iceberg=0", "-volume.max=32", "-volume.minFreeSpace=1MiB"]);
+        server.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
+        server.arg(format!("-ip={}", addresses[0].ip()));
+        for (service, pair) in SERVICES.iter().zip(addresses.chunks(2)) {
+            server.arg(format!("-{service}.port={}", pair[0].port()));
+            server.arg(format!("-{service}.port.grpc={}", pair[1].port()));
+        }
+        let bucket = Bucket { address: addresses[0], _server: Running::start(&mut server), _folder: folder };
+        until("the bucket is made", async || bucket.put("").await).await;
+        until("the bucket takes objects", async || bucket.put("/other").await).await;
+        bucket
+    }
+
+    async fn put(&self, object: &str) -> bool {
+        let mut curl = Command::new("curl");
+        curl.args(["-sf", "--noproxy", "*", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
+        curl.args([
+            "-H",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "-H",
+            "content-type: text/plain",
+            "-d",
+            object,
+        ]);
+        curl.arg(format!("-u{KEY_ID}:{SECRET}")).arg(format!("http://{}/{BUCKET}{object}", self.address));
+        run(&mut curl).await.status == Some(0)
+    }
+
+    /// Gives a command this server and its keys, and none of the caller's own settings.
+    pub fn introduce_to<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.env_clear().env("AWS_ENDPOINT_URL", format!("http://{}", self.address));
+        command.env("AWS_ACCESS_KEY_ID", KEY_ID).env("AWS_SECRET_ACCESS_KEY", SECRET)
+    }
+}

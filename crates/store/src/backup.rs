@@ -1,0 +1,206 @@
+//! Answers a backup's [queries](runnel_model::backup) from one checkpoint.
+//!
+//! A transfer may leave out what dies while it runs, because the receiver gets the later log too. A backup does not. So a
+//! running store keeps the checkpoint's view of the index, and neither reclaims nor erases the segments that it lists.
+//! Segments that are written later are reclaimed as usual.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message;
+use runnel_model::backup::{
+    BackupRead, MAX_RANGES, MessageRange, Messages, Page, Query, Stop, StoredChannel, Wanted,
+};
+use runnel_model::channel::Record;
+use runnel_model::ids::SpaceId;
+use runnel_model::summary::Summary;
+use runnel_proto::Position;
+use runnel_proto::limits::{MAX_NAME_BYTES, PAGE_BYTES};
+
+use crate::error::{Error, Fault};
+use crate::keys::{self, IndexKey};
+use crate::ledger::View;
+use crate::parts::Parts;
+use crate::read::Finder;
+
+/// A page that has anything ends after this long, so that other reads get their turns on a slow disk.
+const PAGE_TIME: Duration = Duration::from_millis(100);
+/// The clock is read once for so many messages.
+const MESSAGES_PER_CLOCK_READING: u64 = 16;
+
+/// The checkpoint that is kept for a backup, with that backup's id.
+#[derive(Default)]
+pub struct BackupPin(Mutex<Option<(u64, Option<View>)>>);
+
+impl BackupPin {
+    /// Call when a checkpoint has been stored, with its [`backup`](runnel_model::storage::Checkpoint::backup).
+    pub fn follow(&self, backup: Option<u64>, parts: &Parts) {
+        let mut pinned = self.0.lock();
+        if pinned.as_ref().map(|(id, _)| *id) != backup {
+            // Dropping a view may delete files, which must not happen under the lock.
+            let _old = std::mem::replace(&mut *pinned, backup.map(|id| (id, Some(parts.ledger.view()))));
+            drop(pinned);
+        }
+    }
+
+    /// Fails the backup. Its id stays, so that no later checkpoint takes this one's place.
+    pub fn release(&self) {
+        let _old = self.0.lock().as_mut().and_then(|(_, view)| view.take());
+    }
+
+    /// The checkpoint, if one is kept.
+    pub fn view(&self) -> Option<View> {
+        self.0.lock().as_ref()?.1.clone()
+    }
+
+    fn view_of(&self, backup: u64) -> Option<View> {
+        self.0.lock().as_ref().filter(|(id, _)| *id == backup)?.1.clone()
+    }
+}
+
+/// Gives an encoded [`Page`], or `None` if the checkpoint is not kept or the query is malformed.
+pub fn read(parts: &Arc<Parts>, read: BackupRead) -> Result<Option<Bytes>, Fault> {
+    let view = parts.backup_pin.view_of(read.backup);
+    let reader = view.and_then(|view| SpaceReader::new(parts.clone(), view, read.space));
+    match (reader, Query::decode(read.query)) {
+        (Some(reader), Ok(Query { wanted: Some(wanted) })) if is_within_limits(&wanted) => {
+            Ok(Some(reader.page(&wanted)?.encode_to_vec().into()))
+        }
+        _ => Ok(None),
+    }
+}
+
+fn is_within_limits(wanted: &Wanted) -> bool {
+    let ranges = match wanted {
+        Wanted::Summary(_) => &[],
+        Wanted::ChannelsAfter(range) => std::slice::from_ref(range),
+        Wanted::Messages(list) => &list.ranges,
+    };
+    ranges.len() <= MAX_RANGES && ranges.iter().all(|range| range.name.len() <= MAX_NAME_BYTES)
+}
+
+/// One checkpoint of one space.
+pub struct SpaceReader {
+    parts: Arc<Parts>,
+    view: View,
+    space: SpaceId,
+    /// The checkpoint's summary.
+    pub summary: Arc<Summary>,
+}
+
+impl SpaceReader {
+    pub(crate) fn new(parts: Arc<Parts>, view: View, space: SpaceId) -> Option<SpaceReader> {
+        let summary = view.catalog.summaries.get(&space)?.clone();
+        Some(SpaceReader { parts, view, space, summary })
+    }
+
+    /// Answers a query.
+    pub fn read(&self, wanted: &Wanted) -> Result<Page, Error> {
+        self.page(wanted).map_err(|fault| match fault {
+            Fault::Disk(error) => error,
+            Fault::Space(_, why) => Error::Damaged(why),
+            Fault::Checksum | Fault::BadSector => Error::Damaged("a message can't be read".into()),
+        })
+    }
+
+    fn page(&self, wanted: &Wanted) -> Result<Page, Fault> {
+        match wanted {
+            Wanted::Summary(offset) => Ok(self.summary_from(*offset as usize)),
+            Wanted::ChannelsAfter(channel) => self.channels_after(channel),
+            Wanted::Messages(list) => self.messages(&list.ranges),
+        }
+    }
+
+    fn now(&self) -> Duration {
+        (self.parts.options.clock)()
+    }
+
+    fn malformed_record(&self) -> Fault {
+        Fault::Space(self.space, "a record is malformed".into())
+    }
+
+    fn summary_from(&self, offset: usize) -> Page {
+        let bytes = Bytes::from(self.summary.encode_to_vec());
+        let end = offset.saturating_add(PAGE_BYTES).min(bytes.len());
+        Page { summary: bytes.slice(offset.min(end)..end), is_last: end == bytes.len(), ..Page::default() }
+    }
+
+    fn channels_after(&self, after: &MessageRange) -> Result<Page, Fault> {
+        let start = [IndexKey::Record(self.space, after.key()).to_vec(), vec![0]].concat();
+        let (mut page, mut bytes, due) = (Page::default(), 0, self.now() + PAGE_TIME);
+        for entry in self.view.index.range(start..keys::replicated(self.space).end) {
+            let (key, value) = entry?;
+            let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else {
+                return Err(Error::malformed("key").into());
+            };
+            let settled = self.summary.record(key.topic, &value).map_err(|_| self.malformed_record())?;
+            if settled.is_vacant() {
+                continue;
+            }
+            let (mut stored, mut record) =
+                (Record::decode(&value).map_err(|_| self.malformed_record())?, Vec::new());
+            stored.clear_tail();
+            stored.encode(&mut record);
+            let retained = MessageRange {
+                topic: key.topic.0,
+                name: Bytes::copy_from_slice(key.name),
+                life: settled.life,
+                first: settled.first(),
+                last: settled.last,
+            };
+            let channel = StoredChannel { retained, record: record.into() };
+            bytes += channel.encoded_len();
+            page.channels.push(channel);
+            if bytes >= PAGE_BYTES || self.now() >= due {
+                return Ok(page);
+            }
+        }
+        Ok(Page { is_last: true, ..page })
+    }
+
+    fn messages(&self, ranges: &[MessageRange]) -> Result<Page, Fault> {
+        let (parts, index) = (&*self.parts, &*self.view.index);
+        let (mut page, mut room, mut now) = (Page::default(), PAGE_BYTES, self.now());
+        let due = now + PAGE_TIME;
+        for range in ranges {
+            let record = index.get(&IndexKey::Record(self.space, range.key()).to_vec())?;
+            let record =
+                Record::decode(record.as_deref().unwrap_or_default()).map_err(|_| self.malformed_record())?;
+            if record.life != range.life
+                || range.last > record.last
+                || !(1..=range.last).contains(&range.first)
+            {
+                page.set_stop(Stop::Gone);
+                break;
+            }
+            let tail = Vec::from_iter(record.tail());
+            let (mut finder, mut bytes, mut count) =
+                (Finder::new(self.space, range.key(), &tail), Vec::new(), 0);
+            for position in (range.first..=range.last).map(|seq| Position::new(range.life, seq)) {
+                finder.plan(parts, index, position, range.last, (room - bytes.len()) as u64)?;
+                match finder.find_planned(parts, index, position, now)?.as_ref().map(|it| it.stored()) {
+                    None => page.set_stop(Stop::Gone),
+                    Some(message) if message.is_tombstone() => page.set_stop(Stop::Damaged),
+                    Some(message) => {
+                        Messages::put(&mut bytes, message.time, message.content());
+                        count += 1;
+                    }
+                }
+                if count % MESSAGES_PER_CLOCK_READING == 1 {
+                    now = self.now();
+                }
+                if page.stop() != Stop::Full || bytes.len() >= room || now >= due {
+                    break;
+                }
+            }
+            room = room.saturating_sub(bytes.len());
+            page.messages.extend((count > 0).then(|| Messages { count, bytes: bytes.into() }));
+            if page.stop() != Stop::Full || room == 0 || now >= due {
+                break;
+            }
+        }
+        Ok(page)
+    }
+}
