@@ -17,6 +17,22 @@ BEHIND = (Refused, Code.EARLIER_SEND_REFUSED)
 TOO_LARGE = bytes((1 << 20) + 1)
 
 
+async def test_a_sender_awaits_room_in_its_channel(stage: Stage) -> None:
+    client = await stage.opened()
+    await client.room("chat")
+    sends = [client.send("chat", "a") for _ in range(4096)]
+    with pytest.raises(Refused) as refused:
+        await client.room("chat", timeout=0.05)
+    assert (refused.value.code, refused.value.retry_after) == (Code.OVERLOADED, 0.1)
+    await client.room("other")
+    room = client.room("chat")
+    stage.a.answer(await stage.a.call("send"), sent=at(1))
+    await room
+    stage.a.answer(await stage.a.call("send"), refused=error(Code.LIMIT_REACHED))
+    await asyncio.gather(*sends, return_exceptions=True)
+    assert await failure(client.room("")) == (Refused, Code.BAD_NAME)
+
+
 async def test_a_refusal_ends_the_later_sends_of_its_channel_and_no_others(stage: Stage) -> None:
     client = await stage.opened()
     first, other = client.send("chat", "a"), client.send("other", "x")

@@ -185,7 +185,7 @@ export class Client implements AsyncDisposable {
 
   /**
    * Appends a message to a channel, which appears on its first send. Answers with the message's position
-   * once it is synced on 2 of 3 replicas. The send waits out an overload until its timeout. If it is refused,
+   * once it is synced on 2 of 3 replicas. The send waits out a brief overload; see `room`. If it is refused,
    * so is every later send to the channel until you have seen that refusal, so pipelined sends leave no holes.
    */
   send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
@@ -205,6 +205,23 @@ export class Client implements AsyncDisposable {
         (position: Position) => position,
         options,
         true,
+      );
+    });
+  }
+
+  /**
+   * Waits until the channel has room for another send, which is at once unless the cluster is behind. Await this
+   * before each send whose answer you do not await. You then send as fast as the cluster can take, and no faster.
+   * It is refused with `OVERLOADED` if there is no room within the timeout.
+   */
+  room(channel: string, options: ChannelOptions = {}): Promise<void> {
+    return limits.attemptWith(options, limits.CHANNEL_OPTIONS, () => {
+      const { topic, channel: name } = limits.onChannel(channel, options.topic);
+      const { commands } = this.#engine;
+      return this.#engine.call(
+        (call, madeAt, timeout) => commands.room(call, madeAt, timeout, topic, name),
+        ignore,
+        options,
       );
     });
   }

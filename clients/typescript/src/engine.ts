@@ -149,7 +149,7 @@ export class Engine extends Driver implements Events {
 
   onAnswered(call: number, answer: Uint8Array): void {
     const { $case, value } = wire.Answer.decode(answer).kind!;
-    if ($case === "refused") this.#fail(call, new Refused(value.code, value.message));
+    if ($case === "refused") this.#fail(call, refusal(value));
     else if ($case === "unknown") this.#fail(call, new Unknown(value.code, value.message));
     else if ($case === "page" || $case === "followed") this.#succeed(call, value);
     // Messages copy their bytes. Other answers may be kept as they are, so they must not share the core's memory.
@@ -295,4 +295,10 @@ export class Engine extends Driver implements Events {
     if (promise instanceof SendPromise) this.#failures.watch(call, promise, error);
     reject(error);
   }
+}
+
+function refusal({ code, message, retryAfter }: wire.Error): Refused {
+  const refused = new Refused(code, message);
+  if (retryAfter !== undefined) refused.retryAfter = retryAfter;
+  return refused;
 }

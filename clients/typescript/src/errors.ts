@@ -23,6 +23,8 @@ export abstract class RunnelError extends Error {
 /** The call certainly had no effect, and never will. */
 export class Refused extends RunnelError {
   override readonly name = "Refused";
+  /** In how many milliseconds the call is worth making again, if that is known. */
+  declare retryAfter?: number;
 }
 
 /** An append stored nothing, because one of its conditions was not met. The `code` says which. */

@@ -23,6 +23,20 @@ async function collectGarbage(): Promise<void> {
   for (let turn = 0; turn < 20; turn++) await sleep(1).then(() => setImmediate());
 }
 
+test("a sender awaits room in its channel", async () => {
+  using s = await stage();
+  await s.client.room("chat");
+  const sends = Array.from({ length: 4096 }, () => s.client.send("chat", "a"));
+  await s.one.open();
+  await rejects(s.client.room("chat", { timeout: 50 }), { ...OVERLOADED, retryAfter: 100 });
+  await s.client.room("other");
+  const room = s.client.room("chat");
+  s.one.send(sent(await s.one.call("send"), 1));
+  await room;
+  s.one.send(refused(await s.one.call("send"), "LIMIT_REACHED"));
+  await Promise.allSettled(sends);
+});
+
 test("a refusal ends the later sends of its channel and no others", async () => {
   using s = await stage();
   const [first, other] = [s.client.send("chat", "a"), s.client.send("other", "x")];

@@ -91,6 +91,8 @@ records! {
         Close,
         /// Closes at once, as a crash would. With `is_forked`, everything ends with `CLIENT_COPIED`.
         Abort { is_forked: bool },
+        /// Waits until a channel has room for another send.
+        Room { call: u64, made_at: f64, timeout: f64, topic: &'a [u8], channel: &'a [u8] },
     }
 }
 

@@ -88,6 +88,8 @@ pub(crate) enum Timer {
     Throttled(ShardId, CallId),
     /// The pause after an overloaded shard refused a send is over.
     Unpause(ShardId),
+    /// It is time to look whether the channels that senders wait for have room.
+    Room,
     /// What is not urgent has waited long enough for company.
     Linger(ConnectionId),
     /// A hold's commits have waited long enough to be merged.

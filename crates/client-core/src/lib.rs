@@ -44,7 +44,7 @@ mod pool;
 mod salt;
 mod session;
 mod sessions;
-mod throttle;
+pub mod throttle;
 mod time;
 mod tokens;
 

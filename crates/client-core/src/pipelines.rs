@@ -133,10 +133,16 @@ impl Pipelines {
         }
     }
 
-    /// Records that a send waits in its shard's throttle.
-    pub fn mark_throttled(&mut self, call: &Call, shard: ShardId) {
+    /// Records that a send waits in its shard's throttle, and returns the send before it.
+    pub fn mark_throttled(&mut self, call: &Call, shard: ShardId) -> Option<CallId> {
         let (sends, index) = self.find(call);
         sends[index].place = Place::Throttled(shard);
+        index.checked_sub(1).map(|before| sends[before].id)
+    }
+
+    /// A channel's unanswered sends, oldest first.
+    pub fn sends(&self, key: &ChannelKey) -> Option<&VecDeque<Slot>> {
+        self.by_channel.get(key).map(|pipeline| &pipeline.sends)
     }
 
     /// A send's slot, followed by the slots behind it that have numbers.

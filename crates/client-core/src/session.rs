@@ -42,7 +42,7 @@ pub(crate) struct Search {
 pub(crate) struct Session {
     pub search: Search,
     /// The sends that wait, without a number, for an overload to pass.
-    pub throttle: Throttle,
+    pub throttle: Throttle<Box<Call>>,
     /// The holds that are not lost.
     pub holds: Tokens,
     /// The holds that have not been reattached since the shard was opened, and wait for the leader's invitation.

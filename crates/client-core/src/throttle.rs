@@ -1,88 +1,225 @@
-//! Where a session's sends wait out an overload.
+//! How a client yields to an overloaded node. The light generator of `runnel bench` uses this module too.
 //!
-//! While any send waits here, new sends to the shard join the queue, and only a window of them is in flight. The
-//! window shrinks to what the shard accepted when it refuses a send, and grows by one with each send that it
-//! stores, as in TCP's slow start. So waiting sends add little to the load, however many there are.
+//! 1. A node that cannot keep up says `slow_down`, or refuses sends. Each session's [`Throttle`] then keeps only a
+//!    window of sends in flight. The rest wait in the client, where they cost the node nothing and can still be
+//!    refused for certain.
+//! 2. The waiting sends of different channels take turns, so a runaway channel delays mostly itself.
+//! 3. Once the node has stopped complaining, the window grows by one with each stored send, as in TCP's slow start.
+//! 4. If the application keeps sending faster than that, no queue can help. [`Pressure`] finds this out, and new sends
+//!    to the channels that are behind are then refused at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_proto::{Code, Error};
 
-use super::agenda::CallId;
-use super::call::Call;
+use crate::agenda::CallId;
+use crate::time::Instant;
 
 /// The pause after a refusal. It doubles, up to the longest, for as long as the shard stores nothing.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A `slow_down` leaves a session at least this window.
+const SMALLEST_WINDOW: usize = 4;
+/// A `slow_down` keeps the window from growing for this long. A node repeats it every 100 ms.
+const SLOW_DOWN_LASTS: Duration = Duration::from_millis(200);
+/// How often [`Pressure`] looks at the number of unanswered calls, and how often it must find a new record.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(500);
+const RISING_SAMPLES: u32 = 5;
+/// An overload is over when no node has said `slow_down` for this long.
+const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
+/// Under pressure, a channel that has had sends waiting for this long takes no more until they have left.
+const MAX_TIME_BEHIND: Duration = Duration::from_millis(400);
 
-#[derive(Debug, Default)]
-pub(crate) struct Throttle {
-    /// In the order in which the application made them. They still count against the client's bounds.
-    waiting: BTreeMap<CallId, Box<Call>>,
-    /// How many sends may be in flight while others wait.
+/// The sends of one session that wait for their turn, and how many may be in flight meanwhile.
+#[derive(Debug)]
+pub struct Throttle<T> {
+    waiting: BTreeMap<CallId, Waiting<T>>,
+    /// The waiting sends by their rounds. Apart from round 0, a round has at most one send of each channel.
+    turns: BTreeSet<(u64, CallId)>,
+    /// The round that is being released.
+    round: u64,
+    /// How many sends may be in flight while others wait, or until `slowed_until`.
     window: usize,
-    is_paused: bool,
+    slowed_until: Option<Instant>,
+    paused_until: Option<Instant>,
     /// How many pauses there have been since the shard last stored a send.
     pauses: u32,
     /// The shard's latest `OVERLOADED`, which says which limit was reached.
     cause: Option<Error>,
 }
 
-impl Throttle {
+#[derive(Debug)]
+struct Waiting<T> {
+    send: T,
+    round: u64,
+    /// Since when its channel has had sends waiting without a break.
+    behind_since: Instant,
+}
+
+impl<T> Default for Throttle<T> {
+    fn default() -> Self {
+        Throttle {
+            waiting: BTreeMap::new(),
+            turns: BTreeSet::new(),
+            round: 0,
+            window: 0,
+            slowed_until: None,
+            paused_until: None,
+            pauses: 0,
+            cause: None,
+        }
+    }
+}
+
+impl<T> Throttle<T> {
     /// Whether any send is waiting.
     pub fn is_active(&self) -> bool {
         !self.waiting.is_empty()
     }
 
-    pub fn insert(&mut self, id: CallId, call: Box<Call>) {
-        self.waiting.insert(id, call);
+    /// How many sends are waiting.
+    pub fn count(&self) -> usize {
+        self.waiting.len()
     }
 
-    pub fn contains(&self, id: CallId) -> bool {
-        self.waiting.contains_key(&id)
+    /// Whether the node has just said `slow_down`.
+    #[inline]
+    pub fn is_slowed(&self, now: Instant) -> bool {
+        self.slowed_until.is_some_and(|until| now < until)
     }
 
-    pub fn remove(&mut self, id: CallId) -> Option<Box<Call>> {
-        self.waiting.remove(&id)
+    /// Whether a new send must wait, with so many in flight.
+    #[inline]
+    pub fn holds_back(&self, now: Instant, in_flight: usize) -> bool {
+        self.is_active() || self.is_slowed(now) && in_flight >= self.window
     }
 
+    /// Has a new send wait. `previous` is the send before it in its channel. Ids must rise.
+    pub fn insert(&mut self, now: Instant, id: CallId, previous: Option<CallId>, send: T) {
+        let previous = previous.and_then(|id| self.waiting.get(&id));
+        let round = previous.map_or(0, |it| it.round).max(self.round) + 1;
+        self.add(id, Waiting { send, round, behind_since: previous.map_or(now, |it| it.behind_since) });
+    }
+
+    /// Has a send wait that has had its turn already. Such sends go first, in the order of their ids.
+    pub fn insert_again(&mut self, now: Instant, id: CallId, send: T) {
+        self.add(id, Waiting { send, round: 0, behind_since: now });
+    }
+
+    fn add(&mut self, id: CallId, waiting: Waiting<T>) {
+        self.turns.insert((waiting.round, id));
+        self.waiting.insert(id, waiting);
+    }
+
+    /// A send, if it is waiting.
+    pub fn get(&self, id: CallId) -> Option<&T> {
+        self.waiting.get(&id).map(|waiting| &waiting.send)
+    }
+
+    /// If a send is waiting: for how long its channel has had sends waiting without a break. Otherwise zero.
+    pub fn time_behind(&self, now: Instant, id: CallId) -> Duration {
+        self.waiting.get(&id).map_or(Duration::ZERO, |it| now.saturating_duration_since(it.behind_since))
+    }
+
+    /// Takes out a send, whether or not it is its turn.
+    pub fn remove(&mut self, id: CallId) -> Option<T> {
+        let waiting = self.waiting.remove(&id)?;
+        self.turns.remove(&(waiting.round, id));
+        Some(waiting.send)
+    }
+
+    /// The waiting send with the lowest id.
     pub fn oldest(&self) -> Option<CallId> {
         self.waiting.first_key_value().map(|(id, _)| *id)
     }
 
-    /// The send that may go now, with so many in flight.
-    pub fn next_to_release(&self, in_flight: usize) -> Option<CallId> {
-        self.oldest().filter(|_| !self.is_paused && in_flight < self.window)
+    /// The send that may go now, with so many in flight. The caller must [remove](Self::remove) it.
+    #[inline]
+    pub fn next_to_release(&mut self, now: Instant, in_flight: usize) -> Option<CallId> {
+        let &(round, id) = self.turns.first().filter(|_| in_flight < self.window && !self.is_paused(now))?;
+        self.round = self.round.max(round);
+        Some(id)
     }
 
-    /// The shard has refused a send, with so many others still in flight. Returns the length of the pause that
+    fn is_paused(&self, now: Instant) -> bool {
+        self.paused_until.is_some_and(|until| now < until)
+    }
+
+    /// The node has said `slow_down`. That takes a quarter off the window, unless the last cut has yet to take effect.
+    pub fn slow_down(&mut self, now: Instant, in_flight: usize) {
+        let has_window = self.is_active() || self.is_slowed(now);
+        if !has_window || in_flight <= self.window {
+            self.window = (in_flight - in_flight / 4).max(SMALLEST_WINDOW);
+        }
+        self.slowed_until = Some(now + SLOW_DOWN_LASTS);
+    }
+
+    /// The shard has refused a send, with so many others still in flight. Returns the end of the pause that
     /// begins now, unless one is under way.
-    pub fn back_off(&mut self, error: Error, in_flight: usize) -> Option<Duration> {
+    pub fn back_off(&mut self, now: Instant, error: Error, in_flight: usize) -> Option<Instant> {
         self.window = in_flight.max(1);
         if error.code() == Code::Overloaded {
             self.cause = Some(error);
         }
-        if std::mem::replace(&mut self.is_paused, true) {
+        if self.is_paused(now) {
             return None;
         }
         let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.pauses)).min(LONGEST_PAUSE);
         self.pauses = self.pauses.saturating_add(1);
-        Some(pause)
+        self.paused_until = Some(now + pause);
+        self.paused_until
     }
 
-    pub fn unpause(&mut self) {
-        self.is_paused = false;
-    }
-
-    /// The shard has accepted a send.
-    pub fn widen(&mut self) {
-        self.window = self.window.saturating_add(1);
+    /// The shard has stored a send.
+    #[inline]
+    pub fn widen(&mut self, now: Instant) {
+        if !self.is_slowed(now) {
+            self.window = self.window.saturating_add(1);
+        }
         self.pauses = 0;
     }
 
-    /// The error for a send that can wait no longer.
+    /// The error for a send that cannot wait, or can wait no longer.
     pub fn cause(&self) -> Error {
-        self.cause.clone().unwrap_or_else(|| Code::Overloaded.into())
+        self.cause.clone().unwrap_or_else(|| Code::Overloaded.into()).with_retry_after(MAX_TIME_BEHIND)
+    }
+}
+
+/// Tells an application that keeps sending faster than the nodes can take from one that has sent a burst, or that
+/// bounds its unanswered sends. Only the first has more and more of them, for seconds on end.
+#[derive(Debug, Default)]
+pub struct Pressure {
+    overloaded_until: Option<Instant>,
+    next_sample_at: Option<Instant>,
+    /// The record of unanswered calls in this overload, and how many samples have set one.
+    most_unanswered: usize,
+    rises: u32,
+}
+
+impl Pressure {
+    /// A node has said `slow_down`, while the client has so many unanswered calls.
+    pub fn slow_down(&mut self, now: Instant, unanswered: usize) {
+        if !self.is_overloaded(now) {
+            *self = Pressure::default();
+        }
+        self.overloaded_until = Some(now + OVERLOAD_LINGERS);
+        if self.next_sample_at.is_none_or(|at| now >= at) {
+            self.next_sample_at = Some(now + SAMPLE_PERIOD);
+            if unanswered > self.most_unanswered + self.most_unanswered / 16 {
+                self.most_unanswered = unanswered;
+                self.rises += 1;
+            }
+        }
+    }
+
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.overloaded_until.is_some_and(|until| now < until)
+    }
+
+    /// Whether to refuse a new send at once, given its channel's [`Throttle::time_behind`].
+    #[inline]
+    pub fn refuses(&self, now: Instant, time_behind: impl FnOnce() -> Duration) -> bool {
+        self.rises >= RISING_SAMPLES && self.is_overloaded(now) && time_behind() >= MAX_TIME_BEHIND
     }
 }

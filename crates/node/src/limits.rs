@@ -107,6 +107,10 @@ impl Share {
         sockets.subjects.lock().count(subject, 1);
         Share(sockets, subject)
     }
+
+    pub fn subject(&self) -> SubjectId {
+        self.1
+    }
 }
 
 impl Drop for Share {

@@ -1,6 +1,7 @@
 //! The catalogue of errors: each has a stable code, a cause and what to do next.
 
 use std::fmt;
+use std::time::Duration;
 
 use crate::wire::appended::Verdict;
 use crate::{Code, Error};
@@ -8,7 +9,19 @@ use crate::{Code, Error};
 impl Error {
     /// An error that says more than its code's usual words.
     pub fn new(code: Code, message: impl Into<String>) -> Error {
-        Error { code: code.into(), message: message.into(), replaced_by: None }
+        Error { code: code.into(), message: message.into(), replaced_by: None, retry_after: None }
+    }
+
+    /// Says when the call is worth making again. That is rounded up to a millisecond.
+    #[must_use]
+    pub fn with_retry_after(self, wait: Duration) -> Error {
+        let millis = wait.as_nanos().div_ceil(1_000_000);
+        Error { retry_after: Some(millis.try_into().unwrap_or(u32::MAX)), ..self }
+    }
+
+    /// How long to wait before making the call again, if the error says.
+    pub fn retry_delay(&self) -> Option<Duration> {
+        self.retry_after.map(|millis| Duration::from_millis(millis.into()))
     }
 }
 

@@ -140,8 +140,8 @@ class Client:
     ) -> asyncio.Future[Position]:
         """Appends a message to a channel, which appears on its first send. Text is sent as UTF-8.
 
-        Answers with the message's position once it is synced on 2 of 3 replicas. The send waits out an
-        overload until its timeout. If it is refused, so is every later send to the channel until you have
+        Answers with the message's position once it is synced on 2 of 3 replicas. The send waits out a
+        brief overload; see `room`. If it is refused, so is every later send to the channel until you have
         seen that refusal, so pipelined sends leave no holes.
         """
         engine = self._engine
@@ -150,6 +150,23 @@ class Client:
             return engine.call(SendFuture(loop=engine.loop), None, timeout, records.send, *fields)
         except Refused as error:
             return self._refuse_send(channel, topic, error)
+
+    def room(
+        self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
+    ) -> asyncio.Future[None]:
+        """Waits until the channel has room for another send, which is at once unless the cluster is behind.
+
+        Await this before each send whose answer you do not await. You then send as fast as the cluster can
+        take, and no faster. It is refused with `OVERLOADED` if there is no room within the timeout.
+        """
+        engine = self._engine
+        future: asyncio.Future[None] = engine.loop.create_future()
+        try:
+            fields = (limits.topic_name(topic), limits.channel_name(channel))
+            return engine.call(future, None, timeout, records.room, *fields)
+        except Refused as error:
+            future.set_exception(error)
+            return future
 
     def append(
         self,

@@ -33,6 +33,9 @@ class Error(Exception):
 class Refused(Error):
     """The call certainly had no effect, and never will."""
 
+    retry_after: float | None = None
+    """In how many seconds the call is worth making again, if that is known."""
+
 
 class ConditionFailed(Refused):
     """An append stored nothing, because one of its conditions was not met. The `code` says which.
@@ -65,6 +68,9 @@ class EndOfChannel(Error):
 def refusal(error: pb.Error) -> Refused:
     """A node's error. A code that is newer than this library reads as `UNSPECIFIED`."""
     try:
-        return Refused(Code(error.code), error.message)
+        refused = Refused(Code(error.code), error.message)
     except ValueError:
-        return Refused(Code.UNSPECIFIED, error.message)
+        refused = Refused(Code.UNSPECIFIED, error.message)
+    if error.HasField("retry_after"):
+        refused.retry_after = error.retry_after / 1000
+    return refused

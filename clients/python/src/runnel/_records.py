@@ -32,6 +32,7 @@ _pack_start = Struct("<BIIIII?dIQQ?dI").pack
 _pack_ask = Struct("<BQdIIIII").pack
 _pack_close = Struct("<B").pack
 _pack_abort = Struct("<B?").pack
+_pack_room = Struct("<BQddII").pack
 _unpack_from_sent = Struct("<BQQQ").unpack_from
 _unpack_from_done = Struct("<BQ").unpack_from
 _unpack_from_message = Struct("<BIQQQQII").unpack_from
@@ -183,6 +184,10 @@ def close() -> bytes:
 
 def abort(is_forked: bool) -> bytes:
     return _pack_abort(28, is_forked)
+
+
+def room(call: int, made_at: float, timeout: float, topic: bytes, channel: bytes) -> bytes:
+    return _pack_room(29, call, made_at, timeout, len(topic), len(channel)) + topic + channel
 
 
 class Events(Protocol):

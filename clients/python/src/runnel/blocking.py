@@ -412,6 +412,7 @@ class Client(_Wrapper[runnel.Client]):
         self._owned = (join, stop)
 
     send = _waits(runnel.Client.send)
+    room = _waits(runnel.Client.room)
     append = _waits(runnel.Client.append)
     close_channel = _waits(runnel.Client.close_channel)
     attach = _wraps(runnel.Client.attach, Hold)

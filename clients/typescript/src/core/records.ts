@@ -168,6 +168,14 @@ export class Commands extends Writer {
     this.begin(28, 2);
     this.putBool(1, isForked);
   }
+  room(call: number, madeAt: number, timeout: number, topic: Uint8Array | string, channel: Uint8Array | string): void {
+    this.begin(29, 33);
+    this.putU64(1, call);
+    this.putF64(9, madeAt);
+    this.putF64(17, timeout);
+    this.putBytes(25, topic);
+    this.putBytes(29, channel);
+  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */

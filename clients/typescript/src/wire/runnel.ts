@@ -404,6 +404,7 @@ export interface Event {
     | { $case: "rejoin"; value: Rejoin }
     | { $case: "renewed"; value: Renewed }
     | { $case: "finished"; value: Finished }
+    | { $case: "slowDown"; value: Empty }
     | { $case: "invite"; value: Invite }
     | { $case: "backupStatus"; value: BackupStatus }
     | { $case: "backupPage"; value: Uint8Array }
@@ -1374,6 +1375,7 @@ export interface Error {
   code: Code;
   message: string;
   replacedBy?: bigint | undefined;
+  retryAfter?: number | undefined;
 }
 
 function createBaseClientFrame(): ClientFrame {
@@ -1742,6 +1744,9 @@ export const Event: MessageFns<Event> = {
       case "finished":
         Finished.encode(message.kind.value, writer.uint32(138).fork()).join();
         break;
+      case "slowDown":
+        Empty.encode(message.kind.value, writer.uint32(482).fork()).join();
+        break;
       case "invite":
         Invite.encode(message.kind.value, writer.uint32(802).fork()).join();
         break;
@@ -1902,6 +1907,14 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "finished", value: Finished.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 60: {
+            if (tag !== 482) {
+              break;
+            }
+
+            message.kind = { $case: "slowDown", value: Empty.decode(reader, reader.uint32()) };
             continue;
           }
           case 100: {
@@ -7647,7 +7660,7 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
 };
 
 function createBaseError(): Error {
-  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined };
+  return { code: Code.UNSPECIFIED, message: "", replacedBy: undefined, retryAfter: undefined };
 }
 
 export const Error: MessageFns<Error> = {
@@ -7663,6 +7676,9 @@ export const Error: MessageFns<Error> = {
         throw new globalThis.Error("value provided for field message.replacedBy of type fixed64 too large");
       }
       writer.uint32(25).fixed64(message.replacedBy);
+    }
+    if (message.retryAfter !== undefined) {
+      writer.uint32(32).uint32(message.retryAfter);
     }
     return writer;
   },
@@ -7702,6 +7718,14 @@ export const Error: MessageFns<Error> = {
             }
 
             message.replacedBy = reader.fixed64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.retryAfter = reader.uint32();
             continue;
           }
         }

@@ -38,6 +38,12 @@ pub struct LinkId {
     node: NodeId,
 }
 
+impl LinkId {
+    pub fn agent(self) -> usize {
+        self.agent as usize
+    }
+}
+
 struct Link {
     id: LinkId,
     connection: Option<Connection>,
@@ -148,6 +154,12 @@ impl Routing {
     /// The session to which a shard's event on this link belongs. `None` if the event is to be ignored.
     pub fn open_session(&self, link: LinkId, shard: u32) -> Option<SessionId> {
         self.session_on(link, shard).filter(|&session| self.is_open(session))
+    }
+
+    /// All sessions of the link's agent, each with whether it uses that link.
+    pub fn sessions_beside(&self, link: LinkId) -> impl Iterator<Item = (SessionId, bool)> {
+        let sessions = (1..=self.shards()).map(move |shard| self.session(link.agent(), ShardId(shard)));
+        sessions.map(move |session| (session, self.bindings[session.0 as usize].link() == Some(link)))
     }
 
     /// Notes that a session has one more hold, for `Open.holds`.

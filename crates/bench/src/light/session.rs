@@ -1,11 +1,15 @@
 //! The calls of one agent in one shard: their numbers, what a retry needs, and which sends must wait.
 //!
 //! A message becomes a send, with a number, only when it can be written at once. Until then it waits here,
-//! and can be given up without leaving any doubt about its channel.
+//! and can be given up without leaving any doubt about its channel. Under overload, the client library's own
+//! [`Throttle`] decides which messages may go.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use runnel_client::protocol::CallId;
+use runnel_client::protocol::throttle::Throttle;
+use runnel_proto::Code;
 use runnel_proto::limits::{MAX_AWAITED, RESERVED_OUTCOMES};
 
 use crate::audit::SendNumber;
@@ -15,9 +19,8 @@ use crate::traffic::ChannelId;
 /// Unanswered sends span at most so much of the schedule. This holds nothing back until answers take as
 /// long, and at any rate and skew it leaves an overloaded cluster little to finish when the run ends.
 const MAX_SPAN: Duration = Duration::from_millis(500);
-/// After a refusal, sends pause for a time that doubles between these two, as in the client libraries.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// In a throttle, new messages get ids from here upwards, and refused ones from here downwards.
+const MIDDLE_ID: u64 = 1 << 63;
 
 /// A message that is to be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,15 +80,13 @@ impl Call {
     }
 }
 
-/// Limits sends from a refusal until no message waits any more.
-#[derive(Debug)]
-struct Throttle {
+#[derive(Debug, Default)]
+struct Overload {
+    throttle: Throttle<Message>,
+    /// How many messages have entered the throttle.
+    throttled: u64,
     /// With their call numbers. While there are any, no send is made.
     refused: Vec<(u64, Message)>,
-    resume_at: Moment,
-    next_pause: Duration,
-    /// The most sends that may be unanswered.
-    window: u32,
 }
 
 #[derive(Debug, Default)]
@@ -99,8 +100,10 @@ pub struct Session {
     unanswered_sends: u32,
     /// No unanswered send was scheduled before about this time.
     span_start: Moment,
+    /// The messages that the library would have in flight, and that are not yet sends.
     waiting: VecDeque<Message>,
-    throttle: Option<Box<Throttle>>,
+    /// Made at the first sign of an overload.
+    overload: Option<Box<Overload>>,
     owes_release: bool,
 }
 
@@ -111,24 +114,49 @@ impl Session {
 
     /// About how many calls are awaited, and how many messages wait.
     pub fn backlog(&self) -> usize {
-        self.calls.len() + self.waiting.len() + self.throttle.as_ref().map_or(0, |it| it.refused.len())
+        self.calls.len()
+            + self.waiting.len()
+            + self.overload.as_ref().map_or(0, |it| it.refused.len() + it.throttle.count())
     }
 
-    pub fn offer(&mut self, message: Message) {
-        self.waiting.push_back(message);
+    fn in_flight(&self) -> usize {
+        self.unanswered_sends as usize + self.waiting.len()
+    }
+
+    /// `last_throttled` is the id of the last message of its channel that has entered the throttle.
+    pub fn offer(&mut self, message: Message, last_throttled: &mut CallId, now: Instant) {
+        let in_flight = self.in_flight();
+        match self.overload.as_mut().filter(|it| it.throttle.holds_back(now, in_flight)) {
+            None => self.waiting.push_back(message),
+            Some(overload) => {
+                overload.throttled += 1;
+                let id = CallId(MIDDLE_ID + overload.throttled);
+                overload.throttle.insert(now, id, Some(std::mem::replace(last_throttled, id)), message);
+            }
+        }
+    }
+
+    /// See [`Throttle::time_behind`].
+    pub fn time_behind(&self, last_throttled: CallId, now: Instant) -> Duration {
+        self.overload.as_ref().map_or(Duration::ZERO, |it| it.throttle.time_behind(now, last_throttled))
+    }
+
+    pub fn slow_down(&mut self, now: Instant) {
+        let in_flight = self.in_flight();
+        self.overload.get_or_insert_default().throttle.slow_down(now, in_flight);
     }
 
     /// Takes the next message, if it may be sent now. The caller must [`Self::push`] its send.
-    pub fn next_message(&mut self, now: Moment) -> Option<Message> {
-        if let Some(throttle) = &self.throttle {
-            if now < throttle.resume_at
-                || !throttle.refused.is_empty()
-                || self.unanswered_sends >= throttle.window
-            {
+    pub fn next_message(&mut self, now: Instant) -> Option<Message> {
+        if let Some(Overload { throttle, refused, .. }) = self.overload.as_deref_mut() {
+            if !refused.is_empty() {
                 return None;
             }
             if self.waiting.is_empty() {
-                self.throttle = None;
+                let id = throttle.next_to_release(now, self.unanswered_sends as usize)?;
+                let message = throttle.remove(id)?;
+                self.span_start = self.span_start.max(message.scheduled);
+                return Some(message);
             }
         }
         if self.unanswered_sends == 0 {
@@ -137,9 +165,14 @@ impl Session {
         self.waiting.pop_front_if(|message| message.scheduled <= self.span_start + MAX_SPAN)
     }
 
-    /// Gives up the next message, if it was scheduled before `limit`.
+    /// Gives up the oldest message, if it was scheduled before `limit`.
     pub fn next_expired(&mut self, limit: Moment) -> Option<Message> {
-        self.waiting.pop_front_if(|message| message.scheduled < limit)
+        self.waiting.pop_front_if(|message| message.scheduled < limit).or_else(|| {
+            let throttle = &mut self.overload.as_mut()?.throttle;
+            let id =
+                throttle.oldest().filter(|&id| throttle.get(id).is_some_and(|it| it.scheduled < limit))?;
+            throttle.remove(id)
+        })
     }
 
     /// Returns the call's number.
@@ -172,16 +205,16 @@ impl Session {
     }
 
     /// Stops awaiting a call, and returns it. If it is a send and `is_refused`, its message will be sent again.
-    pub fn on_answer(&mut self, number: u64, is_refused: bool, now: Moment) -> Option<Call> {
+    pub fn on_answer(&mut self, number: u64, is_refused: bool, now: Instant) -> Option<Call> {
         let call = self.calls.get_mut(number.checked_sub(self.forgotten + 1)? as usize)?.take()?;
         if let Call::Send { message, .. } = call {
             self.unanswered_sends -= 1;
             if is_refused {
-                self.on_refused_send(number, message, now);
+                self.overload.get_or_insert_default().refused.push((number, message));
             } else {
-                self.on_accepted_send(message);
+                self.on_accepted_send(message, now);
             }
-            self.requeue_refused();
+            self.requeue_refused(now);
         }
         self.forget_answered();
         if self.calls.is_empty() && std::mem::take(&mut self.owes_release) {
@@ -190,33 +223,25 @@ impl Session {
         Some(call)
     }
 
-    fn on_accepted_send(&mut self, message: Message) {
-        self.span_start = message.scheduled;
-        if let Some(throttle) = &mut self.throttle {
-            throttle.window += 1;
-            throttle.next_pause = FIRST_PAUSE;
+    fn on_accepted_send(&mut self, message: Message, now: Instant) {
+        self.span_start = self.span_start.max(message.scheduled);
+        if let Some(overload) = &mut self.overload {
+            overload.throttle.widen(now);
         }
-    }
-
-    fn on_refused_send(&mut self, number: u64, message: Message, now: Moment) {
-        let fresh =
-            || Box::new(Throttle { refused: vec![], resume_at: now, next_pause: FIRST_PAUSE, window: 1 });
-        let throttle = self.throttle.get_or_insert_with(fresh);
-        if throttle.refused.is_empty() {
-            (throttle.resume_at, throttle.window) = (now + throttle.next_pause, 1);
-            throttle.next_pause = LONGEST_PAUSE.min(2 * throttle.next_pause);
-        }
-        throttle.refused.push((number, message));
     }
 
     /// Refusals come in any order, so their messages go back in line only once every send has its answer.
-    fn requeue_refused(&mut self) {
-        if let Some(throttle) = self.throttle.as_mut().filter(|_| self.unanswered_sends == 0) {
-            throttle.refused.sort_unstable_by_key(|&(number, _)| number);
-            for (_, message) in throttle.refused.drain(..).rev() {
-                self.waiting.push_front(message);
-            }
+    fn requeue_refused(&mut self, now: Instant) {
+        let Some(Overload { throttle, throttled, refused }) = self.overload.as_deref_mut() else { return };
+        if self.unanswered_sends > 0 || refused.is_empty() {
+            return;
         }
+        refused.sort_unstable_by_key(|&(number, _)| number);
+        for message in refused.drain(..).map(|(_, message)| message).chain(self.waiting.drain(..)).rev() {
+            *throttled += 1;
+            throttle.insert_again(now, CallId(MIDDLE_ID - *throttled), message);
+        }
+        throttle.back_off(now, Code::Overloaded.into(), 0);
     }
 
     fn forget_answered(&mut self) {
@@ -231,18 +256,24 @@ impl Session {
 mod tests {
     use super::*;
 
+    fn at(millis: u64) -> Instant {
+        static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+        *START + Duration::from_millis(millis)
+    }
+
     /// Messages that are scheduled for these milliseconds wait in it.
     fn offered(times: &[u64]) -> Session {
         let mut session = Session::default();
-        for &at in times {
-            session.offer(Message { channel: ChannelId(0), length: 24, scheduled: Moment::from_millis(at) });
+        for &time in times {
+            let message = Message { channel: ChannelId(0), length: 24, scheduled: Moment::from_millis(time) };
+            session.offer(message, &mut CallId(0), at(time));
         }
         session
     }
 
     /// Makes the sends that are allowed. Returns each written one's time, number and `awaited`.
     fn write(session: &mut Session, now_ms: u64) -> Vec<(u64, u64, u32)> {
-        while let Some(message) = session.next_message(Moment::from_millis(now_ms)) {
+        while let Some(message) = session.next_message(at(now_ms)) {
             session.push(Call::Send { message, number: SendNumber(0), previous: 0 });
         }
         let describe = |(call, number, awaited)| match call {
@@ -257,8 +288,8 @@ mod tests {
         let mut session = offered(&[10, 20, 30, 40]);
         write(&mut session, 40);
         for number in [1, 3] {
-            assert!(session.on_answer(number, false, Moment(0)).is_some());
-            assert!(session.on_answer(number, false, Moment(0)).is_none());
+            assert!(session.on_answer(number, false, at(0)).is_some());
+            assert!(session.on_answer(number, false, at(0)).is_none());
         }
         session.on_opened();
         assert_eq!(write(&mut session, 50), [(20, 2, 0), (40, 4, 2)]);
@@ -269,11 +300,11 @@ mod tests {
         let mut session = offered(&[10, 20, 30]);
         write(&mut session, 30);
         for number in [3, 1, 2] {
-            session.on_answer(number, true, Moment::from_millis(40));
+            session.on_answer(number, true, at(40));
         }
         assert_eq!(write(&mut session, 49), []);
         assert_eq!(write(&mut session, 50), [(10, 4, 0)]);
-        session.on_answer(4, false, Moment::from_millis(51));
+        session.on_answer(4, false, at(51));
         assert_eq!(write(&mut session, 51), [(20, 5, 0), (30, 6, 1)]);
     }
 

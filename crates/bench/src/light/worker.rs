@@ -3,12 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::{Bytes, BytesMut};
 use foldhash::HashMap;
 use runnel_check::Promise;
+use runnel_client::protocol::CallId;
+use runnel_client::protocol::throttle::Pressure;
 use runnel_proto::limits::{DEFAULT_WINDOW, window_cost};
 use runnel_proto::wire::{
     self, Answer, Delivery, Empty, Event, Interrupt, Invite, answer, call, event, request,
@@ -51,6 +53,8 @@ struct Channel {
     holder: SessionId,
     /// The call number of the latest send.
     last_send: u64,
+    /// See [`Session::offer`].
+    last_throttled: CallId,
     hold: Hold,
     token: u64,
     round: u64,
@@ -75,6 +79,8 @@ pub struct Worker {
     channels: Vec<Channel>,
     /// By [`SessionId`].
     sessions: Vec<Session>,
+    /// By agent.
+    pressures: Vec<Pressure>,
     /// The channels that each session holds, by [`SessionId`].
     holds: Vec<Vec<ChannelId>>,
     by_token: HashMap<(SessionId, u64), ChannelId>,
@@ -89,6 +95,8 @@ pub struct Worker {
     scratch: BytesMut,
     /// The clock is read once for each batch of work.
     now: Moment,
+    /// The same, as the library's throttles take it.
+    instant: Instant,
     /// When a call last succeeded, or a message was last delivered.
     progressed_at: Moment,
     /// Deliveries that the progress display has yet to be told of.
@@ -116,6 +124,7 @@ impl Worker {
             channels: vec![],
             sessions: routing.sessions().map(|_| Session::default()).collect(),
             holds: routing.sessions().map(|_| vec![]).collect(),
+            pressures: (0..routing.agents()).map(|_| Pressure::default()).collect(),
             by_token: HashMap::default(),
             commits: VecDeque::new(),
             retries: VecDeque::new(),
@@ -123,6 +132,7 @@ impl Worker {
             max_backlog: MAX_BACKLOG / share.count as usize,
             scratch: BytesMut::new(),
             now,
+            instant: Instant::now(),
             progressed_at: now,
             delivered: 0,
             ends: Ends::default(),
@@ -152,6 +162,7 @@ impl Worker {
             sender: self.routing.session(sender, shard),
             holder: self.routing.session(holder, shard),
             last_send: 0,
+            last_throttled: CallId(0),
             hold: Hold::Asked,
             token: 0,
             round: 0,
@@ -194,15 +205,21 @@ impl Worker {
 
     /// Sends a message as soon as its session allows. Its wait has begun at its scheduled time.
     pub fn offer(&mut self, message: Message) {
-        let Channel { class, sender, .. } = self.channels[message.channel.0 as usize];
+        let Channel { class, sender, last_throttled, .. } = self.channels[message.channel.0 as usize];
         self.tally.count(message.scheduled, |second| &mut second.offered);
         // Whether it was a bystander is decided when its wait ends.
         self.tally.begin_wait(class, Timing { scheduled: message.scheduled, bystander: true });
         if self.room == 0 {
-            return self.give_up(sender, message);
+            return self.give_up(sender, message, End::NotMade);
+        }
+        let (session, now) = (&mut self.sessions[sender.0 as usize], self.instant);
+        if self.pressures[self.routing.agent_of(sender)]
+            .refuses(now, || session.time_behind(last_throttled, now))
+        {
+            return self.give_up(sender, message, End::Shed);
         }
         self.room -= 1;
-        self.sessions[sender.0 as usize].offer(message);
+        session.offer(message, &mut self.channels[message.channel.0 as usize].last_throttled, now);
         self.write_calls(sender);
     }
 
@@ -216,6 +233,7 @@ impl Worker {
 
     /// Takes all that the nodes have sent.
     pub fn receive(&mut self) -> Result<()> {
+        self.instant = Instant::now();
         for (link, is_closed) in self.routing.readable()? {
             let is_sound = self.routing.fill(link, self.stage.clock.now());
             self.now = self.stage.clock.now();
@@ -260,7 +278,7 @@ impl Worker {
         }
         for session in self.routing.sessions() {
             while let Some(message) = self.sessions[session.0 as usize].next_expired(expired) {
-                self.give_up(session, message);
+                self.give_up(session, message, End::NotMade);
             }
             self.write_calls(session);
         }
@@ -290,8 +308,8 @@ impl Worker {
         self.tally
     }
 
-    fn give_up(&mut self, session: SessionId, Message { scheduled, .. }: Message) {
-        self.ends.count("send", End::NotMade);
+    fn give_up(&mut self, session: SessionId, Message { scheduled, .. }: Message, end: End) {
+        self.ends.count("send", end);
         let Some(second) = self.tally.second(scheduled) else { return };
         second.failed += 1;
         if self.disturbance.since(self.routing.shard_of(session), scheduled) {
@@ -316,7 +334,7 @@ impl Worker {
             return;
         }
         let session = &mut self.sessions[id.0 as usize];
-        while let Some(message) = session.next_message(self.now) {
+        while let Some(message) = session.next_message(self.instant) {
             let channel = &mut self.channels[message.channel.0 as usize];
             let (number, previous) = (channel.audit.sending(), channel.last_send);
             channel.last_send = session.push(Call::Send { message, number, previous });
@@ -377,7 +395,9 @@ impl Worker {
         | event::Kind::Interrupt(Interrupt { shard, .. })
         | event::Kind::Invite(Invite { shard, .. })) = event
         else {
-            if let Some((session, invites)) = self.routing.on_event(link, event, self.now)? {
+            if let event::Kind::SlowDown(_) = event {
+                self.on_slow_down(link);
+            } else if let Some((session, invites)) = self.routing.on_event(link, event, self.now)? {
                 self.on_opened(session, invites);
             }
             return Ok(());
@@ -390,6 +410,18 @@ impl Worker {
             _ => {}
         }
         Ok(())
+    }
+
+    fn on_slow_down(&mut self, link: LinkId) {
+        let mut unanswered = 0;
+        for (id, is_on_link) in self.routing.sessions_beside(link) {
+            let session = &mut self.sessions[id.0 as usize];
+            unanswered += session.backlog();
+            if is_on_link {
+                session.slow_down(self.instant);
+            }
+        }
+        self.pressures[link.agent()].slow_down(self.instant, unanswered);
     }
 
     fn on_opened(&mut self, session: SessionId, invites: bool) {
@@ -442,7 +474,7 @@ impl Worker {
 
     fn on_answer(&mut self, session: SessionId, answer: Answer) {
         let is_refused = matches!(&answer.kind, Some(answer::Kind::Refused(error)) if is_passing(error));
-        let Some(call) = self.sessions[session.0 as usize].on_answer(answer.number, is_refused, self.now)
+        let Some(call) = self.sessions[session.0 as usize].on_answer(answer.number, is_refused, self.instant)
         else {
             return;
         };

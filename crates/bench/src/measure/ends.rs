@@ -14,6 +14,8 @@ pub enum End {
     Lost(Code),
     /// The generator had too many calls on their way.
     NotMade,
+    /// The light generator refused a send at once, where the library would have.
+    Shed,
 }
 
 /// A run has so few kinds that a list is the quickest table.
@@ -35,6 +37,7 @@ impl Ends {
             End::Refused(code) => format!("{what} refused {}", code.as_str_name()),
             End::Unknown(code) => format!("{what} unknown {}", code.as_str_name()),
             End::Lost(code) => format!("{what} lost {}", code.as_str_name()),
+            End::Shed => format!("{what} refused by the client"),
             End::NotMade => format!("{what} not made"),
         };
         self.0.iter().map(|&((what, end), count)| (name(what, end), count)).collect()

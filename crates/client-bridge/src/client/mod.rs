@@ -148,6 +148,12 @@ impl Client {
                 let request = wire::Call::decode(request)?;
                 self.call(Caller { call, made_at, timeout }, Some(HoldId(hold)), request, events)?;
             }
+            Command::Room { call, made_at, timeout, topic, channel } => {
+                let deadline = self.clock.moment(made_at) + span(timeout);
+                self.calls.insert(CallId(call), Expected::Done);
+                self.machine.name_next_call(CallId(call));
+                self.machine.await_room(now, deadline, &channel_of(topic, channel));
+            }
             Command::Taken { hold } => {
                 let Some(HoldEvent::Message(_)) = self.take(HoldId(hold), events)? else {
                     return Err(Malformed("a message was taken that had been revoked"));

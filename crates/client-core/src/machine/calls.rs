@@ -52,7 +52,9 @@ impl Machine {
             self.refuse(caller, false, error);
             return caller.id;
         }
-        match call.and_then(|call| self.admit(call)) {
+        match call
+            .and_then(|call| self.check_pressure(now, pipeline.as_ref()).and_then(|()| self.admit(call)))
+        {
             Ok(call) => {
                 if let Some(key) = pipeline {
                     self.pipelines.push(key, caller.id);

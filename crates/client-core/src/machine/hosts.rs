@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use runnel_proto::Error;
 
 use super::Machine;
+use super::room::no_room;
 use crate::agenda::{CallId, HoldId, MemberId, Timer};
 use crate::call::Call;
 use crate::channel::Channel;
@@ -73,6 +74,8 @@ impl Machine {
             if let Some(caller) = self.unrouted.get(&id).and_then(|call| call.caller) {
                 self.agenda.cancel(caller.deadline, Timer::Unrouted(id));
                 self.expire_unrouted(id);
+            } else if self.room_waiters.contains_key(&id) {
+                self.end_wait(id, Err(no_room()));
             }
         }
         let is_wanted = |call: &Call| {
@@ -81,7 +84,7 @@ impl Machine {
         for shard in self.shards_where(|session| session.has_calls() || session.throttle.is_active()) {
             // The throttled sends go first, since the end of a numbered one may give them numbers.
             for &id in ids {
-                if self.session(shard).throttle.contains(id) {
+                if self.session(shard).throttle.get(id).is_some() {
                     self.expire_throttled(shard, id);
                 }
             }

@@ -2,9 +2,9 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `sends` keeps each channel's sends in order, `holds` looks after deliveries, `merging` after commits,
-//! `pools` after members and their loans, and `bearer` after the access token. `hosts` has what only
-//! drivers in other languages need.
+//! one ending, `sends` keeps each channel's sends in order, `room` has senders wait, `holds` looks after deliveries,
+//! `merging` after commits, `pools` after members and their loans, and `bearer` after the access token.
+//! `hosts` has what only drivers in other languages need.
 
 mod bearer;
 mod calls;
@@ -12,6 +12,7 @@ mod holds;
 mod hosts;
 mod merging;
 mod pools;
+mod room;
 mod routing;
 mod sends;
 mod transport;
@@ -25,6 +26,7 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 use slab::Slab;
 
 use self::bearer::Bearer;
+use self::room::RoomWaiter;
 use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
 use super::call::Call;
 use super::commits::Commits;
@@ -37,6 +39,7 @@ use super::pipelines::Pipelines;
 use super::salt::Salt;
 use super::session::{Session, State};
 use crate::sessions::Sessions;
+use crate::throttle::Pressure;
 use crate::time::Instant;
 
 /// The client's present view of where a channel lives.
@@ -120,6 +123,9 @@ pub struct Machine {
     /// Calls that wait for the cluster's description.
     unrouted: BTreeMap<CallId, Box<Call>>,
     pipelines: Pipelines,
+    pressure: Pressure,
+    room_waiters: BTreeMap<CallId, RoomWaiter>,
+    has_room_timer: bool,
     commits: Commits,
     last_call: u64,
     queued: Queued,
@@ -161,6 +167,9 @@ impl Machine {
             sessions: Sessions::default(),
             unrouted: BTreeMap::new(),
             pipelines: Pipelines::default(),
+            pressure: Pressure::default(),
+            room_waiters: BTreeMap::new(),
+            has_room_timer: false,
             commits: Commits::default(),
             last_call: 0,
             queued: Queued::default(),
@@ -209,7 +218,8 @@ impl Machine {
                 Timer::Deadline(shard, number) => self.expire(now, shard, number),
                 Timer::Unrouted(id) => self.expire_unrouted(id),
                 Timer::Throttled(shard, id) => self.expire_throttled(shard, id),
-                Timer::Unpause(shard) => self.unpause(now, shard),
+                Timer::Unpause(shard) => self.release_sends(now, shard),
+                Timer::Room => self.poll_room(now),
                 Timer::Linger(id) => {
                     if let Some(connection) = self.connections.get_mut(id) {
                         connection.hasten(Haste::Now, &mut self.agenda);
@@ -257,6 +267,9 @@ impl Machine {
         self.pipelines.log_unseen(u64::MAX);
         self.connections.disconnect_all(&mut self.agenda);
         self.abort_members();
+        while let Some((id, _)) = self.room_waiters.pop_first() {
+            self.end_wait(id, Err(self.closed_by.clone()));
+        }
         for hold in self.live_holds() {
             self.lose(hold, self.closed_by.clone());
         }

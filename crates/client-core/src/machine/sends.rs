@@ -3,15 +3,20 @@
 //! A send that an overloaded shard refused has had no effect, and neither have the sends behind it. They all give
 //! up their numbers, wait in the session's throttle, and are made again as new calls. Any other refusal ends them.
 
+use std::time::Duration;
+
 use runnel_proto::wire::{answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
 use super::{Machine, Phase};
-use crate::agenda::{CallId, Ending, Timer};
+use crate::agenda::{CallId, ConnectionId, Ending, Timer};
 use crate::call::Call;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::{ChannelKey, Place, Slot};
 use crate::time::Instant;
+
+/// A send that has waited long is refused if it has less than this left, since it would probably end as unknown.
+const ANSWER_MARGIN: Duration = Duration::from_millis(500);
 
 impl Machine {
     /// The application has been given a call's ending. After a send is refused, the machine refuses all new
@@ -28,10 +33,11 @@ impl Machine {
         }
     }
 
-    /// Gives a new send its number, unless earlier sends to its shard are waiting out an overload.
+    /// Gives a new send its number, unless it must wait out an overload.
     pub(super) fn enqueue_send(&mut self, now: Instant, shard: ShardId, call: Box<Call>) {
-        if self.sessions.get(&shard).is_some_and(|session| session.throttle.is_active()) {
-            self.throttle(shard, call);
+        if self.sessions.get(&shard).is_some_and(|it| it.throttle.holds_back(now, it.sends_in_flight())) {
+            let (id, previous) = self.note_throttled(shard, &call);
+            self.session(shard).throttle.insert(now, id, previous, call);
         } else {
             self.enqueue(now, shard, call);
         }
@@ -48,7 +54,7 @@ impl Machine {
             }
             outcome => {
                 if outcome.is_ok() {
-                    self.session(shard).throttle.widen();
+                    self.session(shard).throttle.widen(now);
                 }
                 self.end_send(&call, Ending::Done(outcome));
             }
@@ -112,18 +118,27 @@ impl Machine {
         self.give_up(&call, cause);
     }
 
-    pub(super) fn unpause(&mut self, now: Instant, shard: ShardId) {
-        self.session(shard).throttle.unpause();
-        self.release_sends(now, shard);
+    pub(super) fn handle_slow_down(&mut self, now: Instant, from: ConnectionId) {
+        self.pressure.slow_down(now, self.queued.calls);
+        for session in self.sessions.values_mut().filter(|session| session.connection() == Some(from)) {
+            session.throttle.slow_down(now, session.sends_in_flight());
+        }
     }
 
     /// Numbers as many of a shard's waiting sends as its window has room for.
     pub(super) fn release_sends(&mut self, now: Instant, shard: ShardId) {
         loop {
             let session = self.session(shard);
-            let Some(id) = session.throttle.next_to_release(session.sends_in_flight()) else { return };
-            let call = self.take_throttled(shard, id);
-            self.enqueue(now, shard, call);
+            let (in_flight, throttle) = (session.sends_in_flight(), &mut session.throttle);
+            let Some(id) = throttle.next_to_release(now, in_flight) else { return };
+            let margin = (throttle.time_behind(now, id) / 4).min(ANSWER_MARGIN);
+            let caller = throttle.get(id).and_then(|call| call.caller);
+            if throttle.is_slowed(now) && caller.is_some_and(|caller| caller.deadline < now + margin) {
+                self.expire_throttled(shard, id);
+            } else {
+                let call = self.take_throttled(shard, id);
+                self.enqueue(now, shard, call);
+            }
         }
     }
 
@@ -140,26 +155,26 @@ impl Machine {
         let (slots, mut refused) = (self.pipelines.numbered_from(&call), Some(call));
         let is_repeated = slots[0].may_repeat;
         for slot in slots {
-            let call = refused.take().unwrap_or_else(|| self.take_send(slot));
+            let mut call = refused.take().unwrap_or_else(|| self.take_send(slot));
             if !slot.may_repeat {
                 self.end_send(&call, Ending::Done(Err(Failure::Refused(error.clone()))));
                 break;
             }
-            self.throttle(shard, call);
+            self.session(shard).retries += u64::from(std::mem::take(&mut call.is_sent));
+            let (id, _) = self.note_throttled(shard, &call);
+            self.session(shard).throttle.insert_again(now, id, call);
         }
         let session = self.session(shard);
-        if is_repeated && let Some(pause) = session.throttle.back_off(error, session.sends_in_flight()) {
-            self.agenda.set(now + pause, Timer::Unpause(shard));
+        if is_repeated && let Some(until) = session.throttle.back_off(now, error, session.sends_in_flight()) {
+            self.agenda.set(until, Timer::Unpause(shard));
         }
     }
 
-    fn throttle(&mut self, shard: ShardId, mut call: Box<Call>) {
+    /// Call for a send that is about to enter the throttle. Returns its id, and that of the send before it in its channel.
+    fn note_throttled(&mut self, shard: ShardId, call: &Call) -> (CallId, Option<CallId>) {
         let caller = call.caller.expect("only the application makes sends");
-        self.session(shard).retries += u64::from(call.is_sent);
-        call.is_sent = false;
-        self.pipelines.mark_throttled(&call, shard);
         self.agenda.set(caller.deadline, Timer::Throttled(shard, caller.id));
-        self.session(shard).throttle.insert(caller.id, call);
+        (caller.id, self.pipelines.mark_throttled(call, shard))
     }
 
     /// Takes a send from wherever it is kept.

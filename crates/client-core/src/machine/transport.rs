@@ -277,6 +277,7 @@ impl Machine {
             event::Kind::Closed(route) => self.handle_closed(now, id, route),
             event::Kind::Route(route) => self.handle_route(now, route),
             event::Kind::Renewed(renewed) => self.bearer.renewed(now, renewed),
+            event::Kind::SlowDown(_) => self.handle_slow_down(now, id),
             event::Kind::Placed(placed) => self.handle_placed(&placed),
             event::Kind::Newest(version) => {
                 self.connections.get_mut(id).into_iter().for_each(|connection| connection.offered = version);

@@ -178,6 +178,90 @@ fn sends_wait_out_an_overload_in_order_and_return_gradually() {
     assert!(calls.into_iter().all(|call| stage.outcome(call) == "ok"));
 }
 
+fn slow_down(stage: &mut Stage) {
+    stage.tell(1, event::Kind::SlowDown(Default::default()));
+}
+
+fn room(stage: &mut Stage, channel: &'static str, millis: u64) -> CallId {
+    let deadline = stage.now + Duration::from_millis(millis);
+    let call = stage.machine.await_room(stage.now, deadline, &channel.into());
+    stage.settle();
+    call
+}
+
+#[test]
+fn a_client_that_is_slowed_keeps_a_window_in_flight_and_its_channels_take_turns() {
+    let mut stage = open(config());
+    slow_down(&mut stage);
+    let _ = ["a", "b", "c", "d", "e", "f", "g", "h"].map(|body| stage.send(body));
+    send_to(&mut stage, "other", "x");
+    assert_eq!(written(&mut stage).len(), 4);
+    stage.answer(1, 2, sent(1));
+    stage.answer(1, 3, sent(2));
+    assert_eq!(written(&mut stage), ["#6 e after #5", "#7 x"]);
+
+    stage.wait(200);
+    stage.answer(1, 4, sent(3));
+    assert_eq!(written(&mut stage), ["#8 f after #6", "#9 g after #8"]);
+}
+
+#[test]
+fn a_send_that_has_waited_until_just_before_its_deadline_is_refused_and_not_left_unknown() {
+    let mut stage = open(config());
+    slow_down(&mut stage);
+    let _ = ["a", "b", "c", "d"].map(|body| stage.send(body));
+    let late = send_within(&mut stage, "e", 190);
+    stage.wait(180);
+    stage.answer(1, 2, sent(1));
+    assert_eq!(stage.outcome(late), "refused OVERLOADED");
+}
+
+#[test]
+fn only_a_sender_whose_backlog_keeps_growing_is_refused_early_and_only_where_it_is_behind() {
+    for (per_answer, outcome) in [(1, "waiting"), (3, "refused OVERLOADED")] {
+        let mut stage = open(config());
+        slow_down(&mut stage);
+        let mut last = [(); 40].map(|()| stage.send("burst"))[39];
+        for number in 2..32 {
+            stage.wait(100);
+            slow_down(&mut stage);
+            stage.answer(1, number, sent(number));
+            (0..per_answer).for_each(|_| last = stage.send("more"));
+        }
+        let other = send_to(&mut stage, "other", "x");
+        assert_eq!([last, other].map(|call| stage.outcome(call)), [outcome, "waiting"]);
+    }
+}
+
+#[test]
+fn a_sender_can_await_room_in_its_channel() {
+    let mut stage = open(config());
+    slow_down(&mut stage);
+    let _ = ["a", "b", "c", "d", "e"].map(|body| stage.send(body));
+    stage.wait(100);
+    let calls =
+        [("other", 50), ("chat", 50), ("chat", 500), ("", 50)].map(|(name, ms)| room(&mut stage, name, ms));
+    stage.wait(50);
+    assert_eq!(
+        calls.map(|call| stage.outcome(call)),
+        ["ok", "refused OVERLOADED", "waiting", "refused BAD_NAME"]
+    );
+    stage.answer(1, 2, sent(1));
+    stage.wait(5);
+    assert_eq!(stage.outcome(calls[2]), "ok");
+}
+
+#[test]
+fn there_is_no_room_near_the_client_s_bounds_and_closing_ends_the_wait() {
+    let mut stage = open(Config { max_queued_calls: 2, ..config() });
+    let _ = ["a", "b"].map(|body| stage.send(body));
+    let call = room(&mut stage, "other", 500);
+    assert_eq!(stage.outcome(call), "waiting");
+    stage.machine.abort();
+    stage.settle();
+    assert_eq!(stage.outcome(call), "refused CLOSED");
+}
+
 #[test]
 fn an_overload_that_outlasts_the_deadline_refuses_the_sends() {
     let mut stage = open(config());

@@ -240,6 +240,18 @@ impl Client {
         self.call(Operation::Send(channel.into(), body.into(), headers), SENT)
     }
 
+    /// Waits until the channel has room for another send, which is at once unless the cluster is behind.
+    ///
+    /// Await this before each send whose answer you do not await. You then send as fast as the cluster can take, and
+    /// no faster. It is refused with `OVERLOADED` if there is no room by the deadline.
+    #[must_use = "it does nothing unless it is awaited"]
+    pub fn room(&self, channel: impl Into<Channel>) -> Pending<()> {
+        let channel = channel.into();
+        Pending::new(&self.handle, self.patience, DONE, |state, now, deadline| {
+            state.machine.await_room(now, deadline, &channel)
+        })
+    }
+
     /// Adds several messages or none in one step, on conditions, and can make or close the channel with that.
     ///
     /// If a condition is not met, the call is refused with a code that names it, such as `STALE_EPOCH` or

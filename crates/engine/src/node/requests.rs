@@ -157,6 +157,11 @@ impl Node {
         self.view.is_behind = is_behind;
     }
 
+    /// Asks a client to keep fewer sends in flight.
+    pub fn slow_down(&mut self, id: ConnectionId) {
+        self.workers.first_mut().slow_down(id);
+    }
+
     /// Tells a client why, and has its connection closed.
     pub fn dismiss(&mut self, id: ConnectionId, why: Error) {
         for worker in self.workers.iter_mut() {

@@ -57,6 +57,11 @@ impl Worker {
         None
     }
 
+    /// Asks a client to keep fewer sends in flight.
+    pub fn slow_down(&mut self, id: ConnectionId) {
+        self.local.clients.send(id, event::Kind::SlowDown(Empty {}));
+    }
+
     /// Notes a sign of life from a client. Says whether it has been welcomed.
     #[inline]
     pub(super) fn hear_from(&self, id: ConnectionId, now: Instant) -> bool {

@@ -20,6 +20,7 @@ pub trait Broker {
     fn handle_peer(&mut self, from: NodeId, item: Item);
     fn handle_backlog(&mut self, id: ConnectionId, bytes: usize);
     fn handle_behind(&mut self, is_behind: bool);
+    fn slow_down(&mut self, id: ConnectionId);
     /// Only the node knows.
     fn stale_bytes(&self, id: ConnectionId) -> Option<usize>;
 }
@@ -50,6 +51,10 @@ impl Broker for Node {
 
     fn handle_behind(&mut self, is_behind: bool) {
         self.handle_behind(is_behind);
+    }
+
+    fn slow_down(&mut self, id: ConnectionId) {
+        self.slow_down(id);
     }
 
     fn stale_bytes(&self, id: ConnectionId) -> Option<usize> {
@@ -86,6 +91,10 @@ impl Broker for Lent<'_> {
 
     fn handle_behind(&mut self, is_behind: bool) {
         self.worker.handle_behind(is_behind);
+    }
+
+    fn slow_down(&mut self, id: ConnectionId) {
+        self.worker.slow_down(id);
     }
 
     fn stale_bytes(&self, _: ConnectionId) -> Option<usize> {

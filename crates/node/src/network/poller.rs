@@ -21,7 +21,8 @@ use runnel_proto::{Error, NodeId, frame};
 use super::connection::{Connection, Ending, Party};
 use super::frames::Postponed;
 use super::{Broker, Network, READ_BYTES};
-use crate::overload::Overload;
+use crate::limits::Share;
+use crate::overload::{Overload, Senders};
 use crate::uptime::StepClock;
 
 /// The tokens that are no connection's key.
@@ -56,6 +57,7 @@ pub struct Poller {
     /// The bytes of clients' frames that this part of the step has passed to the broker.
     pub(super) parsed: usize,
     overload: Overload,
+    senders: Senders,
     scratch: Vec<u8>,
     /// Clients that have staged output.
     pub(super) to_write: Vec<usize>,
@@ -91,6 +93,7 @@ impl Poller {
             postponed: Postponed::default(),
             parsed: 0,
             overload: Overload::default(),
+            senders: Senders::default(),
             scratch: vec![0; READ_BYTES],
             to_write: Vec::new(),
             has_large_write: false,
@@ -266,6 +269,9 @@ impl Poller {
             broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
             total += self.read_from(key, READ_BYTES, network, broker).max(1);
         }
+        for id in self.senders.pick_heavy(self.clients_to_read.is_empty(), self.clock.now()) {
+            broker.slow_down(id);
+        }
         self.take_postponed(network, broker);
     }
 
@@ -282,6 +288,9 @@ impl Poller {
                 let (unparsed, now) = (connection.link.received.len(), poller.clock.keep_up(broker));
                 if matches!(connection.party, Party::Node(_)) {
                     connection.heard_at = now;
+                }
+                if let Party::Client(id) = connection.party {
+                    poller.senders.count(id, connection.share.as_ref().map(Share::subject), count);
                 }
                 poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
                 connection.count_half_sent(unparsed, now, &network.totals);

@@ -1,0 +1,26 @@
+# 1720. Pushing back in an overload
+
+**The problem.** Three nodes that got twice what they could carry had medians of 15 s, and had not recovered 12 s after the load fell. Calls queued in sockets, where they could only end as unknown.
+After 2 s of that, a node refused every send alike, each at the cost of reading it, and the clients kept all of them to try again.
+
+**The roofline.** If nothing is refused, 15 s at twice the capacity leave 15 s of work, which takes 22 s to clear beside a third. To be normal within 2 s, at most 1.3 s of work may wait, in all queues together.
+So the excess must be refused or never sent, and the only place where that costs the nodes nothing is the client.
+
+| Option | Verdict |
+|---|---|
+| Refuse sooner on the node | Not built. A refused send is still read, routed and answered, and takes its channel's pipeline with it. |
+| A window in the client, steered by delay as in TCP Vegas | Not built. It can't tell a slow disk or a far node from a queue, and would turn either into refusals. |
+| Refuse any send that has waited 500 ms in the client | Not built. It breaks a program that sends 100,000 messages and then awaits them all, and every failover. |
+| **The node says `slow_down` to its heaviest subjects; the client shrinks a window, lets channels take turns, and refuses early only once its backlog has grown for 2 s** | Chosen |
+
+The node counts bytes for each read of a socket, and only while it is behind, so a message costs nothing more. The light generator had its own copy of the throttle. It now runs the library's.
+
+**Figures.** `runnel bench scenarios/overload.toml`, shortened, on a 32-core EPYC with under 0.03 cores stolen, one run each. With a rising load these nodes levelled off at about 700k a second.
+
+| Run, at 1.2M and then 200k | Delivered: mean, worst second | p99 normal after | Sends that the nodes refused |
+|---|---|---|---|
+| 60 agents, 12 s | 750k, 537k | 2 s | 0 |
+| 300 agents, 9 s | 769k, 665k | 3 s | 679k |
+| Half of the channels in one shard, 9 s | 655k, 564k | 4 s | 0 |
+
+**What I got wrong.** I expected the window to be the hard part, and to leave cores idle. The nodes used 5.7 to 5.9 of their 6 cores throughout. The rate falls late in the overload at full CPU, so a message costs more then.
