@@ -2,6 +2,8 @@
 //!
 //! Those are decoded in place, without allocating. Everything rarer is a Protocol Buffers message.
 
+use runnel_proto::varint;
+
 /// The bytes are not what this version of Runnel writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data")]
@@ -31,12 +33,7 @@ pub trait Put {
 impl Put for Vec<u8> {
     #[inline]
     fn number(&mut self, number: impl Into<u64>) {
-        let mut number = number.into();
-        while number >= 0x80 {
-            self.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        self.push(number as u8);
+        varint::put(number.into(), self);
     }
 
     #[inline]
@@ -54,19 +51,7 @@ impl<'a> Reader<'a> {
     /// See [`Put::number`].
     #[inline(always)]
     pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
-        if let [byte @ ..0x80, rest @ ..] = self.0 {
-            self.0 = rest;
-            return T::try_from(u64::from(*byte)).map_err(|_| Malformed);
-        }
-        let mut number = 0;
-        for (at, &byte) in self.0.iter().enumerate().take(10) {
-            number |= u64::from(byte & 0x7f) << (7 * at);
-            if byte < 0x80 {
-                self.0 = &self.0[at + 1..];
-                return T::try_from(number).map_err(|_| Malformed);
-            }
-        }
-        Err(Malformed)
+        T::try_from(varint::take(&mut self.0).ok_or(Malformed)?).map_err(|_| Malformed)
     }
 
     /// See [`Put::string`].

@@ -19,7 +19,13 @@ impl Fingerprint {
     /// Hashes a call. `awaited` and `previous` are left out, because a retry may have different ones.
     #[inline]
     pub fn of(call: &Call) -> Fingerprint {
-        let mut fields = Vec::with_capacity(128);
+        Fingerprint::using(&mut Vec::with_capacity(128), call)
+    }
+
+    /// The same, with a buffer to gather the call's fields in.
+    #[inline]
+    pub fn using(fields: &mut Vec<u8>, call: &Call) -> Fingerprint {
+        fields.clear();
         fields.extend_from_slice(&call.salt.to_le_bytes());
         fields.string(&call.topic);
         fields.string(&call.channel);
@@ -33,14 +39,14 @@ impl Fingerprint {
                     fields.string(header.name.as_bytes());
                     fields.string(&header.value);
                 }
-                xxh3_64_with_seed(&fields, xxh3_64(&send.body))
+                xxh3_64_with_seed(fields, xxh3_64(&send.body))
             }
             Some(kind) => {
                 fields.reserve(kind.encoded_len());
-                kind.encode(&mut fields);
-                xxh3_64(&fields)
+                kind.encode(fields);
+                xxh3_64(fields)
             }
-            None => xxh3_64(&fields),
+            None => xxh3_64(fields),
         };
         Fingerprint((hash as u32).to_le_bytes())
     }

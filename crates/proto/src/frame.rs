@@ -9,11 +9,12 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use prost::Message;
 use prost::encoding::encode_varint;
 
+pub use crate::frequent_calls::PlainCall;
 pub use crate::frequent_events::PlainDelivery;
 use crate::limits::MAX_FRAME_BYTES;
 use crate::versions::{CLIENT_PROTOCOL, Misfit, NODE_PROTOCOL, Versions};
-use crate::wire::Call;
-use crate::{Code, Error};
+use crate::wire::{Call, Request, request};
+use crate::{Code, Error, varint};
 
 /// The length of what a caller sends first.
 pub const PREAMBLE_BYTES: usize = 8;
@@ -206,9 +207,10 @@ impl<T> Items<T> {
         self.split_next().map(|(item, _)| item)
     }
 
+    #[inline]
     fn split_next(&self) -> Option<(&[u8], &[u8])> {
         let mut rest = self.rest.strip_prefix(&[ITEM_TAG])?;
-        let length = prost::decode_length_delimiter(&mut rest).ok()?;
+        let length = usize::try_from(varint::take(&mut rest)?).ok()?;
         rest.split_at_checked(length)
     }
 
@@ -224,6 +226,18 @@ impl<T> Items<T> {
         take(item);
         self.rest.advance(self.rest.len() - rest.len());
         Ok(())
+    }
+}
+
+impl Items<Request> {
+    /// As `next`, but faster for sends and commits.
+    #[inline]
+    pub fn next_request(&mut self) -> Option<Result<Request, Error>> {
+        let plain = self.split_next().and_then(|(item, rest)| Some((PlainCall::decode(item)?, rest.len())));
+        let Some((call, left)) = plain else { return self.next() };
+        let request = Request { kind: Some(request::Kind::Call(call.to_wire(&self.rest))) };
+        self.rest.advance(self.rest.len() - left);
+        Some(Ok(request))
     }
 }
 
@@ -245,7 +259,7 @@ impl<T: Message + Default> Iterator for Items<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{ClientFrame, Request, Send, call, request};
+    use crate::wire::{ClientFrame, Send, call};
     use proptest::prelude::*;
 
     fn send(bytes: usize) -> Request {

@@ -4,7 +4,7 @@
 use prost::encoding::encoded_len_varint;
 
 use crate::frame::Writer;
-use crate::{Position, ShardId, Token};
+use crate::{Position, ShardId, Token, varint};
 
 /// A `Delivery` of a message that has no headers.
 #[derive(Clone, Copy, Debug)]
@@ -56,57 +56,47 @@ impl Writer {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn begin_event(out: &mut Vec<u8>, field: u8, length: usize) {
-    put_varint(nested_len(length) as u64, out);
+    varint::put(nested_len(length) as u64, out);
     begin_nested(out, field, length);
 }
 
-#[inline]
+#[inline(always)]
 fn nested_len(length: usize) -> usize {
     1 + encoded_len_varint(length as u64) + length
 }
 
 /// Here and below, `field` is under 16, so that its key is one byte.
-#[inline]
+#[inline(always)]
 fn begin_nested(out: &mut Vec<u8>, field: u8, length: usize) {
     out.push(field << 3 | 2);
-    put_varint(length as u64, out);
+    varint::put(length as u64, out);
 }
 
-#[inline]
+#[inline(always)]
 fn number_len(number: u64) -> usize {
     if number == 0 { 0 } else { 1 + encoded_len_varint(number) }
 }
 
-#[inline]
+#[inline(always)]
 fn put_number(out: &mut Vec<u8>, field: u8, number: u64) {
     if number != 0 {
         out.push(field << 3);
-        put_varint(number, out);
+        varint::put(number, out);
     }
 }
 
-#[inline]
+#[inline(always)]
 fn position_len(position: Position) -> usize {
     number_len(position.life) + number_len(position.seq)
 }
 
-#[inline]
+#[inline(always)]
 fn put_position(out: &mut Vec<u8>, field: u8, position: Position) {
     begin_nested(out, field, position_len(position));
     put_number(out, 1, position.life);
     put_number(out, 2, position.seq);
-}
-
-/// prost's own copies each byte as a slice.
-#[inline]
-fn put_varint(mut number: u64, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
 }
 
 #[cfg(test)]

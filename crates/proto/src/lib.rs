@@ -6,6 +6,7 @@ mod cluster;
 pub mod erasure;
 mod error;
 pub mod frame;
+mod frequent_calls;
 mod frequent_events;
 pub mod grants;
 mod ids;
@@ -13,6 +14,7 @@ pub mod limits;
 pub mod name;
 mod position;
 pub mod timing;
+pub mod varint;
 pub mod versions;
 
 /// The messages of `proto/*.proto`.

@@ -1,12 +1,14 @@
 //! The batches in which input crosses from the worker that has read it to the worker that has its shard.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use runnel_cluster::peer::Kind;
 use runnel_model::ids::ConnectionId;
 use runnel_model::storage::Done;
+use runnel_proto::frame::PlainCall;
 use runnel_proto::{NodeId, ShardId};
 
 /// The first byte of an encoded `Request` that is a call, and of one that is a credit.
@@ -14,6 +16,10 @@ const CALL_TAG: u8 = 0x0a;
 const CREDIT_TAG: u8 = 0x12;
 /// The number of the field `shard` in both.
 const SHARD_FIELD: u32 = 1;
+
+/// A batch of requests starts with room for so many of the usual size, which spares most of them growing.
+const USUAL_REQUESTS: usize = 64;
+const USUAL_REQUEST_BYTES: usize = 192;
 
 /// All that one worker has gathered for another. Mail between two workers must arrive once, and in order.
 #[derive(Default)]
@@ -28,7 +34,7 @@ pub struct Mail {
 impl Mail {
     /// The memory of its requests. Raft and the disk limit the rest themselves.
     pub fn bytes(&self) -> usize {
-        self.requests.encoded.len() + self.requests.items.len() * size_of::<Item>()
+        self.requests.gathered.len() + self.requests.items.len() * size_of::<Item>()
     }
 }
 
@@ -36,45 +42,57 @@ impl Mail {
 /// would make two threads count references to one frame for each message.
 #[derive(Default)]
 pub(super) struct Requests {
-    encoded: BytesMut,
+    gathered: Vec<u8>,
+    /// What has been gathered, once the first is taken out.
+    encoded: Bytes,
     items: VecDeque<Item>,
 }
 
 struct Item {
-    /// `None` once the request has been taken out of its turn.
-    from: Option<ConnectionId>,
-    length: usize,
+    from: ConnectionId,
+    shard: ShardId,
+    bytes: Range<usize>,
 }
 
 impl Requests {
     #[inline]
-    pub fn push(&mut self, from: ConnectionId, request: &[u8]) {
-        self.encoded.extend_from_slice(request);
-        self.items.push_back(Item { from: Some(from), length: request.len() });
+    pub fn push(&mut self, from: ConnectionId, shard: ShardId, request: &[u8]) {
+        assert!(self.encoded.is_empty(), "mail takes no more once it has been opened");
+        let start = self.gathered.len();
+        if start == 0 {
+            self.gathered.reserve(USUAL_REQUESTS * USUAL_REQUEST_BYTES);
+            self.items.reserve(USUAL_REQUESTS);
+        }
+        self.gathered.extend_from_slice(request);
+        self.items.push_back(Item { from, shard, bytes: start..self.gathered.len() });
     }
 
-    /// Takes out the oldest.
-    #[inline]
-    pub fn pop(&mut self) -> Option<(ConnectionId, Bytes)> {
-        loop {
-            match self.items.pop_front()? {
-                Item { from: Some(from), length } => {
-                    return Some((from, self.encoded.split_to(length).freeze()));
-                }
-                Item { from: None, length } => self.encoded.advance(length),
-            }
+    /// The bytes of all of them.
+    pub fn open(&mut self) -> Bytes {
+        if !self.gathered.is_empty() {
+            self.encoded = std::mem::take(&mut self.gathered).into();
         }
+        self.encoded.clone()
+    }
+
+    /// Who has made each, and for which shard, from the oldest on.
+    pub fn callers(&self) -> impl Iterator<Item = (ConnectionId, ShardId)> {
+        self.items.iter().map(|item| (item.from, item.shard))
+    }
+
+    /// Takes out the oldest, and says where it lies in [`Requests::open`].
+    #[inline]
+    pub fn pop(&mut self) -> Option<(ConnectionId, Range<usize>)> {
+        self.items.pop_front().map(|item| (item.from, item.bytes))
     }
 
     /// Takes out those of one connection.
     pub fn take_from(&mut self, id: ConnectionId) -> Vec<Bytes> {
-        let (mut taken, mut rest) = (Vec::new(), &self.encoded[..]);
-        for Item { from, length } in &mut self.items {
-            if from.take_if(|from| *from == id).is_some() {
-                taken.push(Bytes::copy_from_slice(&rest[..*length]));
-            }
-            rest.advance(*length);
-        }
+        let all = self.open();
+        let taken =
+            self.items.iter().filter(|item| item.from == id).map(|item| all.slice(item.bytes.clone()));
+        let taken = Vec::from_iter(taken);
+        self.items.retain(|item| item.from != id);
         taken
     }
 }
@@ -82,6 +100,9 @@ impl Requests {
 /// The shard of an encoded call or credit. For any other request, and for an unusual encoding, it gives `None`.
 #[inline]
 pub(super) fn peek_shard(request: &[u8]) -> Option<ShardId> {
+    if let Some(call) = PlainCall::decode(request) {
+        return Some(call.shard());
+    }
     let (&(CALL_TAG | CREDIT_TAG), mut fields) = request.split_first()? else { return None };
     if decode_varint(&mut fields).ok()? != fields.len() as u64 {
         return None;

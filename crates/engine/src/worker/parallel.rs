@@ -26,6 +26,7 @@ use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId};
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
+use runnel_proto::frame::PlainCall;
 use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error, NodeId};
 use runnel_shard::context::NodeView;
@@ -34,6 +35,9 @@ use super::disk::Addressee;
 use super::mail::{Mail, peek_shard};
 use super::{Assignment, Stepped, Worker, shard_of_message, shard_of_request};
 use crate::driver::Driver;
+
+/// The sessions of so many requests are fetched from memory together.
+const EXPECTED_AT_ONCE: usize = 32;
 
 /// What the node has decided in its last control step, for its workers to go by until the next.
 #[derive(Default)]
@@ -103,7 +107,7 @@ impl Worker {
         match peek_shard(item) {
             Some(shard) if self.hear_from(id, self.parallel.now) => {
                 let worker = self.parallel.briefing.assignment.worker_of(shard);
-                self.parallel.mail_for(worker).requests.push(id, item);
+                self.parallel.mail_for(worker).requests.push(id, shard, item);
             }
             _ => self.route_rare_request(id, item, view),
         }
@@ -114,7 +118,7 @@ impl Worker {
         let Some(request) = self.parse_request(id, Bytes::copy_from_slice(item), view, now) else { return };
         if let Some(shard) = shard_of_request(&request).filter(|_| self.hear_from(id, now)) {
             let worker = self.parallel.briefing.assignment.worker_of(shard);
-            self.parallel.mail_for(worker).requests.push(id, item);
+            self.parallel.mail_for(worker).requests.push(id, shard, item);
         } else if let Some(request) = self.handle_request(id, request, view, now) {
             self.parallel.for_node.push(NodeInput::Request(id, request));
         }
@@ -325,14 +329,26 @@ impl Worker {
         mut must_stop: impl FnMut() -> bool,
     ) {
         while let Some(mail) = self.parallel.inbox.front_mut() {
-            let Some((id, item)) = mail.requests.pop() else {
-                assert!(mail.from_peers.is_empty() && mail.results.is_empty(), "the mail has been opened");
-                self.parallel.inbox.pop_front();
-                continue;
-            };
-            self.open_request(id, item, view, now);
-            if must_stop() {
-                return;
+            let encoded = mail.requests.open();
+            for (id, shard) in mail.requests.callers().take(EXPECTED_AT_ONCE) {
+                if let Some(leader) = self.shards.get(shard).and_then(|replica| replica.leader()) {
+                    leader.expect_call(id);
+                }
+            }
+            for _ in 0..EXPECTED_AT_ONCE {
+                let mail = &mut self.parallel.inbox[0];
+                let Some((id, place)) = mail.requests.pop() else {
+                    assert!(
+                        mail.from_peers.is_empty() && mail.results.is_empty(),
+                        "the mail has been opened"
+                    );
+                    self.parallel.inbox.pop_front();
+                    break;
+                };
+                self.open_request(id, &encoded[place], &encoded, view, now);
+                if must_stop() {
+                    return;
+                }
             }
         }
     }
@@ -340,14 +356,19 @@ impl Worker {
     /// The same for one connection, before the node acts on something that came after those.
     pub(crate) fn open_requests_of(&mut self, id: ConnectionId, view: &NodeView, now: Instant) {
         let items = self.parallel.inbox.iter_mut().flat_map(|mail| mail.requests.take_from(id));
-        Vec::from_iter(items).into_iter().for_each(|item| self.open_request(id, item, view, now));
+        Vec::from_iter(items).into_iter().for_each(|item| self.open_request(id, &item, &item, view, now));
     }
 
+    /// `item` is a part of `owner`.
     #[inline]
-    fn open_request(&mut self, id: ConnectionId, item: Bytes, view: &NodeView, now: Instant) {
-        if self.local.clients.all.get(&id).is_some_and(|connection| !connection.closing)
-            && let Some(request) = self.parse_request(id, item, view, now)
-        {
+    fn open_request(&mut self, id: ConnectionId, item: &[u8], owner: &Bytes, view: &NodeView, now: Instant) {
+        if self.local.clients.all.get(&id).is_none_or(|connection| connection.closing) {
+            return;
+        }
+        if let Some(plain) = PlainCall::decode(item) {
+            let call = plain.to_wire(owner);
+            self.with_leader(plain.shard(), view, now, |mut leading| leading.call(id, &call));
+        } else if let Some(request) = self.parse_request(id, owner.slice_ref(item), view, now) {
             self.pass_to_shard(id, request, view, now);
         }
     }

@@ -31,7 +31,7 @@ impl Broker for Node {
     }
 
     fn handle_request(&mut self, id: ConnectionId, requests: &mut Items<Request>) -> Result<(), Error> {
-        if let Some(request) = requests.next() {
+        if let Some(request) = requests.next_request() {
             self.handle_request(id, request?);
         }
         Ok(())

@@ -21,6 +21,7 @@ use runnel_proto::grants::Grants;
 use runnel_proto::wire::{Event, Hello, Request, event};
 use runnel_proto::{Code, Error, ShardId, frame};
 
+use super::buffers::SpareBuffers;
 use super::connection::SharedConnection;
 use super::relay::Relay;
 use super::{Lane, Shared};
@@ -188,6 +189,7 @@ pub struct Clients {
     copied_for_holds: usize,
     copied_for_calls: usize,
     with_output: Vec<ConnectionId>,
+    pub spare_buffers: SpareBuffers,
     /// Those whose ready sets may be worth serving.
     to_serve: VecDeque<ConnectionId>,
     /// Those that have resumed holds, each behind its [rank](Self::ranked).
@@ -213,6 +215,7 @@ impl Clients {
             copied_for_holds: 0,
             copied_for_calls: 0,
             with_output: Vec::new(),
+            spare_buffers: SpareBuffers::default(),
             to_serve: VecDeque::new(),
             resuming: Lane::new(TICK),
             seed,

@@ -8,6 +8,7 @@
 //! | [`Quotas`] | The worker, which has them from the node | Spend them |
 //! | [`Outbox`] | The worker | Send to other nodes, and tell its own node of a [`NodeEvent`] |
 
+mod buffers;
 mod clients;
 mod connection;
 #[cfg(test)]

@@ -284,9 +284,11 @@ impl Leading<'_> {
             return Err(Error::new(Code::MessageTooLarge, message));
         }
         check_intake(&mut self.cx)?;
-        let mut message = Vec::with_capacity(bytes + call.channel.len() + 32);
+        let mut message = self.cx.local.clients.spare_buffers.take();
         Stored::encode(&mut message, id, &call.channel, self.cx.time(), send);
-        self.log(reply_to, call, Action::Send(&message))
+        let result = self.log(reply_to, call, Action::Send(&message));
+        self.cx.local.clients.spare_buffers.give_back(message);
+        result
     }
 
     /// Whether the shard can take one more call of any kind into its log now. If so, the room is promised to it.
@@ -381,8 +383,10 @@ impl Leading<'_> {
         };
 
         let ReplyTo { session, number, .. } = reply_to;
-        let origin =
-            Origin { session, number, awaited: call.awaited, fingerprint: Fingerprint::of(call), previous };
+        let mut fields = self.cx.local.clients.spare_buffers.take();
+        let fingerprint = Fingerprint::using(&mut fields, call);
+        self.cx.local.clients.spare_buffers.give_back(fields);
+        let origin = Origin { session, number, awaited: call.awaited, fingerprint, previous };
         match leave {
             Leave::ToStore => self.cx.proposals.push(Command::Call(origin, action), due),
             Leave::ToStoreNothingNew => self.cx.proposals.push_as_if_full(origin, action, due),

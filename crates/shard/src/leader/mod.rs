@@ -57,10 +57,12 @@ mod turn;
 mod watch;
 
 use runnel_cluster::peer::TopicsInForce;
+use runnel_model::ids::ConnectionId;
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
 use crate::context::{Context, ReadContext};
+use crate::prefetch::prefetch;
 use crate::state::State;
 use context::LeaderContext;
 use leading::Parts;
@@ -124,6 +126,14 @@ impl Leader {
                 timers,
                 voters,
             },
+        }
+    }
+
+    /// Brings what a call on this connection will need into the processor's cache.
+    #[inline]
+    pub fn expect_call(&self, connection: ConnectionId) {
+        if let Some((_, binding)) = self.parts.bindings.of(connection) {
+            prefetch(binding);
         }
     }
 
