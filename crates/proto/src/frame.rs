@@ -77,6 +77,13 @@ pub struct Writer {
 }
 
 impl Writer {
+    /// Gathers frames in `buffer`, in place of what that holds.
+    #[inline]
+    pub fn with_buffer(mut buffer: Vec<u8>) -> Writer {
+        buffer.clear();
+        Writer { bytes: buffer, open: 0 }
+    }
+
     /// Adds an item.
     pub fn push(&mut self, item: &impl Message) {
         self.push_with(|bytes| item.encode_length_delimited(bytes).expect("a vector grows as needed"));
@@ -189,10 +196,28 @@ pub fn items<T: Message + Default>(frame: Bytes) -> Items<T> {
     Items { rest: frame, item: PhantomData }
 }
 
+/// Takes all whole frames off `received`, and gives their items to `take`. Each string of bytes in those has an allocation
+/// of its own, so it can be kept for long, and `received` can be used again.
+pub fn take_copied_items<T: Message + Default>(
+    received: &mut BytesMut,
+    mut take: impl FnMut(T),
+) -> Result<(), Error> {
+    while let Some(length) = complete_length(received, MAX_FRAME_BYTES)? {
+        let mut items = Items { rest: &received[LENGTH_BYTES..][..length], item: PhantomData };
+        let result = items.try_for_each(|item| item.map(&mut take));
+        match LENGTH_BYTES + length {
+            end if end == received.len() => received.clear(),
+            end => received.advance(end),
+        }
+        result?;
+    }
+    Ok(())
+}
+
 /// See [`items`]. Ends after the first error.
 #[derive(Debug)]
-pub struct Items<T> {
-    rest: Bytes,
+pub struct Items<T, B = Bytes> {
+    rest: B,
     item: PhantomData<T>,
 }
 
@@ -241,7 +266,7 @@ impl Items<Request> {
     }
 }
 
-impl<T: Message + Default> Iterator for Items<T> {
+impl<T: Message + Default, B: Buf> Iterator for Items<T, B> {
     type Item = Result<T, Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -250,7 +275,7 @@ impl<T: Message + Default> Iterator for Items<T> {
             tag => Err(format!("unexpected tag {tag}")),
         };
         Some(item.map_err(|cause| {
-            self.rest.clear();
+            self.rest.advance(self.rest.remaining());
             Error::new(Code::BadFrame, format!("the frame is malformed: {cause}"))
         }))
     }

@@ -248,6 +248,11 @@ impl Worker {
         self.local.clients.poll()
     }
 
+    /// Takes back what [`Worker::poll_client`] has given, to use its memory again.
+    pub fn reuse(&mut self, frames: Vec<u8>) {
+        self.local.clients.spare_buffers.give_back(frames);
+    }
+
     /// Frames for another node. They may be dropped if it can't be reached.
     pub fn poll_peer(&mut self) -> Option<(NodeId, Lane, Vec<u8>)> {
         self.out.poll()

@@ -12,6 +12,10 @@ use super::{Broker, Network, Poller};
 
 /// A client with this much output is written to without waiting for the interval, which would limit its bandwidth.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
+/// Buffers start with so much room, which spares most of them growing.
+const USUAL_OUTPUT_BYTES: usize = 12 << 10;
+const USUAL_PARTS: usize = 48;
+const USUAL_STAGED_BYTES: usize = 2_560;
 
 /// One step's output for the clients of one worker. Most clients get only a message or two, so they share a buffer.
 #[derive(Default)]
@@ -28,6 +32,10 @@ struct Part {
 
 impl ClientOutput {
     pub fn push(&mut self, to: ConnectionId, frames: &[u8], is_last: bool) {
+        if self.is_empty() {
+            self.bytes.reserve(USUAL_OUTPUT_BYTES);
+            self.parts.reserve(USUAL_PARTS);
+        }
         self.bytes.extend_from_slice(frames);
         self.parts.push(Part { to, length: frames.len(), is_last });
     }
@@ -69,6 +77,7 @@ impl Poller {
                     return Err(Ending::Dismissed(to));
                 }
                 if connection.staged.is_empty() {
+                    connection.staged.reserve(USUAL_STAGED_BYTES.max(frames.len()));
                     poller.to_write.push(key_of(to));
                 }
                 connection.staged.extend_from_slice(frames);

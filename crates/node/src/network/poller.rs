@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
+use bytes::BytesMut;
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -39,6 +40,9 @@ const CLIENT_BACKLOG_BYTES: usize = 32 << 20;
 /// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A buffer for frames that has grown to this is not kept.
+const MAX_SPARE_BYTES: usize = 2 << 20;
+
 pub struct Poller {
     /// The worker's number.
     pub(super) index: usize,
@@ -59,6 +63,8 @@ pub struct Poller {
     overload: Overload,
     senders: Senders,
     scratch: Vec<u8>,
+    /// Other nodes' frames are received in this, so that it stays in the processor's cache.
+    spare_for_nodes: BytesMut,
     /// Clients that have staged output.
     pub(super) to_write: Vec<usize>,
     pub(super) has_large_write: bool,
@@ -95,6 +101,7 @@ impl Poller {
             overload: Overload::default(),
             senders: Senders::default(),
             scratch: vec![0; READ_BYTES],
+            spare_for_nodes: BytesMut::new(),
             to_write: Vec::new(),
             has_large_write: false,
             for_control: ForControl::default(),
@@ -280,6 +287,9 @@ impl Poller {
         self.with(key, network, |poller, connection| {
             connection.queued = false;
             while connection.readable && total < budget && connection.rest.is_none() {
+                if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
+                    connection.link.received = std::mem::take(&mut poller.spare_for_nodes);
+                }
                 let count = match std::mem::take(&mut connection.has_early_frames) {
                     true => 0,
                     false => connection.read(&mut poller.scratch).map_err(|_| Ending::Broken)?,
@@ -321,10 +331,10 @@ impl Poller {
                 }
             }
             Party::Node(node) => {
-                while let Some(frame) = frame::split(&mut connection.link.received)? {
-                    for item in frame::items(frame) {
-                        broker.handle_peer(node, item?);
-                    }
+                let received = &mut connection.link.received;
+                frame::take_copied_items(received, |item| broker.handle_peer(node, item))?;
+                if received.is_empty() && !received.try_reclaim(MAX_SPARE_BYTES) {
+                    self.spare_for_nodes = std::mem::take(received);
                 }
             }
             _ => connection.link.received.clear(),

@@ -226,6 +226,7 @@ impl Driver<Worker> for WorkerDriver<'_> {
             if let Some(writer) = network.writer_of(id) {
                 outputs[writer].push(id, &frames, is_last);
             }
+            worker.reuse(frames);
         }
         for (writer, output) in outputs.into_iter().enumerate().filter(|(_, output)| !output.is_empty()) {
             if writer == self.index {

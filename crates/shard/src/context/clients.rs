@@ -291,6 +291,7 @@ impl Clients {
         if let Some(connection) = self.all.get_mut(&to).filter(|connection| !connection.closing) {
             let before = connection.out.len();
             if before == 0 {
+                connection.out = frame::Writer::with_buffer(self.spare_buffers.take());
                 self.with_output.push(to);
             }
             if let Some(version) = connection.offer.take() {

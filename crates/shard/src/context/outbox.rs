@@ -7,6 +7,8 @@ use runnel_model::storage::Mark;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, frame};
 
+const MAX_USUAL_BYTES: usize = 256 << 10;
+
 /// News from a shard or a worker, on which only the node can act.
 #[derive(Debug, PartialEq)]
 pub enum NodeEvent {
@@ -42,6 +44,8 @@ struct Link {
     /// The last durable mark that it has been sent.
     told: Mark,
     frames: frame::Writer,
+    /// About the most that one step has lately had for it. To outgrow a buffer would be to copy its entries again.
+    usual_bytes: usize,
 }
 
 #[derive(Default)]
@@ -122,8 +126,9 @@ impl Outbox {
     }
 
     fn push(&mut self, to: NodeId, kind: Kind) {
-        let frames = &mut self.links.entry(to).or_default().frames;
+        let Link { frames, usual_bytes, .. } = self.links.entry(to).or_default();
         if frames.is_empty() {
+            *frames = frame::Writer::with_buffer(Vec::with_capacity(*usual_bytes));
             self.with_output.push(to);
         }
         frames.push(&Item { kind: Some(kind) });
@@ -140,6 +145,10 @@ impl Outbox {
             return Some((node, Lane::Clock, bytes));
         }
         let mut waiting = std::iter::from_fn(|| self.with_output.pop());
-        waiting.find_map(|node| Some((node, Lane::Main, self.links.get_mut(&node)?.frames.take())))
+        waiting.find_map(|node| {
+            let Link { frames, usual_bytes, .. } = self.links.get_mut(&node)?;
+            *usual_bytes = frames.len().clamp(*usual_bytes / 16 * 15, MAX_USUAL_BYTES);
+            Some((node, Lane::Main, frames.take()))
+        })
     }
 }

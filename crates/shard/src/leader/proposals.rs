@@ -23,6 +23,11 @@ const FULL_BYTES: usize = 256 << 10;
 pub const MAX_COMMAND_BYTES: usize = 5 << 19;
 const _: () = assert!(2 * FULL_BYTES + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
 
+/// A batch starts with this much room.
+const USUAL_BYTES: usize = 1_024;
+/// A batch's buffer is used again unless it has over so many times the room that was needed.
+const SPARE_FACTOR: usize = 64;
+
 struct Batch {
     data: Vec<u8>,
     due: Instant,
@@ -55,6 +60,8 @@ struct WaitingQuery {
 pub struct Proposals {
     /// Only the last takes more commands.
     open: VecDeque<Batch>,
+    /// The last batch's buffer, which has grown already and is in the processor's cache.
+    spare: Vec<u8>,
     bytes: u64,
     /// The last entry that was proposed.
     last_index: u64,
@@ -74,6 +81,7 @@ impl Proposals {
     pub fn new(last_index: u64, now: Instant) -> Proposals {
         Proposals {
             open: VecDeque::new(),
+            spare: Vec::new(),
             bytes: 0,
             last_index,
             waiting: VecDeque::new(),
@@ -89,7 +97,8 @@ impl Proposals {
     fn open(&mut self, due: Instant) -> &mut Batch {
         if self.open.back().is_none_or(|batch| batch.data.len() >= FULL_BYTES) {
             self.open.iter_mut().for_each(|full| full.due = Instant::ZERO);
-            let mut data = Vec::with_capacity(1_024);
+            let mut data = std::mem::take(&mut self.spare);
+            data.reserve(USUAL_BYTES);
             data.resize(TIME_BYTES, 0);
             self.open.push_back(Batch { data, due, doubt: 0, queries: Vec::new() });
         }
@@ -229,7 +238,13 @@ impl Proposals {
         if earlier_doubt > doubt {
             Command::Doubt(earlier_doubt).encode(&mut data);
         }
-        data.into()
+        // The entry stays in memory for seconds, so it gets just the room that it needs.
+        let entry = Bytes::copy_from_slice(&data);
+        if data.capacity() <= (SPARE_FACTOR * data.len()).clamp(USUAL_BYTES, 2 * FULL_BYTES) {
+            data.clear();
+            self.spare = data;
+        }
+        entry
     }
 
     /// The sealed batch has become the entry at `index`, whose appends ask for a lease until `lease_until` or later. It can

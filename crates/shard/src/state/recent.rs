@@ -1,7 +1,7 @@
 //! The messages of the last seconds, which every replica keeps in memory.
 //!
 //! A holder that is a little behind, as after a failover or a takeover, is served from here and needs no disk.
-//! Whole entries are kept, so the cost is one copy for each entry and nothing for each message. A message is found as
+//! Whole entries are kept, so a message costs nothing, not even a copy. A message is found as
 //! on disk: the channel's record or one of its runs gives an address, and that lies in an entry.
 //!
 //! A position names one message for good, so nothing here can be stale. Whatever is missing is read from disk.
@@ -44,14 +44,13 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// Copies an entry, since its data may be part of a much larger buffer.
-    pub(super) fn keep(&mut self, index: u64, address: Address, data: &[u8]) {
+    /// `data` should be no part of a larger buffer, which would stay in memory uncounted.
+    pub(super) fn keep(&mut self, index: u64, address: Address, data: &Bytes) {
         if ENTRY_OVERHEAD + data.len() > self.limit {
             return;
         }
-        let data = Bytes::copy_from_slice(data);
         self.bytes += ENTRY_OVERHEAD + data.len();
-        self.entries.push_back(Entry { index, address, applied_at: self.now, data });
+        self.entries.push_back(Entry { index, address, applied_at: self.now, data: data.clone() });
         self.drop_while(|recent, _| recent.bytes > recent.limit);
     }
 
@@ -148,7 +147,7 @@ mod tests {
     const COST: usize = ENTRY_OVERHEAD + 10;
 
     fn keep(recent: &mut Recent, index: u64) {
-        recent.keep(index, Address(100 * index), &[index as u8; 10]);
+        recent.keep(index, Address(100 * index), &vec![index as u8; 10].into());
     }
 
     fn kept(recent: &Recent) -> Vec<u8> {
