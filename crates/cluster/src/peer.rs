@@ -16,7 +16,7 @@ use runnel_proto::wire::Cluster;
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 140, 990")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 140, 990")]
     pub kind: Option<Kind>,
 }
 
@@ -57,6 +57,9 @@ pub enum Kind {
     /// A copy of a heartbeat's time of day, which travels in [`Lane::Clock`]. The rest of the heartbeat is left empty.
     #[prost(message, tag = "990")]
     Time(Heartbeat),
+    /// The sender runs, but its heartbeat is waiting for one of its workers. This counts as a Raft message would.
+    #[prost(message, tag = "16")]
+    Alive(runnel_proto::wire::Empty),
 }
 
 /// Which of two connections to a node a frame must take. No order is kept between them.

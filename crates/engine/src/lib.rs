@@ -9,6 +9,7 @@
 mod driver;
 mod node;
 pub mod offline;
+pub mod probe;
 mod worker;
 
 pub use driver::{Distrusted, Driver};

@@ -28,6 +28,7 @@ use crate::network::{Dialled, Network, Poller};
 use crate::pace::Pace;
 use crate::threads::{
     Alarm, ControlBudget, Mailbox, Pausable, Paused, Scaling, Shared, Sleeper, Syncs, Urgency, WorkerThread,
+    patience,
 };
 use crate::token_checker::{Finding, TokenChecker};
 use crate::untaken::Untaken;
@@ -67,6 +68,8 @@ struct Engine<'scope, 'env> {
     pace: Pace,
     scaling: Scaling<'scope, 'env>,
     budget: ControlBudget,
+    /// When the control step that is due was first put off for a straggler.
+    put_off_at: Option<Instant>,
     syncs_seen: u64,
     housekeeping_due: Instant,
     /// How often several workers have been paused, and for how long in all.
@@ -200,6 +203,7 @@ pub fn run(
                 pace: Pace::new(),
                 scaling: Scaling::new(worker_threads, &all, config),
                 budget: ControlBudget::new(Instant::now()),
+                put_off_at: None,
                 syncs_seen: 0,
                 housekeeping_due: Instant::now(),
                 pauses: 0,
@@ -221,18 +225,35 @@ impl Engine<'_, '_> {
             self.sleeper.sleep(alarm, &mut self.pace);
             next = all.step(0, |shared, first| self.step_first_worker(shared, first)).flatten();
             if next.is_none() {
-                let began = Instant::now();
-                next = all.pause(|paused| {
-                    let next = self.control_step(paused, began, membership);
-                    if !matches!(next, Ok(Some(_))) {
-                        // The node keeps its workers, so no thread may take another step.
-                        self.scaling.end_threads(1, paused);
-                    }
-                    next
-                })?;
+                next = self.try_control_step(all, membership)?;
             }
         }
         Ok(())
+    }
+
+    /// Gives no alarm once the node has stopped.
+    fn try_control_step(
+        &mut self,
+        all: &Pausable,
+        membership: &mut Membership,
+    ) -> Result<Option<Alarm>, Error> {
+        let began = Instant::now();
+        let due_at = self.put_off_at.take().unwrap_or(began);
+        let next = all.try_pause(patience(began - due_at), |paused| {
+            let next = self.control_step(paused, began, membership);
+            if !matches!(next, Ok(Some(_))) {
+                // The node keeps its workers, so no thread may take another step.
+                self.scaling.end_threads(1, paused);
+            }
+            next
+        });
+        next.unwrap_or_else(|| {
+            all.step(0, |shared, _| shared.control_requests.call_off());
+            self.put_off_at = Some(due_at);
+            self.time_paused += began.elapsed();
+            crate::probe::add("fail", began.elapsed());
+            Ok(Some(Alarm::now()))
+        })
     }
 
     /// Runs a step of the first worker, if there are several. Gives no alarm if a control step is due.
@@ -240,11 +261,16 @@ impl Engine<'_, '_> {
         if shared.mailboxes.len() == 1 {
             return None;
         }
+        shared
+            .control_requests
+            .set_has_budget(self.budget.wait(Urgency::WithinBudget, Instant::now()).is_zero());
         let alarm = first.step(&self.sleeper.events, &self.pace, shared);
         let (now, is_wanted_here) = (Instant::now(), !self.news.is_empty() || shared.network.has_input());
         let urgency = shared.control_requests.urgency().or(is_wanted_here.then_some(Urgency::WithinBudget));
         let until_wanted = urgency.map_or(Duration::MAX, |urgency| self.budget.wait(urgency, now));
         let wait = until_wanted.min(shared.broker.next_turn_at().since(first.poller.clock.at(now)));
+        let delay = self.put_off_at.map_or(Duration::ZERO, |at| now - at);
+        let wait = wait.max(shared.control_requests.wait_for_stragglers(delay));
         if wait.is_zero() {
             shared.control_requests.grant();
             return None;
@@ -260,8 +286,13 @@ impl Engine<'_, '_> {
         membership: &mut Membership,
     ) -> Result<Option<Alarm>, Error> {
         let had_several = paused.workers.len() > 1;
+        if had_several {
+            crate::probe::add("wait", began.elapsed());
+        }
+        crate::probe::lap("");
         paused.collect_workers();
         let now = self.take_input(paused)?;
+        crate::probe::lap("cin");
         // After a pause of the process, connections would seem silent that have only not been looked at.
         if had_several && now >= self.housekeeping_due + 3 * HOUSEKEEPING {
             self.housekeeping_due = now + HOUSEKEEPING;
@@ -273,6 +304,8 @@ impl Engine<'_, '_> {
             self.show_life(&mut paused.shared.broker, now);
         }
         self.scaling.review(paused, now);
+        crate::probe::dump(paused.workers.len());
+        crate::probe::lap("crev");
 
         let Shared { broker, network, disk, .. } = &mut paused.shared;
         loop {
@@ -287,12 +320,14 @@ impl Engine<'_, '_> {
             return Ok(None);
         }
         self.scaling.follow_node(paused);
-        paused.release_workers();
+        paused.release_workers(had_several);
 
+        crate::probe::lap("cstep");
         let ended = Instant::now();
         if had_several {
             self.budget.spend(ended);
             self.pauses += 1;
+            crate::probe::add("ctl", ended - began);
             self.time_paused += ended - began;
         } else {
             paused.workers.at(0).count_step(ended - began, &self.pace);
@@ -308,7 +343,7 @@ impl Engine<'_, '_> {
         syncs.alert_after(self.syncs_seen, &self.sleeper.mailbox);
         let poller = &paused.workers.at(0).poller;
         let idle = broker.next_turn_at().since(poller.clock.at(now)).min(poller.idle_for(true));
-        Alarm { at: now + idle, is_exact: poller.has_client_interval(), spacing: Duration::ZERO }
+        Alarm { at: now + idle, is_exact: false, spacing: crate::probe::us("lone").unwrap_or_default() }
     }
 
     /// Takes the next step of a stop, and says whether the node may go.

@@ -13,6 +13,7 @@
 
 use std::sync::Arc;
 
+use runnel_cluster::peer::{Item, Kind};
 use runnel_model::config::TICK;
 use runnel_proto::ShardId;
 use runnel_shard::context::{MAX_WORKERS, NodeView};
@@ -54,20 +55,21 @@ impl Node {
     pub fn set_workers(&mut self, count: usize) {
         let count = count.clamp(1, self.max_workers());
         if count != self.workers.count() {
-            self.prepare_moves();
+            for worker in 0..self.workers.count() {
+                self.workers.prepare_moves_from(worker, &self.view, self.now);
+            }
+            self.take_events();
             self.workers.resize(count, self.now);
         }
     }
 
     /// Gives a shard to the worker with this index.
     pub fn move_shard(&mut self, shard: ShardId, worker: usize) {
-        self.prepare_moves();
-        self.workers.move_shard(shard, worker);
-    }
-
-    fn prepare_moves(&mut self) {
-        self.workers.prepare_moves(&self.view, self.now);
+        let source = self.workers.assignment().worker_of(shard);
+        self.workers.prepare_moves_from(source, &self.view, self.now);
+        self.workers.prepare_moves_to(worker, &self.view, self.now);
         self.take_events();
+        self.workers.move_shard(shard, worker);
     }
 
     /// How busy each shard has been since the last call.
@@ -94,6 +96,10 @@ impl Node {
         // A worker that has no clients left would never take its word back.
         self.view.is_behind = self.workers.iter().filter_map(Worker::behind_at).any(|at| now < at + 2 * TICK);
         self.take_events();
+        // The watermarks come first, because they go ahead of whatever depends on them.
+        for (from, mark) in Vec::from_iter(self.workers.iter_mut().flat_map(Worker::take_heard_marks)) {
+            self.handle_peer(from, Item { kind: Some(Kind::Mark(mark)) });
+        }
         for input in Vec::from_iter(self.workers.iter_mut().flat_map(Worker::take_node_input)) {
             match input {
                 NodeInput::Request(id, request) => self.handle_request(id, request),

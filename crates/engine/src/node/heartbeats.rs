@@ -50,6 +50,8 @@ impl Node {
             Some(Kind::Time(time)) => self.time_arrived(from, &time),
             Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
             _ if !self.view.health.serving => {}
+            Some(Kind::Alive(_)) if !self.heeds(from) => {}
+            Some(Kind::Alive(_)) => _ = self.workers.local_mut().replicated_at.insert(from, self.now),
             Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}

@@ -240,14 +240,16 @@ impl Worker {
             if self.out.has_newer_cluster() {
                 return Stepped::ViewIsOutdated;
             }
-            if !self.parallel.must_complete_step && log.is_pause_wanted() {
+            if self.parallel.may_cut_step_short() && log.is_pause_wanted() {
                 return Stepped::Interrupted;
             }
         }
         self.serve_ready_sets(view, now);
         self.serve_lanes(view, now);
         if self.is_collecting() {
+            crate::probe::lap("adv");
             self.collect(view, now, log);
+            crate::probe::lap("coll");
         }
         Stepped::Done
     }
@@ -318,7 +320,7 @@ impl Worker {
             let applied_before = cx.local.counters.calls_applied;
             replica.finish(&mut cx);
             shards.count_work(shard, cx.local.counters.calls_applied - applied_before);
-            if !self.parallel.must_complete_step && driver.is_pause_wanted() {
+            if self.parallel.may_cut_step_short() && driver.is_pause_wanted() {
                 return;
             }
         }
@@ -345,7 +347,9 @@ impl Worker {
     /// Does what the node has left for every shard to do.
     pub(crate) fn catch_up_with_node(&mut self, view: &NodeView, now: Instant) {
         if take(&mut self.has_new_checkpoint) {
+            crate::probe::lap("");
             self.shards.touch_all(|replica| replica.state.saved());
+            crate::probe::lap("saved");
         }
         if let Some(tick) = self.due_tick.take() {
             self.election_timeout_at = self.tick(tick, view, now);

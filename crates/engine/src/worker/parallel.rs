@@ -1,6 +1,6 @@
 //! A worker that runs beside others, between two of its node's control steps.
 //!
-//! The driver gives any input to any worker, but all of one socket's to the same one. That worker only sorts it:
+//! The driver gives any input to any worker, but all of one client's to the same one. That worker only sorts it:
 //!
 //! | Input | Goes to |
 //! |---|---|
@@ -11,6 +11,8 @@
 //!
 //! Requests keep their order for each connection and shard. A peer's messages also keep their order with its
 //! heartbeats: those that follow one wait with it, and a control step begins with those that came before it.
+//! Workers may take turns at reading a peer, if each posts all its mail before the next begins and none
+//! [holds that peer back](Worker::holds_back).
 //!
 //! The node leaves a [`Briefing`] with the decisions that it would otherwise make for each input. A worker **halts**
 //! when those no longer hold. It then only sorts its input, until there has been a control step.
@@ -38,6 +40,9 @@ use crate::driver::Driver;
 
 /// The sessions of so many requests are fetched from memory together.
 const EXPECTED_AT_ONCE: usize = 32;
+/// A worker completes a step after so many have been cut short, or frequent pauses could keep its input piling up. A tick
+/// and its peers' heartbeats ask for a few pauses in quick succession, and none of those should wait for a whole step.
+const MAX_STEPS_CUT_SHORT: u32 = 8;
 
 /// What the node has decided in its last control step, for its workers to go by until the next.
 #[derive(Default)]
@@ -69,8 +74,8 @@ pub(super) struct Parallel {
     briefing: Arc<Briefing>,
     now: Instant,
     is_briefing_void: bool,
-    /// The last step was cut short, so the next must not be. Frequent pauses could otherwise keep input piling up.
-    pub(super) must_complete_step: bool,
+    /// How many steps in a row have been cut short for a pause.
+    steps_cut_short: u32,
     /// When the driver last said that this worker is late in reading its clients, unless it has taken that back.
     behind_at: Option<Instant>,
     inbox: VecDeque<Mail>,
@@ -83,6 +88,10 @@ pub(super) struct Parallel {
 }
 
 impl Parallel {
+    pub(super) fn may_cut_step_short(&self) -> bool {
+        self.steps_cut_short < MAX_STEPS_CUT_SHORT.min(crate::probe::v("cuts") as u32)
+    }
+
     #[inline]
     fn mail_for(&mut self, worker: usize) -> &mut Mail {
         self.outgoing[worker].get_or_insert_default()
@@ -149,6 +158,10 @@ impl Worker {
             *heard = mark.max(*heard);
             return;
         }
+        if matches!(kind, Kind::Alive(_)) && state.briefing.heeded_peers.contains(&from) {
+            self.local.replicated_at.insert(from, state.now);
+            return;
+        }
         let needs_node = !state.briefing.heeded_peers.contains(&from)
             || state.waiting_peers.contains(&from)
             // The node checks that these are from after their shard's last salvage.
@@ -202,6 +215,11 @@ impl Worker {
         self.parallel.behind_at = is_behind.then_some(self.parallel.now);
     }
 
+    /// The mail that it has made for itself. Its next step takes that, unless the driver has.
+    pub fn poll_own_mail(&mut self) -> Option<Mail> {
+        self.parallel.outgoing.get_mut(self.index)?.take()
+    }
+
     /// Mail for another worker, with that worker's index.
     pub fn poll_mail(&mut self) -> Option<(usize, Mail)> {
         let mut others = self.parallel.outgoing.iter_mut().enumerate().filter(|(to, _)| *to != self.index);
@@ -221,26 +239,60 @@ impl Worker {
         }
         // Timers come after the input, or they would judge a silence that has ended.
         self.open_mail(view, now);
-        let may_pause = !self.parallel.must_complete_step;
+        crate::probe::lap("peer");
+        if crate::probe::v("ack") == 1 {
+            self.serve_leaders(view, now, driver);
+        }
+        crate::probe::lap("foll");
+        let may_pause = self.parallel.may_cut_step_short();
         self.open_requests(view, now, || may_pause && driver.is_pause_wanted());
+        crate::probe::lap("req");
         if !self.parallel.inbox.is_empty() {
-            self.parallel.must_complete_step = true;
+            self.parallel.steps_cut_short += 1;
             return;
         }
         self.catch_up_with_node(view, now);
         if self.is_halted() {
             return;
         }
+        crate::probe::lap("tick");
         let stepped = self.advance_shards(view, now, driver);
+        crate::probe::lap("adv");
         driver.start_sync();
         // Otherwise the output waits for the control step. So no client hears of a description before the node has taken it.
         if stepped == Stepped::Done {
             driver.write_to_nodes(self);
+            crate::probe::lap("wn");
             driver.write_to_clients(self);
+            crate::probe::lap("wc");
             self.finish_shards(view, now, driver);
+            crate::probe::lap("fin");
             self.start_jobs(driver);
         }
-        self.parallel.must_complete_step = stepped == Stepped::Interrupted || !self.unfinished.is_empty();
+        let is_cut_short = stepped == Stepped::Interrupted || !self.unfinished.is_empty();
+        self.parallel.steps_cut_short = if is_cut_short { self.parallel.steps_cut_short + 1 } else { 0 };
+    }
+
+    /// Has the followers write and confirm their leaders' entries. That is little work, and commits on other nodes would
+    /// otherwise wait twice for the whole of this worker's step.
+    fn serve_leaders(&mut self, view: &NodeView, now: Instant, driver: &mut impl Driver<Worker>) {
+        self.with_log(now, driver, |worker, log| {
+            for shard in worker.shards.touched() {
+                if worker.shards.get(shard).is_some_and(|it| it.leader().is_none()) && !worker.is_halted() {
+                    worker.advance(shard, view, now, log);
+                }
+            }
+        });
+        driver.start_sync();
+        if !self.is_halted() {
+            driver.write_to_nodes(self);
+        }
+    }
+
+    /// Whether something that a peer has said waits here for the control step. No other worker may take that peer's next
+    /// messages meanwhile, since they would overtake it.
+    pub fn holds_back(&self, peer: NodeId) -> bool {
+        self.parallel.waiting_peers.contains(&peer)
     }
 
     /// Frames for a client, and whether its connection is to be closed after them.
@@ -306,18 +358,19 @@ impl Worker {
         self.parallel.behind_at
     }
 
-    /// The watermarks come first, because they go ahead of whatever depends on them.
-    pub(crate) fn take_node_input(&mut self) -> impl Iterator<Item = NodeInput> + use<> {
+    pub(crate) fn take_heard_marks(&mut self) -> BTreeMap<NodeId, Mark> {
+        take(&mut self.parallel.heard_marks)
+    }
+
+    pub(crate) fn take_node_input(&mut self) -> Vec<NodeInput> {
         self.parallel.waiting_peers.clear();
-        let marks = take(&mut self.parallel.heard_marks).into_iter();
-        let marks = marks.map(|(from, mark)| NodeInput::Peer(from, Item { kind: Some(Kind::Mark(mark)) }));
-        marks.chain(take(&mut self.parallel.for_node))
+        take(&mut self.parallel.for_node)
     }
 
     /// Passes to the shards all mail but the requests.
     pub(crate) fn open_mail(&mut self, view: &NodeView, now: Instant) {
         let mut inbox = take(&mut self.parallel.inbox);
-        inbox.extend(self.parallel.outgoing.get_mut(self.index).and_then(Option::take));
+        inbox.extend(self.poll_own_mail());
         for mail in &mut inbox {
             mail.from_peers.drain(..).for_each(|(from, kind)| self.handle_peer(from, kind, view, now));
             mail.results.drain(..).for_each(|done| self.handle_done(done, view, now));

@@ -16,7 +16,12 @@ pub fn shard_of_message(kind: &Kind) -> Option<ShardId> {
         Kind::Raft(message) | Kind::LogOffer(message) => Some(ShardId(message.shard)),
         Kind::Chunk(chunk) | Kind::Pull(chunk) => Some(ShardId(chunk.shard)),
         Kind::Wanted(copies) | Kind::Found(copies) => Some(ShardId(copies.shard)),
-        Kind::Mark(_) | Kind::Heartbeat(_) | Kind::Time(_) | Kind::Cluster(_) | Kind::Join(_) => None,
+        Kind::Alive(_)
+        | Kind::Mark(_)
+        | Kind::Heartbeat(_)
+        | Kind::Time(_)
+        | Kind::Cluster(_)
+        | Kind::Join(_) => None,
     }
 }
 
@@ -60,7 +65,12 @@ impl Worker {
                     replica.copies_found(from, found, &mut cx);
                 }
             }
-            Kind::Mark(_) | Kind::Heartbeat(_) | Kind::Time(_) | Kind::Cluster(_) | Kind::Join(_) => {
+            Kind::Alive(_)
+            | Kind::Mark(_)
+            | Kind::Heartbeat(_)
+            | Kind::Time(_)
+            | Kind::Cluster(_)
+            | Kind::Join(_) => {
                 unreachable!("the node takes what concerns no shard")
             }
         }

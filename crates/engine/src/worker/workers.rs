@@ -253,17 +253,21 @@ impl Workers {
         loads
     }
 
-    /// Leaves nothing in any worker's queues that a move could reorder. The node must then take the events.
-    pub fn prepare_moves(&mut self, view: &NodeView, now: Instant) {
-        for worker in &mut self.all {
-            worker.open_requests(view, now, || false);
-            worker.catch_up_with_node(view, now);
-            self.earlier_for_clients.extend(from_fn(|| worker.poll_client()));
-            self.earlier_for_peers.extend(from_fn(|| worker.poll_peer()));
-        }
+    /// Leaves nothing in a worker's queues that a move could reorder. The node must then take the events.
+    pub fn prepare_moves_from(&mut self, index: usize, view: &NodeView, now: Instant) {
+        let worker = &mut self.all[index];
+        worker.open_requests(view, now, || false);
+        worker.catch_up_with_node(view, now);
+        self.earlier_for_clients.extend(from_fn(|| worker.poll_client()));
+        self.earlier_for_peers.extend(from_fn(|| worker.poll_peer()));
     }
 
-    /// Call [`Workers::prepare_moves`] first.
+    /// Keeps a shard that moves to this worker from hearing twice of one tick or checkpoint.
+    pub fn prepare_moves_to(&mut self, index: usize, view: &NodeView, now: Instant) {
+        self.all[index].catch_up_with_node(view, now);
+    }
+
+    /// Call [`Workers::prepare_moves_from`] and [`Workers::prepare_moves_to`] first.
     pub fn move_shard(&mut self, shard: ShardId, to: usize) {
         let from = self.assignment.worker_of(shard);
         if from != to {
@@ -273,7 +277,7 @@ impl Workers {
         }
     }
 
-    /// Changes the number of workers, and spreads the shards evenly. Call [`Workers::prepare_moves`] first.
+    /// Changes the number of workers, and spreads the shards evenly. Call [`Workers::prepare_moves_from`] for each first.
     pub fn resize(&mut self, count: usize, now: Instant) {
         for index in self.count..count {
             let worker = self.first_mut().for_worker(index);

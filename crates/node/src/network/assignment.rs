@@ -1,6 +1,7 @@
 //! How the control step gives connections to workers, moves them, and acts on what workers have found.
 
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use mio::Registry;
 use mio::unix::SourceFd;
@@ -52,10 +53,18 @@ impl Network {
     }
 
     /// Ends a control step: gives each new connection a worker, and has the workers write what has been staged.
-    pub fn hand_out(&mut self, pollers: &mut [&mut Poller]) {
+    pub fn hand_out(&mut self, pollers: &mut [&mut Poller], had_several: bool) {
         while let Some(key) = self.unassigned.pop() {
             deregister(&self.registry, self.connections.at(key).link.outlet.as_ref());
             self.adopt(key, pollers[key % pollers.len()]);
+        }
+        for key in
+            self.peers.values().flat_map(|peer| &peer.links).map(|link| link.key).filter(|_| had_several)
+        {
+            let (worker, connection) = (self.connections.worker(key), self.connections.at(key));
+            if let Some(worker) = worker.filter(|_| std::mem::take(&mut connection.awaits_control_step)) {
+                pollers[worker].queue(key, connection);
+            }
         }
         while let Some(key) = self.left_staged.pop() {
             if let Some(worker) = self.connections.worker(key) {
@@ -76,6 +85,21 @@ impl Network {
             tracing::warn!(%error, "can't watch a connection");
             to.for_control.endings.push((key, Ending::Broken));
         }
+    }
+
+    /// Has a worker serve its clients only once in `interval`. With zero, which is for a lone worker, they wake it.
+    pub fn set_client_interval(&mut self, poller: &mut Poller, interval: Duration) {
+        let mut changing_polls = Vec::new();
+        if interval.is_zero() == poller.has_client_interval() {
+            let own = self
+                .connections
+                .assigned()
+                .filter(|(_, worker, it)| *worker == poller.index && it.is_welcomed);
+            changing_polls.extend(own.map(|(key, ..)| key));
+        }
+        changing_polls.iter().for_each(|&key| self.release(key, poller));
+        poller.client_interval = interval;
+        changing_polls.iter().for_each(|&key| self.adopt(key, poller));
     }
 
     /// Every connection that has a worker, with its cost since the last call.

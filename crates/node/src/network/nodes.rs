@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
+use parking_lot::Mutex;
 use runnel_cluster::identity::Relation;
 use runnel_cluster::peer::Lane;
 use runnel_engine::Node;
@@ -41,14 +42,35 @@ pub(super) struct Peer {
 pub(super) struct PeerLink {
     pub key: usize,
     pub outlet: Arc<Outlet>,
+    /// While one worker is writing, the frames that others have left for it to write too.
+    left_for_writer: Mutex<Option<Vec<Vec<u8>>>>,
 }
 
 impl PeerLink {
-    /// Says whether the link is still good.
+    /// Writes the frames, without waiting for another worker's system call. False if this has found the link broken.
     #[must_use]
     pub fn write(&self, frames: Vec<u8>) -> bool {
+        if crate::probe::v("comb") == 0 {
+            self.outlet.push(frames);
+            return self.outlet.flush().is_ok();
+        }
+        match &mut *self.left_for_writer.lock() {
+            Some(left) => {
+                left.push(frames);
+                return true;
+            }
+            none => *none = Some(Vec::new()),
+        }
         self.outlet.push(frames);
-        self.outlet.flush().is_ok_and(|unsent| unsent < MAX_BACKLOG_BYTES)
+        let mut is_good = true;
+        loop {
+            is_good &= self.outlet.flush().is_ok_and(|unsent| unsent < MAX_BACKLOG_BYTES);
+            let mut left = self.left_for_writer.lock();
+            let Some(more) = left.take().filter(|more| !more.is_empty()) else { return is_good };
+            *left = Some(Vec::new());
+            drop(left);
+            more.into_iter().for_each(|frames| _ = self.outlet.push(frames));
+        }
     }
 }
 
@@ -122,7 +144,8 @@ impl Network {
         }
         let lane = if greeting.is_for_clock { Lane::Clock } else { connection.lane };
         (connection.party, connection.lane) = (Party::Node(node), lane);
-        let link = PeerLink { key, outlet: connection.link.outlet.clone() };
+        let link =
+            PeerLink { key, outlet: connection.link.outlet.clone(), left_for_writer: Mutex::default() };
         self.establish(key);
         // Both ends prefer the link that the lower node dialled, so that replies carry TCP's
         // acknowledgments. The other falls silent, and is closed.
@@ -190,6 +213,12 @@ impl Network {
                 None => self.dial(node, lane, broker),
             }
         }
+    }
+
+    pub(super) fn links(&self) -> impl Iterator<Item = (NodeId, Lane, &PeerLink)> {
+        self.peers
+            .iter()
+            .flat_map(|(&(node, lane), peer)| peer.links.iter().map(move |link| (node, lane, link)))
     }
 
     pub(super) fn link_to(&self, node: NodeId, lane: Lane) -> Option<&PeerLink> {

@@ -3,9 +3,10 @@
 //! Frames for another node are written at once, by whichever worker has made them, since a commit waits for each. A client's
 //! frames go to the worker that has its socket, so that one write carries those of all workers.
 
-use runnel_cluster::peer::Lane;
+use runnel_cluster::peer::{Item, Kind, Lane};
 use runnel_model::ids::ConnectionId;
-use runnel_proto::NodeId;
+use runnel_proto::wire::Empty;
+use runnel_proto::{NodeId, frame};
 
 use super::connection::{Ending, Party, key_of};
 use super::{Broker, Network, Poller};
@@ -87,12 +88,19 @@ impl Poller {
         }
     }
 
-    /// Writes to all clients that have staged output if their interval `is_over`, and otherwise to those that have much.
-    pub fn write_to_clients(&mut self, is_over: bool, network: &Network, broker: &mut impl Broker) {
+    /// Writes to all clients that have staged output if their interval is over, and otherwise to those that have much.
+    pub fn write_to_clients(
+        &mut self,
+        network: &Network,
+        broker: &mut impl Broker,
+        must_stop: impl Fn() -> bool,
+    ) {
+        let is_over = std::mem::take(&mut self.is_write_due);
         if !std::mem::take(&mut self.has_large_write) && !is_over {
             return;
         }
-        for key in std::mem::take(&mut self.to_write) {
+        let mut keys = std::mem::take(&mut self.to_write).into_iter();
+        for key in keys.by_ref() {
             self.with(key, network, |poller, connection| {
                 if !is_over && connection.staged.len() < LARGE_WRITE_BYTES {
                     poller.to_write.push(key);
@@ -100,6 +108,20 @@ impl Poller {
                 }
                 connection.flush(broker, &network.totals)
             });
+            if is_over && must_stop() {
+                self.is_write_due = true;
+                break;
+            }
+        }
+        self.to_write.extend(keys);
+    }
+
+    /// Sends [`Kind::Alive`] to every node that has a link.
+    pub fn tell_peers_alive(&mut self, network: &Network) {
+        for (node, lane, _) in network.links().filter(|&(_, lane, _)| lane == Lane::Main) {
+            let mut out = frame::Writer::default();
+            out.push(&Item { kind: Some(Kind::Alive(Empty {})) });
+            self.write_to_node(node, lane, out.take(), network);
         }
     }
 

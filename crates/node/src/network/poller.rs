@@ -3,8 +3,8 @@
 //! A step reads from every other node, but only so much from clients, who take turns. So a flood of calls makes its
 //! senders wait in their own sockets, and never starves replication or heartbeats.
 //!
-//! A read or a write costs as much as several messages, however little it carries. So a busy worker serves its clients
-//! only once in an [interval](Poller::set_client_interval), and their sockets do not wake it in between.
+//! A read or a write costs as much as several messages, however little it carries. So each of several workers serves its
+//! clients only once in an [interval](Network::set_client_interval), and their sockets do not wake it in between.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -16,12 +16,12 @@ use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use runnel_cluster::peer::Lane;
-use runnel_engine::Node;
+use runnel_engine::{Node, Worker};
 use runnel_proto::{Error, NodeId, frame};
 
 use super::connection::{Connection, Ending, Party};
 use super::frames::Postponed;
-use super::{Broker, Network, READ_BYTES};
+use super::{Broker, Lent, Network, READ_BYTES};
 use crate::limits::Share;
 use crate::overload::{Overload, Senders};
 use crate::uptime::StepClock;
@@ -29,7 +29,6 @@ use crate::uptime::StepClock;
 /// The tokens that are no connection's key.
 pub const WAKER: Token = Token(usize::MAX);
 pub(super) const LISTENER: Token = Token(usize::MAX - 1);
-const CLIENTS: Token = Token(usize::MAX - 2);
 
 /// How much a step reads from all clients together.
 const STEP_CLIENT_BYTES: usize = 512 << 10;
@@ -49,10 +48,10 @@ pub struct Poller {
     pub clock: StepClock,
     /// Of the poll in which the worker sleeps. That has its links to other nodes.
     registry: Registry,
+    /// Has the clients while they are served only once in an interval.
     clients: Poll,
     client_events: Option<Events>,
-    has_client_events: bool,
-    client_interval: Duration,
+    pub(super) client_interval: Duration,
     clients_due_at: Instant,
     /// Connections that may have bytes to read. One that has been closed or moved since is skipped.
     clients_to_read: VecDeque<(usize, Instant)>,
@@ -68,6 +67,8 @@ pub struct Poller {
     /// Clients that have staged output.
     pub(super) to_write: Vec<usize>,
     pub(super) has_large_write: bool,
+    /// The clients' interval has ended, and some of them have yet to be written to.
+    pub(super) is_write_due: bool,
     pub(super) for_control: ForControl,
 }
 
@@ -83,14 +84,11 @@ pub(super) struct ForControl {
 
 impl Poller {
     pub fn new(index: usize, registry: &Registry, clock: StepClock) -> io::Result<Poller> {
-        let clients = Poll::new()?;
-        registry.register(&mut SourceFd(&clients.as_raw_fd()), CLIENTS, Interest::READABLE)?;
         Ok(Poller {
             index,
             registry: registry.try_clone()?,
-            clients,
+            clients: Poll::new()?,
             client_events: None,
-            has_client_events: false,
             client_interval: Duration::ZERO,
             clients_due_at: clock.now(),
             clock,
@@ -104,13 +102,18 @@ impl Poller {
             spare_for_nodes: BytesMut::new(),
             to_write: Vec::new(),
             has_large_write: false,
+            is_write_due: false,
             for_control: ForControl::default(),
         })
     }
 
     /// Where a connection's socket is registered while this worker has it.
     pub(super) fn registry_for(&self, connection: &Connection) -> &Registry {
-        if connection.is_welcomed { self.clients.registry() } else { &self.registry }
+        if connection.is_welcomed && self.has_client_interval() {
+            self.clients.registry()
+        } else {
+            &self.registry
+        }
     }
 
     /// Takes a connection over, with whatever it has waiting.
@@ -132,20 +135,6 @@ impl Poller {
         Ok(())
     }
 
-    /// Has clients served only once in `interval`. With zero they are served at once.
-    pub fn set_client_interval(&mut self, interval: Duration) {
-        let clients = &mut SourceFd(&self.clients.as_raw_fd());
-        let changed = match (self.client_interval.is_zero(), interval.is_zero()) {
-            (true, false) => self.registry.deregister(clients),
-            (false, true) => self.registry.register(clients, CLIENTS, Interest::READABLE),
-            _ => Ok(()),
-        };
-        // If the system has no memory for that, the old interval still serves them.
-        if changed.is_ok() {
-            self.client_interval = interval;
-        }
-    }
-
     pub fn client_interval(&self) -> Duration {
         self.client_interval
     }
@@ -158,11 +147,11 @@ impl Poller {
     pub fn idle_for(&self, may_read_clients: bool) -> Duration {
         let until_clients = match self.has_client_interval() {
             true => self.clients_due_at.saturating_duration_since(Instant::now()),
-            false if self.has_client_events || !self.to_write.is_empty() => Duration::ZERO,
+            false if !self.to_write.is_empty() => Duration::ZERO,
             false => Duration::MAX,
         };
         match may_read_clients {
-            _ if !self.nodes_to_read.is_empty() => Duration::ZERO,
+            _ if !self.nodes_to_read.is_empty() || self.is_write_due => Duration::ZERO,
             true if !self.clients_to_read.is_empty() => Duration::ZERO,
             true => until_clients.min(self.postponed.idle_for()),
             false => until_clients,
@@ -179,10 +168,10 @@ impl Poller {
         self.clock = network.clock;
         self.handle_events(events, network, broker);
         self.read_nodes(network, broker);
-        self.begin_client_pass(network, broker);
-        self.read_clients(network, broker);
+        self.read_clients(network, broker, || false);
         // Other workers may have left some output behind.
-        self.write_to_clients(true, network, broker);
+        self.is_write_due = true;
+        self.write_to_clients(network, broker, || false);
     }
 
     /// Takes the events of one of its polls.
@@ -191,7 +180,6 @@ impl Poller {
             let key = event.token().0;
             match event.token() {
                 WAKER => {}
-                CLIENTS => self.has_client_events = true,
                 _ if network.connections.worker(key).is_none() => self.for_control.events.push(event.clone()),
                 _ => self.with(key, network, |poller, connection| {
                     if connection.note_event(event) {
@@ -226,7 +214,7 @@ impl Poller {
 
     pub(super) fn queue(&mut self, key: usize, connection: &mut Connection) {
         match connection.party {
-            _ if !connection.readable || connection.queued => return,
+            _ if !connection.readable || connection.queued || connection.awaits_control_step => return,
             Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.rest.is_some() => {
                 return;
             }
@@ -237,37 +225,74 @@ impl Poller {
     }
 
     /// Passes to the broker what other nodes have sent.
-    pub fn read_nodes(&mut self, network: &Network, broker: &mut impl Broker) {
+    fn read_nodes(&mut self, network: &Network, broker: &mut impl Broker) {
         for key in std::mem::take(&mut self.nodes_to_read) {
             self.read_from(key, STEP_NODE_BYTES, network, broker);
         }
     }
 
-    /// Says whether this step is to serve the clients, and if so finds those that have sent something.
-    pub fn begin_client_pass(&mut self, network: &Network, broker: &mut impl Broker) -> bool {
-        let now = self.clock.now();
-        if self.has_client_interval() {
-            if now < self.clients_due_at {
-                return false;
+    /// The same for one of several workers, which also reads the links of the others. What is there for its own shards then
+    /// waits for no other worker's step. `post` must pass on all that was read, which keeps it in order.
+    pub fn read_all_nodes(
+        &mut self,
+        network: &Network,
+        broker: &mut Lent,
+        mut post: impl FnMut(&mut Worker),
+    ) {
+        let own = std::mem::take(&mut self.nodes_to_read);
+        for (node, lane, link) in network.links() {
+            let connection = match network.connections.worker(link.key) {
+                _ if own.contains(&link.key) => network.connections.lock(link.key),
+                Some(_) if lane == Lane::Main && crate::probe::v("share") == 1 => {
+                    network.connections.try_lock(link.key)
+                }
+                _ => None,
+            };
+            let Some(mut connection) = connection else { continue };
+            let is_own = network.connections.worker(link.key) == Some(self.index);
+            connection.queued &= !is_own;
+            if connection.awaits_control_step {
+                continue;
             }
-            self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
-            self.has_client_events = true;
+            connection.readable = true;
+            let read = self.read_within(link.key, &mut connection, STEP_NODE_BYTES, &mut 0, network, broker);
+            post(broker.worker);
+            connection.awaits_control_step = read.is_err() || broker.worker.holds_back(node);
+            self.for_control.endings.extend(read.err().map(|ending| (link.key, ending)));
+            if is_own {
+                self.queue(link.key, &mut connection);
+            }
         }
-        if self.has_client_events {
-            // There is room for an event of every connection, so one call finds them all.
-            let wanted = network.connections.len().next_power_of_two() + 1;
-            let kept = self.client_events.take().filter(|events| events.capacity() >= wanted);
-            let mut events = kept.unwrap_or_else(|| Events::with_capacity(wanted));
-            poll(&mut self.clients, &mut events, Duration::ZERO);
-            self.has_client_events = events.iter().count() >= wanted;
-            self.handle_events(&events, network, broker);
-            self.client_events = Some(events);
+    }
+
+    /// If the clients' interval is over, finds those that have sent something, and has this step write to all.
+    pub fn begin_client_pass(&mut self, network: &Network, broker: &mut impl Broker) {
+        let now = self.clock.now();
+        if !self.has_client_interval() || now < self.clients_due_at {
+            return;
         }
-        true
+        self.clients_due_at = if crate::probe::v("stag") == 1 {
+            now + self.client_interval
+        } else {
+            self.clock.next_multiple_of(self.client_interval)
+        };
+        self.is_write_due = true;
+        // There is room for an event of every connection, so one call finds them all.
+        let wanted = network.connections.len().next_power_of_two();
+        let kept = self.client_events.take().filter(|events| events.capacity() >= wanted);
+        let mut events = kept.unwrap_or_else(|| Events::with_capacity(wanted));
+        poll(&mut self.clients, &mut events, Duration::ZERO);
+        self.handle_events(&events, network, broker);
+        self.client_events = Some(events);
     }
 
     /// Passes to the broker some of what clients have sent.
-    pub fn read_clients(&mut self, network: &Network, broker: &mut impl Broker) {
+    pub fn read_clients(
+        &mut self,
+        network: &Network,
+        broker: &mut impl Broker,
+        must_stop: impl Fn() -> bool,
+    ) {
         let mut total = 0;
         self.parsed = 0;
         while let Some((key, since)) =
@@ -275,6 +300,9 @@ impl Poller {
         {
             broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
             total += self.read_from(key, READ_BYTES, network, broker).max(1);
+            if must_stop() {
+                break;
+            }
         }
         for id in self.senders.pick_heavy(self.clients_to_read.is_empty(), self.clock.now()) {
             broker.slow_down(id);
@@ -286,32 +314,46 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
-            while connection.readable && total < budget && connection.rest.is_none() {
-                if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
-                    connection.link.received = std::mem::take(&mut poller.spare_for_nodes);
-                }
-                let count = match std::mem::take(&mut connection.has_early_frames) {
-                    true => 0,
-                    false => connection.read(&mut poller.scratch).map_err(|_| Ending::Broken)?,
-                };
-                total += count;
-                let (unparsed, now) = (connection.link.received.len(), poller.clock.keep_up(broker));
-                if matches!(connection.party, Party::Node(_)) {
-                    connection.heard_at = now;
-                }
-                if let Party::Client(id) = connection.party {
-                    poller.senders.count(id, connection.share.as_ref().map(Share::subject), count);
-                }
-                poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
-                connection.count_half_sent(unparsed, now, &network.totals);
-                if count > 0 {
-                    tell_progress(connection, now, broker);
-                }
-            }
+            poller.read_within(key, connection, budget, &mut total, network, broker)?;
             poller.queue(key, connection);
             Ok(())
         });
         total
+    }
+
+    /// Reads until the socket is empty or the `total` of bytes has reached the `budget`.
+    fn read_within(
+        &mut self,
+        key: usize,
+        connection: &mut Connection,
+        budget: usize,
+        total: &mut usize,
+        network: &Network,
+        broker: &mut impl Broker,
+    ) -> Result<(), Ending> {
+        while connection.readable && *total < budget && connection.rest.is_none() {
+            if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
+                connection.link.received = std::mem::take(&mut self.spare_for_nodes);
+            }
+            let count = match std::mem::take(&mut connection.has_early_frames) {
+                true => 0,
+                false => connection.read(&mut self.scratch).map_err(|_| Ending::Broken)?,
+            };
+            *total += count;
+            let (unparsed, now) = (connection.link.received.len(), self.clock.keep_up(broker));
+            if count > 0 && matches!(connection.party, Party::Node(_)) {
+                connection.heard_at = now;
+            }
+            if let Party::Client(id) = connection.party {
+                self.senders.count(id, connection.share.as_ref().map(Share::subject), count);
+            }
+            self.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
+            connection.count_half_sent(unparsed, now, &network.totals);
+            if count > 0 {
+                tell_progress(connection, now, broker);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn parse(

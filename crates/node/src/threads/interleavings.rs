@@ -9,10 +9,32 @@ mod pause;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use loom::{model, sync, thread};
 use mailbox::{FULL_BYTES, Mailbox};
 use pause::Pausable;
+
+/// Gives loom's lock the methods of `parking_lot`'s. Loom has no time, so a timeout passes at once.
+struct RwLock<T>(sync::RwLock<T>);
+
+impl<T> RwLock<T> {
+    fn new(value: T) -> RwLock<T> {
+        RwLock(sync::RwLock::new(value))
+    }
+
+    fn read(&self) -> sync::RwLockReadGuard<'_, T> {
+        self.0.read().unwrap()
+    }
+
+    fn write(&self) -> sync::RwLockWriteGuard<'_, T> {
+        self.0.write().unwrap()
+    }
+
+    fn try_write_for(&self, _: Duration) -> Option<sync::RwLockWriteGuard<'_, T>> {
+        self.0.try_write().ok()
+    }
+}
 
 /// A mailbox whose owner is this thread, and how often that has been woken.
 fn own_mailbox<T>() -> (Arc<Mailbox<T>>, Arc<AtomicUsize>, impl Fn()) {
@@ -100,7 +122,7 @@ fn a_pause_that_moves_a_shard_and_removes_its_worker_loses_and_reorders_no_lette
     model(|| {
         let shared = Shared { owner: 1, mailboxes: [(); 2].map(|()| Mailbox::new(|| {})) };
         let all = Arc::new(Pausable::new(shared, 0));
-        all.pause(|paused| paused.workers.push(0));
+        all.try_pause(Duration::ZERO, |paused| paused.workers.push(0)).unwrap();
         let threads = [(0, 2), (1, 1)].map(|(index, steps)| {
             let all = all.clone();
             let step = move |shared: &Shared, sent: &mut u32| {

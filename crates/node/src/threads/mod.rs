@@ -19,13 +19,14 @@ mod worker;
 use std::sync::{self, Arc};
 
 use crossbeam_channel::Receiver;
+use parking_lot::RwLock;
 use runnel_engine::{Mail, Node};
 use runnel_model::storage::Done;
 
 use crate::disk::Disk;
 use crate::network::{ClientOutput, Network};
 use crate::untaken::Counted;
-pub use control_requests::{ControlBudget, ControlRequests, Urgency};
+pub use control_requests::{ControlBudget, ControlRequests, Urgency, patience};
 pub use scaling::Scaling;
 pub use sleeper::{Alarm, Sleeper};
 pub use syncs::Syncs;
@@ -66,10 +67,11 @@ impl Paused {
     }
 
     /// Ends a control step: lends each thread its worker, and wakes those that now have something to do.
-    pub fn release_workers(&mut self) {
-        self.shared
-            .network
-            .hand_out(&mut Vec::from_iter(self.workers.iter_mut().map(|thread| &mut thread.poller)));
+    pub fn release_workers(&mut self, had_several: bool) {
+        self.shared.network.hand_out(
+            &mut Vec::from_iter(self.workers.iter_mut().map(|thread| &mut thread.poller)),
+            had_several,
+        );
         if self.workers.len() > 1 {
             for (thread, worker) in self.workers.iter_mut().zip(self.shared.broker.lend_workers()) {
                 thread.lend(worker, &self.shared);

@@ -3,7 +3,10 @@
 //! A step borrows the shared state and one worker, and a pause borrows everything mutably. A pause waits only for
 //! the steps that are under way, and no new step begins meanwhile. A worker that is asleep is not woken for it.
 
-use super::sync::{Mutex, RwLock};
+use std::time::Duration;
+
+use super::RwLock;
+use super::sync::Mutex;
 
 const POISONED: &str = "a panic in a step or a pause ends the node";
 
@@ -25,14 +28,23 @@ impl<S, W> Pausable<S, W> {
 
     /// Runs one step of a worker, unless a pause has removed it.
     pub fn step<R>(&self, worker: usize, step: impl FnOnce(&S, &mut W) -> R) -> Option<R> {
-        let all = self.0.read().expect(POISONED);
+        let all = self.0.read();
         let mut worker = all.workers.0.get(worker)?.lock().expect(POISONED);
         Some(step(&all.shared, &mut worker))
     }
 
     /// Runs `control` between the workers' steps. The calling thread must not be in a step.
     pub fn pause<R>(&self, control: impl FnOnce(&mut Paused<S, W>) -> R) -> R {
-        control(&mut self.0.write().expect(POISONED))
+        control(&mut self.0.write())
+    }
+
+    /// The same, unless a step is still under way after `patience`. The other workers then go on.
+    pub fn try_pause<R>(
+        &self,
+        patience: Duration,
+        control: impl FnOnce(&mut Paused<S, W>) -> R,
+    ) -> Option<R> {
+        self.0.try_write_for(patience).map(|mut paused| control(&mut paused))
     }
 }
 

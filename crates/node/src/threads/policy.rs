@@ -45,22 +45,15 @@ pub struct Policy {
 }
 
 impl Load {
-    /// Whether there is nothing to balance, and clients are served at once however many there are.
+    /// Whether there is nothing to balance, and no worker is about to be added.
     pub fn is_light(&self) -> bool {
-        self.workers == 1 && self.interval_for_many_clients() < SHORTEST_INTERVAL
-    }
-
-    fn interval_for_many_clients(&self) -> Duration {
-        INTERVAL_PER_CORE.mul_f64((self.busy - 0.5).max(0.0))
+        self.workers == 1 && self.busy <= grow_above(1)
     }
 
     /// Several workers always have an interval, since they do not wake each other for clients' output.
     pub fn client_interval(&self, active_clients: usize) -> Duration {
-        let interval = self.interval_for_many_clients().min(INTERVAL_PER_CLIENT * active_clients as u32);
-        match self.workers {
-            1 if interval < SHORTEST_INTERVAL => Duration::ZERO,
-            _ => interval.clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL),
-        }
+        let for_many = INTERVAL_PER_CORE.mul_f64((self.busy - 0.5).max(0.0));
+        for_many.min(INTERVAL_PER_CLIENT * active_clients as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
     }
 }
 
@@ -167,9 +160,9 @@ mod tests {
             Load { workers, busy, waiting: 0.0 }.client_interval(clients).as_micros()
         };
         assert_eq!(
-            [micros(1, 0.3, 300), micros(1, 1.0, 300), micros(3, 2.0, 300), micros(9, 7.0, 300)],
-            [0, 500, 1_500, 4_000]
+            [micros(2, 0.3, 300), micros(2, 1.0, 300), micros(3, 2.0, 300), micros(9, 7.0, 300)],
+            [250, 500, 1_500, 4_000]
         );
-        assert_eq!([micros(1, 1.0, 4), micros(9, 7.0, 4)], [0, 250]);
+        assert_eq!(micros(9, 7.0, 4), 250);
     }
 }

@@ -30,6 +30,10 @@ pub struct Scaling<'scope, 'env> {
     reviewed_at: Instant,
     /// The busy time of each worker that there has ever been, up to the last review.
     busy_totals: Vec<Duration>,
+    /// Each worker's busy shares, added up over the reviews since the workers were last balanced.
+    busy_since_balancing: Vec<f64>,
+    balanced_at: Instant,
+    active_clients: usize,
     cores: usize,
     cores_due_at: Instant,
     complaints: Complaints,
@@ -45,6 +49,9 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             policy: Policy::default(),
             reviewed_at: Instant::now(),
             busy_totals: vec![Duration::ZERO],
+            busy_since_balancing: Vec::new(),
+            balanced_at: Instant::now(),
+            active_clients: 0,
             cores: 1,
             cores_due_at: Instant::now(),
             complaints: Complaints::default(),
@@ -64,30 +71,62 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let waiting =
             paused.workers.iter_mut().map(|thread| thread.wait_share).sum::<f64>() / busy.len() as f64;
         let load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting };
-        if load.is_light() && !self.config.shuffles_workers {
+        if crate::probe::v("w") < 2 && load.is_light() && !self.config.shuffles_workers {
             self.policy = Policy::default();
-            return paused.workers.at(0).poller.set_client_interval(Duration::ZERO);
+            return;
         }
         let most = self.most_workers(now).min(paused.shared.broker.max_workers());
         let wanted = match self.config.shuffles_workers {
             true => rand::random_range(1..=most),
+            false if crate::probe::v("w") > 0 => crate::probe::v("w") as usize,
             false => self.policy.review(load, most),
         };
         let workers = self.start_threads(wanted, paused, now);
-        let active_clients = rearrange(paused, workers, |items| {
+        if workers > 1 {
+            let interval = crate::probe::us("iv").unwrap_or(load.client_interval(self.active_clients));
+            for thread in paused.workers.iter_mut() {
+                paused.shared.network.set_client_interval(&mut thread.poller, interval);
+            }
+        }
+        self.busy_since_balancing.resize(busy.len(), 0.0);
+        self.busy_since_balancing.iter_mut().zip(busy).for_each(|(sum, share)| *sum += share);
+        if workers != load.workers
+            || self.config.shuffles_workers
+            || now >= self.balanced_at + Duration::from_millis(crate::probe::v("bal"))
+        {
+            self.balance(paused, workers, now);
+        }
+        self.end_threads(workers, paused);
+    }
+
+    fn balance(&mut self, paused: &mut Paused, workers: usize, now: Instant) {
+        let busy = std::mem::take(&mut self.busy_since_balancing);
+        self.balanced_at = now;
+        self.active_clients = rearrange(paused, workers, |items, first_client| {
             balance::calibrate(items, &busy);
+            let sock = crate::probe::v("sock") as usize;
             if self.config.shuffles_workers {
                 items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
-            } else if workers == load.workers {
+            } else if sock > 0 && workers > sock {
+                let (shards, clients) = items.split_at_mut(first_client);
+                for (items, range) in [(shards, 0..workers - sock), (clients, workers - sock..workers)] {
+                    let is_placed =
+                        workers == busy.len() && items.iter().all(|it| range.contains(&it.worker));
+                    items.iter_mut().for_each(|it| it.worker = it.worker.wrapping_sub(range.start));
+                    if is_placed {
+                        balance::even_out(items, range.len())
+                    } else {
+                        balance::deal(items, range.len())
+                    }
+                    items.iter_mut().for_each(|it| it.worker += range.start);
+                }
+            } else if workers == busy.len() {
                 balance::even_out(items, workers);
             } else {
-                tracing::debug!(workers, ?load, "changing the number of workers");
+                tracing::debug!(workers, "changing the number of workers");
                 balance::deal(items, workers);
             }
         });
-        self.end_threads(workers, paused);
-        let interval = Load { workers, ..load }.client_interval(active_clients);
-        paused.workers.iter_mut().for_each(|thread| thread.poller.set_client_interval(interval));
     }
 
     /// Ends the threads whose workers the node has removed by itself. Call it after the node's step.
@@ -151,6 +190,9 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         self.mailboxes.drain(workers - 1..).for_each(|mailbox| mailbox.close());
         paused.shared.mailboxes.truncate(workers);
         paused.workers.truncate(workers);
+        if workers == 1 {
+            paused.shared.network.set_client_interval(&mut paused.workers.at(0).poller, Duration::ZERO);
+        }
     }
 }
 
@@ -162,16 +204,17 @@ impl Drop for Scaling<'_, '_> {
 
 /// Gives the node so many workers, and moves each shard and connection to where `place` puts it. Says how many clients have
 /// been active.
-fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item])) -> usize {
+fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item], usize)) -> usize {
     let broker = &mut paused.shared.broker;
-    let (shards, connections) =
+    let (shards, mut connections) =
         (broker.shard_loads(), Vec::from_iter(paused.shared.network.connection_loads()));
+    connections.sort_by_key(|it| it.is_client);
     // Even an idle shard has ticks.
     let of_shards =
         shards.iter().map(|it| Item { worker: it.worker, cost: (it.work + 1) as f64 * BYTES_PER_WORK });
     let of_connections = connections.iter().map(|it| Item { worker: it.worker, cost: it.cost as f64 });
     let mut items = Vec::from_iter(of_shards.chain(of_connections));
-    place(&mut items);
+    place(&mut items, shards.len() + connections.partition_point(|it| !it.is_client));
 
     let is_resized = workers != broker.worker_count();
     if is_resized {

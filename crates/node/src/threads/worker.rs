@@ -21,6 +21,8 @@ use crate::pace::Pace;
 const LENT: &str = "each of several threads has a worker between control steps";
 /// How long a worker sleeps when it has no deadline.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+/// A worker tells peers that the node lives when a tick is this late, and again at this interval.
+const ALIVE_INTERVAL: Duration = Duration::from_millis(40);
 
 /// All that belongs to one worker's thread, and that the control step can reach.
 pub struct WorkerThread {
@@ -30,6 +32,8 @@ pub struct WorkerThread {
     worker: Option<Box<Worker>>,
     syncs_seen: u64,
     alarm_at: Instant,
+    /// When it last told peers that the node lives.
+    told_alive_at: Instant,
     /// The time that its steps have taken.
     pub busy: Duration,
     /// The share of its recent time for which it has waited for a core.
@@ -58,6 +62,7 @@ impl WorkerThread {
             worker: None,
             syncs_seen: 0,
             alarm_at,
+            told_alive_at: alarm_at,
             busy: Duration::ZERO,
             wait_share: 0.0,
         }
@@ -65,44 +70,67 @@ impl WorkerThread {
 
     pub fn step(&mut self, events: &Events, pace: &Pace, shared: &Shared) -> Alarm {
         let began = Instant::now();
-        let serves_clients = self.read(events, shared);
+        shared.control_requests.begin_step(self.index);
+        crate::probe::lap("");
+        self.stand_in_for_heartbeats(began, shared);
+        self.read(events, shared);
+        crate::probe::lap("rc");
         self.post_mail(shared);
         self.take_mail(shared);
-        self.advance(serves_clients, shared);
+        crate::probe::lap("take");
+        self.advance(shared);
         self.post_mail(shared);
         self.ask_for_news(shared);
         self.alarm_at = self.next_step_at(shared);
         self.count_step(began.elapsed(), pace);
+        if shared.control_requests.end_step(self.index) {
+            shared.control_requests.ask(Urgency::AtOnce);
+            shared.mailboxes[0].alert();
+        }
         Alarm {
             at: self.alarm_at,
             is_exact: true,
-            spacing: policy::step_spacing(self.poller.client_interval()),
+            spacing: crate::probe::us("sp").unwrap_or(policy::step_spacing(self.poller.client_interval())),
         }
     }
 
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
         self.busy += took;
+        crate::probe::add("step", took);
         self.wait_share = pace.wait_share();
     }
 
-    /// Says whether this step is the one that serves the clients in their interval.
-    fn read(&mut self, events: &Events, shared: &Shared) -> bool {
+    /// Heartbeats need a control step, so one worker without a core would otherwise cost the node all its shards.
+    fn stand_in_for_heartbeats(&mut self, now: Instant, shared: &Shared) {
+        let lateness = self.poller.clock.at(now).since(shared.broker.next_turn_at());
+        if lateness.min(now - self.told_alive_at) >= ALIVE_INTERVAL {
+            self.told_alive_at = now;
+            self.poller.tell_peers_alive(&shared.network);
+        }
+    }
+
+    fn read(&mut self, events: &Events, shared: &Shared) {
         let (network, view) = (&shared.network, shared.broker.view());
         let broker = &mut Lent { worker: self.worker.as_mut().expect(LENT), view };
         self.poller.clock.tell(broker);
         self.poller.handle_events(events, network, broker);
-        self.poller.read_nodes(network, broker);
-        post_mail(broker.worker, shared);
-        let serves_clients = self.poller.begin_client_pass(network, broker);
+        self.poller.read_all_nodes(network, broker, |worker| {
+            post_mail(worker, shared);
+            // Whoever reads that link next must find this mail ahead of its own.
+            if let Some(mail) = worker.poll_own_mail() {
+                shared.mailboxes[self.index].post(Letter::ForShards(mail), 0);
+            }
+        });
+        crate::probe::lap("rn");
+        self.poller.begin_client_pass(network, broker);
         if has_room(shared) {
-            self.poller.read_clients(network, broker);
+            self.poller.read_clients(network, broker, || shared.control_requests.is_pause_wanted(self.index));
             // Only one worker takes results, so that those of one shard keep their order.
             let count = if self.index == 0 { shared.results.len() } else { 0 };
             for (done, _counted) in shared.results.try_iter().take(count) {
                 broker.worker.route_done(done);
             }
         }
-        serves_clients
     }
 
     fn post_mail(&mut self, shared: &Shared) {
@@ -119,17 +147,14 @@ impl WorkerThread {
         }
     }
 
-    fn advance(&mut self, serves_clients: bool, shared: &Shared) {
+    fn advance(&mut self, shared: &Shared) {
         let (worker, view) = (self.worker.as_mut().expect(LENT), shared.broker.view());
         let synced = shared.syncs.newest(&mut self.syncs_seen);
         self.poller.clock.tell(&mut Lent { worker, view });
         if let Some(synced) = synced {
             worker.handle_synced(synced.end, synced.mark, self.poller.clock.at(synced.ended_at));
         }
-        worker.step(
-            view,
-            &mut WorkerDriver { index: self.index, poller: &mut self.poller, serves_clients, shared },
-        );
+        worker.step(view, &mut WorkerDriver { index: self.index, poller: &mut self.poller, shared });
         shared.disk.wake(shared.broker.is_busy());
     }
 
@@ -189,7 +214,6 @@ fn post_mail(worker: &mut Worker, shared: &Shared) {
 struct WorkerDriver<'a> {
     index: usize,
     poller: &'a mut Poller,
-    serves_clients: bool,
     shared: &'a Shared,
 }
 
@@ -204,9 +228,7 @@ impl Driver<Worker> for WorkerDriver<'_> {
     }
 
     fn is_pause_wanted(&mut self) -> bool {
-        // The first worker's thread is the one that grants requests.
-        let requests = &self.shared.control_requests;
-        if self.index == 0 { requests.urgency().is_some() } else { requests.is_granted() }
+        self.shared.control_requests.is_pause_wanted(self.index)
     }
 
     fn start_sync(&mut self) {
@@ -220,7 +242,7 @@ impl Driver<Worker> for WorkerDriver<'_> {
     }
 
     fn write_to_clients(&mut self, worker: &mut Worker) {
-        let Shared { broker, network, mailboxes, .. } = self.shared;
+        let Shared { broker, network, mailboxes, control_requests, .. } = self.shared;
         let mut outputs = Vec::from_iter(mailboxes.iter().map(|_| ClientOutput::default()));
         while let Some((id, frames, is_last)) = worker.poll_client() {
             if let Some(writer) = network.writer_of(id) {
@@ -239,7 +261,9 @@ impl Driver<Worker> for WorkerDriver<'_> {
                 mailboxes[writer].alert();
             }
         }
-        self.poller.write_to_clients(self.serves_clients, network, &mut Lent { worker, view: broker.view() });
+        let must_stop = || control_requests.is_pause_wanted(self.index);
+        let broker = &mut Lent { worker, view: broker.view() };
+        self.poller.write_to_clients(network, broker, must_stop);
     }
 
     fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {
