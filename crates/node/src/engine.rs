@@ -30,6 +30,7 @@ use crate::threads::{
     Alarm, ControlBudget, Mailbox, Pausable, Paused, Scaling, Shared, Sleeper, Syncs, Urgency, WorkerThread,
     patience,
 };
+use crate::time_slice::TimeSlice;
 use crate::token_checker::{Finding, TokenChecker};
 use crate::untaken::Untaken;
 use crate::uptime::StepClock;
@@ -337,7 +338,7 @@ impl Engine<'_, '_> {
 
     fn alarm_after_control_step(&self, paused: &mut Paused, now: Instant) -> Alarm {
         let Shared { broker, network, syncs, results, .. } = &paused.shared;
-        if paused.workers.len() > 1 || network.has_input() || !results.is_empty() {
+        if paused.workers.len() > 1 || network.has_input() || !results.is_empty() || !self.news.is_empty() {
             return Alarm::now();
         }
         syncs.alert_after(self.syncs_seen, &self.sleeper.mailbox);
@@ -365,8 +366,14 @@ impl Engine<'_, '_> {
         if paused.workers.len() == 1 {
             paused.workers.at(0).poller.serve_alone(&self.sleeper.events, network, broker);
         }
+        if paused.workers.len() == 1 {
+            crate::probe::lap("rc");
+        }
         paused.workers.iter_mut().for_each(|thread| network.settle(&mut thread.poller, broker));
         network.read(broker);
+        if paused.workers.len() == 1 {
+            crate::probe::lap("rn");
+        }
 
         // No more than are there now, since other threads can keep up with these loops.
         let (result_count, news_count) = (results.len(), self.news.len());
@@ -380,6 +387,7 @@ impl Engine<'_, '_> {
         for (done, _counted) in results.try_iter().take(result_count) {
             broker.handle_done(done);
         }
+        let time_slice = TimeSlice::begin();
         for news in self.news.try_iter().take(news_count) {
             match news {
                 News::DiskFailed(error) => return Err(error.into()),
@@ -387,6 +395,9 @@ impl Engine<'_, '_> {
                 News::Admitted(admitted) => network.handle_admitted(admitted, broker),
                 News::Found(Finding::Verdict(id, verdict)) => network.handle_verdict(id, verdict, broker),
                 News::Found(Finding::Keys(keys)) => broker.handle_keys(&keys),
+            }
+            if time_slice.is_over() {
+                break;
             }
         }
         self.token_checker.iter().for_each(|token_checker| token_checker.take(broker));

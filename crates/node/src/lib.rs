@@ -25,6 +25,7 @@ mod queue;
 mod relay;
 mod scheduling;
 mod threads;
+mod time_slice;
 mod token_checker;
 mod untaken;
 mod uptime;

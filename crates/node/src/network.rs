@@ -38,6 +38,7 @@ use crate::limits::{KEY_BITS, Room};
 use crate::link::{Line, Link};
 use crate::lobby::Lobby;
 use crate::relay::Relays;
+use crate::time_slice::TimeSlice;
 use crate::uptime::StepClock;
 use crate::versions::Complaints;
 use crate::{Config, Limits};
@@ -45,12 +46,14 @@ pub use broker::{Broker, Lent};
 use connection::{Connection, Connections, Party, Totals, key_of};
 use nodes::Peer;
 pub use output::ClientOutput;
-use poller::{LISTENER, STEP_NODE_BYTES};
+use poller::LISTENER;
 pub use poller::{Poller, WAKER, poll};
 
 const READ_BYTES: usize = 128 << 10;
-/// A turn reads once from so many strangers, and so much. Each may ask for a signature to be checked.
+/// A turn reads once from so many strangers, and from as many other connections that have yet to prove who they are. Each
+/// may ask for a signature to be checked.
 const TURN_STRANGERS: usize = 128;
+/// How much of such a connection that read takes, unless it is a node's greeting. All workers wait meanwhile.
 const STRANGER_READ_BYTES: usize = 2 << 10;
 /// Nodes send heartbeats at least once a second, and greet at once.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -88,7 +91,7 @@ pub struct Network {
     /// Connections that have yet to prove who they are, and may have bytes to read. The others have shown a node's
     /// certificate, or were dialled.
     strangers_to_read: VecDeque<usize>,
-    others_to_read: Vec<usize>,
+    others_to_read: VecDeque<usize>,
     /// Connections that have proved who they are, and have no worker yet.
     unassigned: Vec<usize>,
     /// Clients whose output the control step leaves for their workers to write.
@@ -142,7 +145,7 @@ impl Network {
             link_epoch: None,
             connections: Connections::default(),
             strangers_to_read: VecDeque::new(),
-            others_to_read: Vec::new(),
+            others_to_read: VecDeque::new(),
             unassigned: Vec::new(),
             left_staged: Vec::new(),
             report_dial: Arc::new(report_dial),
@@ -208,19 +211,23 @@ impl Network {
         let Some(connection) = self.connections.get_mut(key).filter(is_due) else { return };
         match connection.is_stranger() {
             true => self.strangers_to_read.push_back(key),
-            false => self.others_to_read.push(key),
+            false => self.others_to_read.push_back(key),
         }
         connection.queued = true;
     }
 
     /// Accepts connections, and reads those that have yet to prove who they are.
     pub fn read(&mut self, broker: &mut Node) {
-        for key in std::mem::take(&mut self.others_to_read) {
-            self.read_from(key, STEP_NODE_BYTES, broker);
-        }
-        for _ in 0..TURN_STRANGERS {
-            let Some(key) = self.strangers_to_read.pop_front() else { break };
-            self.read_from(key, 1, broker);
+        let time_slice = TimeSlice::begin();
+        for _ in 0..self.others_to_read.len().max(self.strangers_to_read.len()).min(TURN_STRANGERS) {
+            for key in
+                [self.others_to_read.pop_front(), self.strangers_to_read.pop_front()].into_iter().flatten()
+            {
+                self.read_from(key, broker);
+            }
+            if time_slice.is_over() {
+                break;
+            }
         }
         self.shed_half_sent(broker);
         broker.check_probes(|id, span| {
@@ -233,27 +240,25 @@ impl Network {
         self.close_outdated_links(broker);
     }
 
-    fn read_from(&mut self, key: usize, budget: usize, broker: &mut Node) {
-        let mut total = 0;
-        while let Some(connection) = self.connections.get_mut(key).filter(|it| !it.is_established()) {
-            connection.queued = false;
-            if !connection.readable || total >= budget {
-                return self.queue(key);
-            }
-            let most = if connection.is_stranger() { STRANGER_READ_BYTES } else { READ_BYTES };
-            let Ok(count) = connection.read(&mut self.scratch[..most]) else {
-                return self.close(key, broker);
-            };
-            total += count;
-            let unparsed = connection.link.received.len();
-            self.now = self.clock.keep_up(broker);
-            if let Err(error) = self.parse(key, broker) {
-                self.reject(key, error, broker);
-            }
-            if let Some(connection) = self.connections.get_mut(key) {
-                connection.count_half_sent(unparsed, self.now, &self.totals);
-            }
+    fn read_from(&mut self, key: usize, broker: &mut Node) {
+        let Some(connection) = self.connections.get_mut(key).filter(|it| !it.is_established()) else {
+            return;
+        };
+        connection.queued = false;
+        let is_greeting = connection.party == Party::Greeting && !connection.is_stranger();
+        let most = if is_greeting { READ_BYTES } else { STRANGER_READ_BYTES };
+        if connection.read(&mut self.scratch[..most]).is_err() {
+            return self.close(key, broker);
         }
+        let unparsed = connection.link.received.len();
+        self.now = self.clock.keep_up(broker);
+        if let Err(error) = self.parse(key, broker) {
+            self.reject(key, error, broker);
+        }
+        if let Some(connection) = self.connections.get_mut(key) {
+            connection.count_half_sent(unparsed, self.now, &self.totals);
+        }
+        self.queue(key);
     }
 
     fn parse(&mut self, key: usize, broker: &mut Node) -> Result<(), Error> {

@@ -18,6 +18,7 @@ use crate::acceptor::Admitted;
 use crate::greeting::{self, Greeting, NOT_A_NODE};
 use crate::limits::Share;
 use crate::link::Link;
+use crate::time_slice::TimeSlice;
 
 /// So that a flood of connections can't make a turn long: how many one accepts, and how many a sweep refuses.
 const TURN_ACCEPTS: usize = 64;
@@ -30,6 +31,7 @@ impl Network {
     pub(super) fn accept(&mut self, broker: &mut Node) {
         self.share_files();
         self.is_knocked_at = false;
+        let time_slice = TimeSlice::begin();
         for _ in 0..TURN_ACCEPTS {
             match self.listener.as_ref().map(|listener| listener.accept()) {
                 None => return,
@@ -38,6 +40,9 @@ impl Network {
                 Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 // The sweep tries again.
                 Some(Err(error)) => return tracing::warn!(%error, "can't accept a connection"),
+            }
+            if time_slice.is_over() {
+                break;
             }
         }
         self.is_knocked_at = true;

@@ -1,8 +1,9 @@
 //! Keeps a client's frame from making a turn long.
 //!
 //! What a frame costs depends on its items, and not on how many bytes the turn has read: the last byte of a frame can
-//! set off a million calls, or one with two million headers. So a large frame, and the rest of one with many items, is
-//! postponed. Such frames take turns after all others, and nothing more is read from their connections meanwhile.
+//! set off a million calls, or one with two million headers. So a large frame, the rest of one with many items, and
+//! any that comes too late for the step's [time](TimeSlice) is postponed.
+//! Such frames take turns after all others, and nothing more is read from their connections meanwhile.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -19,13 +20,12 @@ use runnel_proto::{Code, Error};
 use super::connection::{Connection, Ending, Party};
 use super::poller::tell_progress;
 use super::{Broker, Network, Poller};
+use crate::time_slice::{self, TimeSlice};
 
 /// The most of one frame that is passed to the broker at once, unless a single item is larger.
 /// One append can have as many messages, and cannot be sliced.
 const SLICE_ITEMS: usize = MAX_APPENDED;
 const SLICE_BYTES: usize = 512 << 10;
-/// Postponed frames that have taken longer than this in a turn then wait for as long as they took.
-const LONG: Duration = Duration::from_millis(10);
 /// A larger request has its parts counted before it is decoded, since two bytes of it can become a struct of 56.
 const COUNTED_BYTES: usize = 128 << 10;
 /// The paths of field numbers from a request to the headers of a send, the messages of an append, and their headers.
@@ -136,7 +136,7 @@ impl Poller {
         broker: &mut impl Broker,
     ) -> Result<(), Error> {
         let mut rest = Rest { bytes: frame.len(), items: frame::items(frame) };
-        if rest.bytes <= SLICE_BYTES {
+        if rest.bytes <= SLICE_BYTES && !self.time_slice.is_over() {
             self.parsed += rest.slice(|requests| broker.handle_request(id, requests))?;
         }
         self.postpone(key, connection, rest);
@@ -156,7 +156,7 @@ impl Poller {
             return;
         }
         let began = self.clock.tell(broker);
-        self.parsed = 0;
+        (self.parsed, self.time_slice) = (0, TimeSlice::begin());
         for _ in 0..self.postponed.keys.len() {
             let Some(key) = self.postponed.keys.pop_front_if(|_| self.parsed < SLICE_BYTES) else { break };
             self.with(key, network, |poller, connection| {
@@ -172,9 +172,13 @@ impl Poller {
                 poller.queue(key, connection);
                 Ok(())
             });
+            if self.time_slice.is_over() {
+                break;
+            }
         }
+        // Frames that have overrun their time then wait for as long as they took.
         let ended = self.clock.tell(broker);
-        self.postponed.resting_until = (ended - began > LONG).then(|| ended + (ended - began));
+        self.postponed.resting_until = (ended - began > time_slice::LENGTH).then(|| ended + (ended - began));
     }
 }
 

@@ -24,6 +24,7 @@ use super::frames::Postponed;
 use super::{Broker, Lent, Network, READ_BYTES};
 use crate::limits::Share;
 use crate::overload::{Overload, Senders};
+use crate::time_slice::TimeSlice;
 use crate::uptime::StepClock;
 
 /// The tokens that are no connection's key.
@@ -33,7 +34,7 @@ pub(super) const LISTENER: Token = Token(usize::MAX - 1);
 /// How much a step reads from all clients together.
 const STEP_CLIENT_BYTES: usize = 512 << 10;
 /// How much a step reads from each other node.
-pub(super) const STEP_NODE_BYTES: usize = 4 << 20;
+const STEP_NODE_BYTES: usize = 4 << 20;
 /// A client is not read from while it leaves this much unread. Deliveries stop long before.
 const CLIENT_BACKLOG_BYTES: usize = 32 << 20;
 /// How often a client hears that its frame is still arriving. A client suspects a node that is silent for 1 s.
@@ -59,6 +60,8 @@ pub struct Poller {
     pub(super) postponed: Postponed,
     /// The bytes of clients' frames that this part of the step has passed to the broker.
     pub(super) parsed: usize,
+    /// The time that this part of the step has.
+    pub(super) time_slice: TimeSlice,
     overload: Overload,
     senders: Senders,
     scratch: Vec<u8>,
@@ -96,6 +99,7 @@ impl Poller {
             nodes_to_read: Vec::new(),
             postponed: Postponed::default(),
             parsed: 0,
+            time_slice: TimeSlice::begin(),
             overload: Overload::default(),
             senders: Senders::default(),
             scratch: vec![0; READ_BYTES],
@@ -294,13 +298,13 @@ impl Poller {
         must_stop: impl Fn() -> bool,
     ) {
         let mut total = 0;
-        self.parsed = 0;
+        (self.parsed, self.time_slice) = (0, TimeSlice::begin());
         while let Some((key, since)) =
             self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < STEP_CLIENT_BYTES)
         {
             broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
             total += self.read_from(key, READ_BYTES, network, broker).max(1);
-            if must_stop() {
+            if must_stop() || self.time_slice.is_over() {
                 break;
             }
         }
