@@ -9,7 +9,6 @@
 mod driver;
 mod node;
 pub mod offline;
-pub mod probe;
 mod worker;
 
 pub use driver::{Distrusted, Driver};

@@ -252,7 +252,6 @@ impl Engine<'_, '_> {
             all.step(0, |shared, _| shared.control_requests.call_off());
             self.put_off_at = Some(due_at);
             self.time_paused += began.elapsed();
-            crate::probe::add("fail", began.elapsed());
             Ok(Some(Alarm::now()))
         })
     }
@@ -287,13 +286,8 @@ impl Engine<'_, '_> {
         membership: &mut Membership,
     ) -> Result<Option<Alarm>, Error> {
         let had_several = paused.workers.len() > 1;
-        if had_several {
-            crate::probe::add("wait", began.elapsed());
-        }
-        crate::probe::lap("");
         paused.collect_workers();
         let now = self.take_input(paused)?;
-        crate::probe::lap("cin");
         // After a pause of the process, connections would seem silent that have only not been looked at.
         if had_several && now >= self.housekeeping_due + 3 * HOUSEKEEPING {
             self.housekeeping_due = now + HOUSEKEEPING;
@@ -305,8 +299,6 @@ impl Engine<'_, '_> {
             self.show_life(&mut paused.shared.broker, now);
         }
         self.scaling.review(paused, now);
-        crate::probe::dump(paused.workers.len());
-        crate::probe::lap("crev");
 
         let Shared { broker, network, disk, .. } = &mut paused.shared;
         loop {
@@ -323,12 +315,10 @@ impl Engine<'_, '_> {
         self.scaling.follow_node(paused);
         paused.release_workers(had_several);
 
-        crate::probe::lap("cstep");
         let ended = Instant::now();
         if had_several {
             self.budget.spend(ended);
             self.pauses += 1;
-            crate::probe::add("ctl", ended - began);
             self.time_paused += ended - began;
         } else {
             paused.workers.at(0).count_step(ended - began, &self.pace);
@@ -344,7 +334,7 @@ impl Engine<'_, '_> {
         syncs.alert_after(self.syncs_seen, &self.sleeper.mailbox);
         let poller = &paused.workers.at(0).poller;
         let idle = broker.next_turn_at().since(poller.clock.at(now)).min(poller.idle_for(true));
-        Alarm { at: now + idle, is_exact: false, spacing: crate::probe::us("lone").unwrap_or_default() }
+        Alarm { at: now + idle, is_exact: false, spacing: Duration::ZERO }
     }
 
     /// Takes the next step of a stop, and says whether the node may go.
@@ -366,14 +356,8 @@ impl Engine<'_, '_> {
         if paused.workers.len() == 1 {
             paused.workers.at(0).poller.serve_alone(&self.sleeper.events, network, broker);
         }
-        if paused.workers.len() == 1 {
-            crate::probe::lap("rc");
-        }
         paused.workers.iter_mut().for_each(|thread| network.settle(&mut thread.poller, broker));
         network.read(broker);
-        if paused.workers.len() == 1 {
-            crate::probe::lap("rn");
-        }
 
         // No more than are there now, since other threads can keep up with these loops.
         let (result_count, news_count) = (results.len(), self.news.len());

@@ -30,7 +30,6 @@ mod token_checker;
 mod untaken;
 mod uptime;
 mod versions;
-use runnel_engine::probe;
 mod vitals;
 
 use std::io;

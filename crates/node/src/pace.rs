@@ -57,7 +57,6 @@ impl Pace {
 
     /// Sleeps for what is left of the interval, or of `spacing` until `due`. Sockets that fill meanwhile wake nobody.
     pub fn gather(&self, spacing: Duration, due: Instant) {
-        let due = if crate::probe::v("lone") > 0 { due + spacing } else { due };
         let until = (self.iteration_began + self.interval).max(due.min(self.iteration_began + spacing));
         if let Some(rest) = until.checked_duration_since(Instant::now()) {
             std::thread::sleep(rest);

@@ -247,9 +247,7 @@ impl Worker {
         self.serve_ready_sets(view, now);
         self.serve_lanes(view, now);
         if self.is_collecting() {
-            crate::probe::lap("adv");
             self.collect(view, now, log);
-            crate::probe::lap("coll");
         }
         Stepped::Done
     }
@@ -347,9 +345,7 @@ impl Worker {
     /// Does what the node has left for every shard to do.
     pub(crate) fn catch_up_with_node(&mut self, view: &NodeView, now: Instant) {
         if take(&mut self.has_new_checkpoint) {
-            crate::probe::lap("");
             self.shards.touch_all(|replica| replica.state.saved());
-            crate::probe::lap("saved");
         }
         if let Some(tick) = self.due_tick.take() {
             self.election_timeout_at = self.tick(tick, view, now);

@@ -89,7 +89,7 @@ pub(super) struct Parallel {
 
 impl Parallel {
     pub(super) fn may_cut_step_short(&self) -> bool {
-        self.steps_cut_short < MAX_STEPS_CUT_SHORT.min(crate::probe::v("cuts") as u32)
+        self.steps_cut_short < MAX_STEPS_CUT_SHORT
     }
 
     #[inline]
@@ -239,14 +239,9 @@ impl Worker {
         }
         // Timers come after the input, or they would judge a silence that has ended.
         self.open_mail(view, now);
-        crate::probe::lap("peer");
-        if crate::probe::v("ack") == 1 {
-            self.serve_leaders(view, now, driver);
-        }
-        crate::probe::lap("foll");
+        self.serve_leaders(view, now, driver);
         let may_pause = self.parallel.may_cut_step_short();
         self.open_requests(view, now, || may_pause && driver.is_pause_wanted());
-        crate::probe::lap("req");
         if !self.parallel.inbox.is_empty() {
             self.parallel.steps_cut_short += 1;
             return;
@@ -255,18 +250,13 @@ impl Worker {
         if self.is_halted() {
             return;
         }
-        crate::probe::lap("tick");
         let stepped = self.advance_shards(view, now, driver);
-        crate::probe::lap("adv");
         driver.start_sync();
         // Otherwise the output waits for the control step. So no client hears of a description before the node has taken it.
         if stepped == Stepped::Done {
             driver.write_to_nodes(self);
-            crate::probe::lap("wn");
             driver.write_to_clients(self);
-            crate::probe::lap("wc");
             self.finish_shards(view, now, driver);
-            crate::probe::lap("fin");
             self.start_jobs(driver);
         }
         let is_cut_short = stepped == Stepped::Interrupted || !self.unfinished.is_empty();
@@ -482,6 +472,14 @@ mod tests {
         };
         assert_eq!(is_mailed_after(Kind::Mark(Mark::default())), (true, false));
         assert_eq!(is_mailed_after(Kind::Heartbeat(Heartbeat::default())), (false, true));
+    }
+
+    #[test]
+    fn a_sign_of_life_counts_as_replication_and_needs_no_control_step() {
+        let ((mut worker, view), now) = (briefed(LogTime::MAX), Instant::from_millis(300));
+        worker.set_time(now, WALL + 300, &view);
+        worker.route_peer(PEER, Item { kind: Some(Kind::Alive(Default::default())) });
+        assert_eq!((worker.local.replicated_at.get(&PEER), worker.wants_control()), (Some(&now), false));
     }
 
     #[test]

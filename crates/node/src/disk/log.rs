@@ -54,11 +54,6 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
                 bells.ring();
                 written = Some(batch);
-                crate::probe::add("sync", ended_at - began_at);
-                crate::scheduling::set_slice(crate::probe::v("sl"));
-                if let Some(gap) = crate::probe::us("ss") {
-                    std::thread::sleep(gap.saturating_sub(began_at.elapsed()));
-                }
             }
         })?;
         Ok(LogThread { queue })

@@ -50,10 +50,6 @@ impl PeerLink {
     /// Writes the frames, without waiting for another worker's system call. False if this has found the link broken.
     #[must_use]
     pub fn write(&self, frames: Vec<u8>) -> bool {
-        if crate::probe::v("comb") == 0 {
-            self.outlet.push(frames);
-            return self.outlet.flush().is_ok();
-        }
         match &mut *self.left_for_writer.lock() {
             Some(left) => {
                 left.push(frames);

@@ -247,9 +247,7 @@ impl Poller {
         for (node, lane, link) in network.links() {
             let connection = match network.connections.worker(link.key) {
                 _ if own.contains(&link.key) => network.connections.lock(link.key),
-                Some(_) if lane == Lane::Main && crate::probe::v("share") == 1 => {
-                    network.connections.try_lock(link.key)
-                }
+                Some(_) if lane == Lane::Main => network.connections.try_lock(link.key),
                 _ => None,
             };
             let Some(mut connection) = connection else { continue };
@@ -275,11 +273,7 @@ impl Poller {
         if !self.has_client_interval() || now < self.clients_due_at {
             return;
         }
-        self.clients_due_at = if crate::probe::v("stag") == 1 {
-            now + self.client_interval
-        } else {
-            self.clock.next_multiple_of(self.client_interval)
-        };
+        self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
         self.is_write_due = true;
         // There is room for an event of every connection, so one call finds them all.
         let wanted = network.connections.len().next_power_of_two();

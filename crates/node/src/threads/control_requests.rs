@@ -22,7 +22,7 @@ const LONG_PATIENCE: Duration = Duration::from_millis(50);
 
 /// How long to wait for the workers to pause, if the control step has been put off for `delay`.
 pub fn patience(delay: Duration) -> Duration {
-    if delay < LONGEST_DELAY { crate::probe::us("pat").unwrap_or(SHORT_PATIENCE) } else { LONG_PATIENCE }
+    if delay < LONGEST_DELAY { SHORT_PATIENCE } else { LONG_PATIENCE }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

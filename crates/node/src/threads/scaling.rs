@@ -16,6 +16,8 @@ use crate::versions::Complaints;
 
 /// A unit of a shard's work costs about as much as this many bytes through a socket.
 const BYTES_PER_WORK: f64 = 1_000.0;
+/// How often the workers are evened out. Over a shorter time, a burst or a checkpoint would pass for an uneven load.
+const BALANCE_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a busy node looks how many cores it may use. That reads several files.
 const CORES_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -71,19 +73,18 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let waiting =
             paused.workers.iter_mut().map(|thread| thread.wait_share).sum::<f64>() / busy.len() as f64;
         let load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting };
-        if crate::probe::v("w") < 2 && load.is_light() && !self.config.shuffles_workers {
+        if load.is_light() && !self.config.shuffles_workers {
             self.policy = Policy::default();
             return;
         }
         let most = self.most_workers(now).min(paused.shared.broker.max_workers());
         let wanted = match self.config.shuffles_workers {
             true => rand::random_range(1..=most),
-            false if crate::probe::v("w") > 0 => crate::probe::v("w") as usize,
             false => self.policy.review(load, most),
         };
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
-            let interval = crate::probe::us("iv").unwrap_or(load.client_interval(self.active_clients));
+            let interval = load.client_interval(self.active_clients);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }
@@ -92,7 +93,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         self.busy_since_balancing.iter_mut().zip(busy).for_each(|(sum, share)| *sum += share);
         if workers != load.workers
             || self.config.shuffles_workers
-            || now >= self.balanced_at + Duration::from_millis(crate::probe::v("bal"))
+            || now >= self.balanced_at + BALANCE_INTERVAL
         {
             self.balance(paused, workers, now);
         }
@@ -102,24 +103,10 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
     fn balance(&mut self, paused: &mut Paused, workers: usize, now: Instant) {
         let busy = std::mem::take(&mut self.busy_since_balancing);
         self.balanced_at = now;
-        self.active_clients = rearrange(paused, workers, |items, first_client| {
+        self.active_clients = rearrange(paused, workers, |items| {
             balance::calibrate(items, &busy);
-            let sock = crate::probe::v("sock") as usize;
             if self.config.shuffles_workers {
                 items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
-            } else if sock > 0 && workers > sock {
-                let (shards, clients) = items.split_at_mut(first_client);
-                for (items, range) in [(shards, 0..workers - sock), (clients, workers - sock..workers)] {
-                    let is_placed =
-                        workers == busy.len() && items.iter().all(|it| range.contains(&it.worker));
-                    items.iter_mut().for_each(|it| it.worker = it.worker.wrapping_sub(range.start));
-                    if is_placed {
-                        balance::even_out(items, range.len())
-                    } else {
-                        balance::deal(items, range.len())
-                    }
-                    items.iter_mut().for_each(|it| it.worker += range.start);
-                }
             } else if workers == busy.len() {
                 balance::even_out(items, workers);
             } else {
@@ -204,17 +191,16 @@ impl Drop for Scaling<'_, '_> {
 
 /// Gives the node so many workers, and moves each shard and connection to where `place` puts it. Says how many clients have
 /// been active.
-fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item], usize)) -> usize {
+fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item])) -> usize {
     let broker = &mut paused.shared.broker;
-    let (shards, mut connections) =
+    let (shards, connections) =
         (broker.shard_loads(), Vec::from_iter(paused.shared.network.connection_loads()));
-    connections.sort_by_key(|it| it.is_client);
     // Even an idle shard has ticks.
     let of_shards =
         shards.iter().map(|it| Item { worker: it.worker, cost: (it.work + 1) as f64 * BYTES_PER_WORK });
     let of_connections = connections.iter().map(|it| Item { worker: it.worker, cost: it.cost as f64 });
     let mut items = Vec::from_iter(of_shards.chain(of_connections));
-    place(&mut items, shards.len() + connections.partition_point(|it| !it.is_client));
+    place(&mut items);
 
     let is_resized = workers != broker.worker_count();
     if is_resized {

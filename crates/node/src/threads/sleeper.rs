@@ -47,7 +47,6 @@ impl Sleeper {
 
     /// Waits for a socket, an alert or the alarm. Says whether there is to be another step.
     pub fn sleep(&mut self, alarm: Alarm, pace: &mut Pace) -> bool {
-        crate::scheduling::set_slice(crate::probe::v("sw"));
         if alarm.at > Instant::now() {
             pace.gather(alarm.spacing, alarm.at);
         }

@@ -71,13 +71,10 @@ impl WorkerThread {
     pub fn step(&mut self, events: &Events, pace: &Pace, shared: &Shared) -> Alarm {
         let began = Instant::now();
         shared.control_requests.begin_step(self.index);
-        crate::probe::lap("");
         self.stand_in_for_heartbeats(began, shared);
         self.read(events, shared);
-        crate::probe::lap("rc");
         self.post_mail(shared);
         self.take_mail(shared);
-        crate::probe::lap("take");
         self.advance(shared);
         self.post_mail(shared);
         self.ask_for_news(shared);
@@ -90,13 +87,12 @@ impl WorkerThread {
         Alarm {
             at: self.alarm_at,
             is_exact: true,
-            spacing: crate::probe::us("sp").unwrap_or(policy::step_spacing(self.poller.client_interval())),
+            spacing: policy::step_spacing(self.poller.client_interval()),
         }
     }
 
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
         self.busy += took;
-        crate::probe::add("step", took);
         self.wait_share = pace.wait_share();
     }
 
@@ -121,7 +117,6 @@ impl WorkerThread {
                 shared.mailboxes[self.index].post(Letter::ForShards(mail), 0);
             }
         });
-        crate::probe::lap("rn");
         self.poller.begin_client_pass(network, broker);
         if has_room(shared) {
             self.poller.read_clients(network, broker, || shared.control_requests.is_pause_wanted(self.index));
