@@ -7,6 +7,7 @@
 //! A position names one message for good, so nothing here can be stale. Whatever is missing is read from disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_model::channel::{RUN_LENGTH, Record};
@@ -22,6 +23,10 @@ use super::runs::Runs;
 const ENTRY_OVERHEAD: usize = 96;
 /// What a run costs with its place in a hash map.
 const RUN_BYTES: usize = 256;
+/// Entries of this age may fill the whole budget. That covers a failover, and what holders have yet to commit.
+const FRESH: Duration = Duration::from_secs(1);
+/// Older entries are seldom read, so they stay only within this fraction of the budget.
+const OLDER_DIVISOR: usize = 4;
 
 struct Entry {
     index: u64,
@@ -67,15 +72,19 @@ impl Recent {
     }
 
     /// Call at each tick, for all of a node's replicas. Drops what was applied before `oldest`, and then the
-    /// oldest entries of any replica until all fit in `limit`.
+    /// oldest entries of any replica until all fit in `limit`, or in a part of it unless they are [`FRESH`].
     pub fn trim(all: &mut [&mut Recent], limit: usize, oldest: Instant, now: Instant) {
         for recent in &mut *all {
             (recent.limit, recent.now) = (limit, now);
             recent.drop_while(|_, entry| entry.applied_at < oldest);
         }
-        while all.iter().map(|recent| recent.bytes).sum::<usize>() > limit {
+        let total = |all: &[&mut Recent]| all.iter().map(|recent| recent.bytes).sum::<usize>();
+        while total(all) > limit / OLDER_DIVISOR {
             let fronts = all.iter().filter_map(|recent| recent.entries.front());
             let tick = fronts.map(|entry| entry.applied_at).min().expect("runs go with their entries");
+            if now < tick + FRESH && total(all) <= limit {
+                break;
+            }
             for recent in &mut *all {
                 recent.drop_while(|_, entry| entry.applied_at <= tick);
             }
@@ -159,14 +168,30 @@ mod tests {
     fn replicas_share_one_budget_and_the_oldest_entries_go_first() {
         let (mut busy, mut quiet) = (Recent::default(), Recent::default());
         for index in 1..=10 {
-            Recent::trim(&mut [&mut busy, &mut quiet], 5 * COST, Instant::ZERO, Instant::from_secs(index));
+            Recent::trim(&mut [&mut busy, &mut quiet], 5 * COST, Instant::ZERO, Instant::from_millis(index));
             keep(if index % 4 == 0 { &mut quiet } else { &mut busy }, index);
         }
-        let now = Instant::from_secs(11);
+        let now = Instant::from_millis(11);
         Recent::trim(&mut [&mut busy, &mut quiet], 5 * COST, Instant::ZERO, now);
         assert_eq!((kept(&busy), kept(&quiet)), (vec![6, 7, 9, 10], vec![8]));
-        Recent::trim(&mut [&mut busy, &mut quiet], 5 * COST, Instant::from_secs(9), now);
+        Recent::trim(&mut [&mut busy, &mut quiet], 5 * COST, Instant::from_millis(9), now);
         assert_eq!((kept(&busy), kept(&quiet), quiet.bytes()), (vec![9, 10], vec![], 0));
+    }
+
+    #[test]
+    fn entries_older_than_a_second_stay_only_within_a_quarter_of_the_budget() {
+        let mut recent = Recent::default();
+        let trim_at = |recent: &mut Recent, millis| {
+            Recent::trim(&mut [recent], 8 * COST, Instant::ZERO, Instant::from_millis(millis))
+        };
+        for index in 1..=6 {
+            trim_at(&mut recent, index);
+            keep(&mut recent, index);
+        }
+        trim_at(&mut recent, 1_002);
+        assert_eq!(kept(&recent), [3, 4, 5, 6]);
+        trim_at(&mut recent, 9_000);
+        assert_eq!(kept(&recent), [5, 6]);
     }
 
     #[test]
