@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use runnel_auth::{Action, Scope};
@@ -17,6 +17,14 @@ use crate::{Config, Problem};
 /// Nothing runs or is fetched but the server's own files, no text becomes markup, and no other page can frame one.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+static CONFINEMENT: [(HeaderName, HeaderValue); 5] = [
+    (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY)),
+    (HeaderName::from_static("cross-origin-resource-policy"), HeaderValue::from_static("same-origin")),
+    (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    (header::REFERRER_POLICY, HeaderValue::from_static("no-referrer")),
+    (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
+];
 
 /// The subject of the caller's token, where there are tokens.
 #[derive(Clone)]
@@ -57,13 +65,8 @@ pub async fn check_admin(
 
 /// Any site can point a name of its own at this address, and its pages are then of the same origin as the server's.
 /// Only the name in the request gives that away.
-pub async fn check_host(
-    State(config): State<Arc<Config>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Problem> {
-    let asked =
-        request.headers().get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+pub fn check_host(config: &Config, headers: &HeaderMap) -> Result<(), Problem> {
+    let asked = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
     let host = asked.as_ref().map_or("", Authority::host);
     let is_known = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
         || config
@@ -78,6 +81,16 @@ pub async fn check_host(
             "this node does not go by that name; use its IP address, or start it with --http-hosts NAME";
         return Err(Problem::new(StatusCode::MISDIRECTED_REQUEST, message));
     }
+    Ok(())
+}
+
+/// [`check_host`] as a layer.
+pub async fn guard_host(
+    State(config): State<Arc<Config>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    check_host(&config, request.headers())?;
     Ok(next.run(request).await)
 }
 
@@ -105,15 +118,9 @@ pub async fn check_console(
     Ok(next.run(request).await)
 }
 
-pub async fn confine(mut response: Response) -> Response {
-    for (name, value) in [
-        ("content-security-policy", POLICY),
-        ("cross-origin-resource-policy", "same-origin"),
-        ("x-content-type-options", "nosniff"),
-        ("referrer-policy", "no-referrer"),
-        ("cache-control", "no-store"),
-    ] {
-        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+pub fn confine(mut response: Response) -> Response {
+    for (name, value) in &CONFINEMENT {
+        response.headers_mut().entry(name).or_insert_with(|| value.clone());
     }
     response
 }

@@ -10,6 +10,7 @@ mod metrics;
 mod probes;
 mod problem;
 mod streams;
+mod threads;
 
 use std::io;
 use std::net::TcpListener;
@@ -29,9 +30,8 @@ use rustix::event::{PollFd, PollFlags};
 use listener::{ConnectionTable, Phase};
 use problem::Problem;
 pub use streams::Origins;
+use threads::Threads;
 
-/// Or half of the cores. The broker has the others.
-const MAX_THREADS: usize = 8;
 const BACKLOG: i32 = 4_096;
 /// How long a server that is stopping takes requests, and how long after that it waits for their answers.
 const LAST_REQUESTS: Duration = Duration::from_secs(6);
@@ -79,22 +79,15 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
         let mut door = [PollFd::new(&listener, PollFlags::IN)];
         while rustix::event::poll(&mut door, None) == Err(rustix::io::Errno::INTR) {}
         connection_table.enter(Phase::Accepting);
-        let threads =
-            std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        runtime.worker_threads(threads).thread_name("http").enable_all().build()?.block_on(async {
+        let threads = Threads::start()?;
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let (listener, tls) = (
                 tokio::net::TcpListener::from_std(listener)?,
                 config.tls.as_ref().map(Credentials::web_server_config),
             );
-            listener::serve(
-                listener,
-                tls,
-                routes(Arc::new(config), connection_table.clone()),
-                connection_table,
-            )
-            .await;
-            // The requests that are under way need the runtime.
+            let routes = routes(Arc::new(config), connection_table.clone(), threads.clone());
+            listener::serve(listener, tls, routes, connection_table, threads).await;
+            // The connections that are open need the sweep.
             std::future::pending::<io::Result<()>>().await
         })
     };
@@ -138,7 +131,7 @@ impl Server {
     }
 }
 
-fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>) -> Router {
+fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: Threads) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
     let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(connection_table)));
@@ -148,13 +141,13 @@ fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>) -> Router
     Router::new()
         .route("/metrics", if config.open_metrics { metrics } else { metrics.layer(admins_only) })
         .merge(api.with_state(()))
-        .merge(streams::routes(config.clone(), tally).with_state(()))
-        .layer(from_fn_with_state(config.clone(), access::check_host))
+        .layer(from_fn_with_state(config.clone(), access::guard_host))
         .merge(console::files().with_state(()))
         .route("/v1/openapi.json", get(streams::describe))
         .route("/healthz", get(probes::health))
         .route("/readyz", get(probes::readiness))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such page"))
-        .layer(map_response(access::confine))
+        .layer(map_response(async |response| access::confine(response)))
+        .merge(streams::routes(config.clone(), tally, threads).with_state(()))
         .with_state(config)
 }

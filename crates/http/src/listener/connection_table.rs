@@ -123,6 +123,8 @@ pub struct Seat {
     key: usize,
     /// Of the whole connection.
     pub(super) cutter: AbortHandle,
+    /// A copy of the table's flag, which spares later requests its lock.
+    is_trusted: AtomicBool,
 }
 
 impl ConnectionTable {
@@ -199,7 +201,15 @@ impl ConnectionTable {
         if !std::mem::replace(&mut state.is_swept, true) {
             tokio::spawn(self.clone().sweep());
         }
-        (Arc::new(Seat { connection_table: self.clone(), key, cutter: task.cutter() }), task)
+        (
+            Arc::new(Seat {
+                connection_table: self.clone(),
+                key,
+                cutter: task.cutter(),
+                is_trusted: false.into(),
+            }),
+            task,
+        )
     }
 
     /// Runs for as long as anyone is connected. Each round looks at a quarter of the exchanges.
@@ -310,6 +320,9 @@ impl Seat {
     }
 
     pub(super) fn trust(&self) {
+        if self.is_trusted.swap(true, Ordering::Relaxed) {
+            return;
+        }
         let mut state = self.connection_table.state.lock();
         state.connections[self.key].is_trusted = true;
         state.forget_stranger(self.key);

@@ -13,7 +13,7 @@ use futures_util::{Stream, StreamExt};
 const MAX_BYTES: usize = 16 << 20;
 const PATIENCE: Duration = Duration::from_secs(5);
 
-pub async fn clear_away(request: Request) -> Request {
+pub fn clear_away(request: Request) -> Request {
     if request.body().is_end_stream() {
         return request;
     }
@@ -70,7 +70,7 @@ mod tests {
     async fn a_request_is_under_way_for_as_long_as_its_body_is_awaited() {
         let exchange = Arc::new(());
         let endless = Body::from_stream(futures_util::stream::pending::<Result<Bytes, axum::Error>>());
-        drop(clear_away(Request::builder().extension(exchange.clone()).body(endless).unwrap()).await);
+        drop(clear_away(Request::builder().extension(exchange.clone()).body(endless).unwrap()));
         assert_eq!(Arc::strong_count(&exchange), 2);
         tokio::time::sleep(2 * PATIENCE).await;
         assert_eq!(Arc::strong_count(&exchange), 1);

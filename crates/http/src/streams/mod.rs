@@ -1,6 +1,6 @@
 //! Channels by the Durable Streams protocol. `docs/http.md` says what callers may rely on.
 //!
-//! Every request becomes a call of one client, which has the node's rights and finds the leaders. So the caller's
+//! Every request becomes a call of its thread's client, which has the node's rights and finds the leaders. So the caller's
 //! own rights are checked here, and nothing that a node's death could lose is kept here.
 
 mod asked;
@@ -29,13 +29,13 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
-use axum::middleware::{from_fn_with_state, map_request, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use runnel_client::{Client, Failure};
 
-use crate::{Config, Problem};
+use crate::threads::{PerThread, Threads};
+use crate::{Config, Problem, access};
 use asked::Asked;
 pub use openapi::describe;
 pub use origins::Origins;
@@ -47,77 +47,101 @@ const METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 /// What all requests share.
 pub struct Streams {
     config: Arc<Config>,
-    /// With the id that the node's cluster had when the client was made.
-    client: Mutex<Option<(Option<u64>, Client)>>,
+    threads: Threads,
+    clients: RwLock<Option<Clients>>,
+    tally: Tally,
     tokens: caller::Tokens,
     bodies: body::Bodies,
     feeds: Arc<live::Feeds>,
     reads: queues::Queues,
 }
 
+struct Clients {
+    /// The id that the node's cluster had when they were made.
+    cluster_id: Option<u64>,
+    all: PerThread<Client>,
+}
+
 impl Streams {
-    /// It is made for the first request, so a node that gets none has no connections for it. It is made again when the
-    /// node's cluster changes, since an empty node may first hear of one that a restore has replaced.
+    /// The calling thread's client. All are made for the first request, so a node that gets none has no connections for
+    /// them. They are made again when the node's cluster changes, since an empty node may first hear of one that a
+    /// restore has replaced.
     fn client(&self) -> Result<Client, Problem> {
         if self.config.token_keys.is_some() && self.config.tls.is_none() {
             return Err(Problem::unavailable(
                 "with tokens, streams need --tls, for they are served with the rights of the node's certificate",
             ));
         }
-        let (mut present, cluster_id) = (self.client.lock(), self.config.vitals.cluster_id());
-        if let Some((_, client)) = present.as_ref().filter(|(id, _)| *id == cluster_id) {
-            return Ok(client.clone());
+        let cluster_id = self.config.vitals.cluster_id();
+        let own = |clients: &Option<Clients>| {
+            clients.as_ref().filter(|it| it.cluster_id == cluster_id).map(|it| it.all.own().clone())
+        };
+        if let Some(client) = own(&self.clients.read()) {
+            return Ok(client);
+        }
+        let mut clients = self.clients.write();
+        if let Some(client) = own(&clients) {
+            return Ok(client);
         }
         // One user's refused request must not fail another's, and an overloaded node must answer 503 at once.
         let builder = self.config.client.clone().name("http").independent_sends();
         // The other servers that it knows may be machines that a restore has replaced.
-        let client = builder.cluster_id(cluster_id).build().map_err(Failure::Refused)?;
-        *present = Some((cluster_id, client.clone()));
-        Ok(client)
+        let builder = builder.cluster_id(cluster_id);
+        let all = self.threads.make_for_each(|| builder.clone().build()).map_err(Failure::Refused)?;
+        Ok(clients.insert(Clients { cluster_id, all }).all.own().clone())
     }
 }
 
-pub fn routes(config: Arc<Config>, tally: Tally) -> Router {
+pub fn routes(config: Arc<Config>, tally: Tally, threads: Threads) -> Router {
     let streams = Streams {
         config: config.clone(),
-        client: Mutex::default(),
+        threads,
+        clients: RwLock::default(),
+        tally,
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),
         feeds: Arc::default(),
         reads: queues::Queues::default(),
     };
     Router::new()
-        .route("/v1/stream/{*channel}", any(answer))
-        .route("/v1/topics/{topic}/{*channel}", any(answer))
-        .layer(from_fn_with_state(config, origins::guard))
-        .layer(map_request(leftovers::clear_away))
-        .layer(map_response_with_state(tally, Tally::count))
+        .route("/v1/stream/{*channel}", any(guard_and_answer))
+        .route("/v1/topics/{topic}/{*channel}", any(guard_and_answer))
         .with_state(Arc::new(streams))
 }
 
-async fn answer(State(streams): State<Arc<Streams>>, request: Request) -> Result<Response, Problem> {
-    let (head, body) = request.into_parts();
+/// The guards are calls and not layers, because each layer clones and boxes those within it for every request.
+async fn guard_and_answer(State(streams): State<Arc<Streams>>, request: Request) -> Response {
+    if let Err(problem) = access::check_host(&streams.config, request.headers()) {
+        return access::confine(problem.into_response());
+    }
+    let response = origins::guard(&streams.config, request, |request| answer(&streams, request)).await;
+    streams.tally.count(response.status());
+    access::confine(response)
+}
+
+async fn answer(streams: &Streams, request: Request) -> Result<Response, Problem> {
+    let (head, body) = leftovers::clear_away(request).into_parts();
     // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
     let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
     let asked = Asked::new(head, &streams.tokens).await?;
     if asked.exchange.is_too_late() {
         let refusal = Problem::unavailable("the node is stopping; go on at another");
         return if asked.method == Method::GET {
-            live::resume(&streams, &asked, async { Err(refusal) }).await
+            live::resume(streams, &asked, async { Err(refusal) }).await
         } else {
             Err(refusal)
         };
     }
     if let Some(call) = extensions::call(&asked)? {
         preconditions::allow_only(&asked.headers, &[])?;
-        return extensions::make_call(&streams, &asked, call, body).await;
+        return extensions::make_call(streams, &asked, call, body).await;
     }
     match asked.method {
-        Method::PUT => write::create(&streams, &asked, body).await,
-        Method::POST => write::append(&streams, &asked, body).await,
-        Method::DELETE => write::delete(&streams, &asked).await,
-        Method::HEAD => read::head(&streams, &asked).await,
-        Method::GET => live::resume(&streams, &asked, get(&streams, &asked)).await,
+        Method::PUT => write::create(streams, &asked, body).await,
+        Method::POST => write::append(streams, &asked, body).await,
+        Method::DELETE => write::delete(streams, &asked).await,
+        Method::HEAD => read::head(streams, &asked).await,
+        Method::GET => live::resume(streams, &asked, get(streams, &asked)).await,
         _ => {
             let problem = Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("a stream takes {METHODS}"));
             Ok(([(header::ALLOW, METHODS)], problem).into_response())

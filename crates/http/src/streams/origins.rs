@@ -4,11 +4,9 @@
 //! reaching the node is all the right that there is, and a page of another site must not borrow that from its visitor.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use runnel_client::{Code, Error};
 
@@ -62,13 +60,18 @@ fn origin_of(url: &str) -> &str {
     url.match_indices('/').nth(2).map_or(url, |(path, _)| &url[..path])
 }
 
-pub async fn guard(State(config): State<Arc<Config>>, request: Request, next: Next) -> Response {
+/// Has `answer` answer a request that its origin may make, and tells the browser what the page may see.
+pub async fn guard<F: Future<Output = Result<Response, Problem>>>(
+    config: &Config,
+    request: Request,
+    answer: impl FnOnce(Request) -> F,
+) -> Response {
     let verdict = judge(&config.origins, config.token_keys.is_some(), request.headers());
     let origin = request.headers().get(header::ORIGIN).filter(|_| verdict.is_ok()).cloned();
     let mut response = match verdict {
         // Without the origin in the answer, the browser does not go on.
         _ if request.method() == Method::OPTIONS => preflight(),
-        Ok(()) => next.run(request).await,
+        Ok(()) => answer(request).await.into_response(),
         Err(why) => Problem::from(Error::new(Code::Forbidden, why)).into_response(),
     };
     let headers = response.headers_mut();
