@@ -10,7 +10,6 @@ mod metrics;
 mod probes;
 mod problem;
 mod streams;
-mod threads;
 
 use std::io;
 use std::net::TcpListener;
@@ -30,8 +29,9 @@ use rustix::event::{PollFd, PollFlags};
 use listener::{ConnectionTable, Phase};
 use problem::Problem;
 pub use streams::Origins;
-use threads::Threads;
 
+/// Or half of the cores. The broker has the others.
+const MAX_THREADS: usize = 8;
 const BACKLOG: i32 = 4_096;
 /// How long a server that is stopping takes requests, and how long after that it waits for their answers.
 const LAST_REQUESTS: Duration = Duration::from_secs(6);
@@ -79,15 +79,17 @@ pub fn start(listener: TcpListener, config: Config) -> io::Result<Server> {
         let mut door = [PollFd::new(&listener, PollFlags::IN)];
         while rustix::event::poll(&mut door, None) == Err(rustix::io::Errno::INTR) {}
         connection_table.enter(Phase::Accepting);
-        let threads = Threads::start()?;
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let threads =
+            std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).clamp(1, MAX_THREADS);
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        runtime.worker_threads(threads).thread_name("http").enable_all().build()?.block_on(async {
             let (listener, tls) = (
                 tokio::net::TcpListener::from_std(listener)?,
                 config.tls.as_ref().map(Credentials::web_server_config),
             );
-            let routes = routes(Arc::new(config), connection_table.clone(), threads.clone());
-            listener::serve(listener, tls, routes, connection_table, threads).await;
-            // The connections that are open need the sweep.
+            let routes = routes(Arc::new(config), connection_table.clone(), threads);
+            listener::serve(listener, tls, routes, connection_table).await;
+            // The requests that are under way need the runtime.
             std::future::pending::<io::Result<()>>().await
         })
     };
@@ -131,7 +133,7 @@ impl Server {
     }
 }
 
-fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: Threads) -> Router {
+fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: usize) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
     let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(connection_table)));

@@ -31,7 +31,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::threads::Threads;
 use connection_table::Seat;
 pub use connection_table::{ConnectionTable, Figures, Phase};
 pub use exchange::Exchange;
@@ -54,7 +53,6 @@ pub async fn serve(
     tls: Option<Arc<ServerConfig>>,
     routes: Router,
     connection_table: Arc<ConnectionTable>,
-    threads: Threads,
 ) {
     let tls = tls.map(|tls| {
         let mut tls = Arc::unwrap_or_clone(tls);
@@ -62,16 +60,14 @@ pub async fn serve(
         TlsAcceptor::from(Arc::new(tls))
     });
     let accept = async {
-        for thread in threads.in_turn() {
+        loop {
             connection_table.settled().await;
             let Ok((stream, from)) = listener.accept().await else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };
             tune(&stream);
-            let Ok(stream) = stream.into_std() else { continue };
             let (seat, cuttable) = connection_table.admit();
-            let _entered = thread.enter();
             cuttable.spawn(attend(stream, from.ip(), tls.clone(), routes.clone(), seat));
         }
     };
@@ -114,14 +110,7 @@ fn ignore_new_callers(listener: &TcpListener) {
     let _ = listener;
 }
 
-async fn attend(
-    stream: std::net::TcpStream,
-    from: IpAddr,
-    tls: Option<TlsAcceptor>,
-    routes: Router,
-    seat: Arc<Seat>,
-) {
-    let Ok(stream) = TcpStream::from_std(stream) else { return };
+async fn attend(stream: TcpStream, from: IpAddr, tls: Option<TlsAcceptor>, routes: Router, seat: Arc<Seat>) {
     // `readable` would not do, since a socket that has just been accepted is assumed to be.
     let Ok(1..) = stream.peek(&mut [0]).await else { return };
     seat.has_spoken(from);

@@ -80,6 +80,11 @@ impl Asked {
         })
     }
 
+    /// The hash by which the channel belongs to a shard.
+    pub fn channel_hash(&self) -> u32 {
+        name::hash(&self.topic, &self.name)
+    }
+
     pub fn topic(&self) -> &[u8] {
         &self.topic
     }

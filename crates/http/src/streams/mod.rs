@@ -1,12 +1,13 @@
 //! Channels by the Durable Streams protocol. `docs/http.md` says what callers may rely on.
 //!
-//! Every request becomes a call of its thread's client, which has the node's rights and finds the leaders. So the caller's
+//! Every request becomes a call of a client, which has the node's rights and finds the leaders. So the caller's
 //! own rights are checked here, and nothing that a node's death could lose is kept here.
 
 mod asked;
 mod body;
 mod caller;
 mod chunk;
+mod clients;
 mod extensions;
 mod headers;
 mod json;
@@ -31,10 +32,8 @@ use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
-use parking_lot::RwLock;
-use runnel_client::{Client, Failure};
+use runnel_client::Client;
 
-use crate::threads::{PerThread, Threads};
 use crate::{Config, Problem, access};
 use asked::Asked;
 pub use openapi::describe;
@@ -47,8 +46,7 @@ const METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 /// What all requests share.
 pub struct Streams {
     config: Arc<Config>,
-    threads: Threads,
-    clients: RwLock<Option<Clients>>,
+    clients: clients::Clients,
     tally: Tally,
     tokens: caller::Tokens,
     bodies: body::Bodies,
@@ -56,47 +54,17 @@ pub struct Streams {
     reads: queues::Queues,
 }
 
-struct Clients {
-    /// The id that the node's cluster had when they were made.
-    cluster_id: Option<u64>,
-    all: PerThread<Client>,
-}
-
 impl Streams {
-    /// The calling thread's client. All are made for the first request, so a node that gets none has no connections for
-    /// them. They are made again when the node's cluster changes, since an empty node may first hear of one that a
-    /// restore has replaced.
-    fn client(&self) -> Result<Client, Problem> {
-        if self.config.token_keys.is_some() && self.config.tls.is_none() {
-            return Err(Problem::unavailable(
-                "with tokens, streams need --tls, for they are served with the rights of the node's certificate",
-            ));
-        }
-        let cluster_id = self.config.vitals.cluster_id();
-        let own = |clients: &Option<Clients>| {
-            clients.as_ref().filter(|it| it.cluster_id == cluster_id).map(|it| it.all.own().clone())
-        };
-        if let Some(client) = own(&self.clients.read()) {
-            return Ok(client);
-        }
-        let mut clients = self.clients.write();
-        if let Some(client) = own(&clients) {
-            return Ok(client);
-        }
-        // One user's refused request must not fail another's, and an overloaded node must answer 503 at once.
-        let builder = self.config.client.clone().name("http").independent_sends();
-        // The other servers that it knows may be machines that a restore has replaced.
-        let builder = builder.cluster_id(cluster_id);
-        let all = self.threads.make_for_each(|| builder.clone().build()).map_err(Failure::Refused)?;
-        Ok(clients.insert(Clients { cluster_id, all }).all.own().clone())
+    /// The client for the request's channel.
+    fn client(&self, asked: &Asked) -> Result<Client, Problem> {
+        self.clients.for_hash(asked.channel_hash())
     }
 }
 
-pub fn routes(config: Arc<Config>, tally: Tally, threads: Threads) -> Router {
+pub fn routes(config: Arc<Config>, tally: Tally, threads: usize) -> Router {
     let streams = Streams {
         config: config.clone(),
-        threads,
-        clients: RwLock::default(),
+        clients: clients::Clients::new(config.clone(), threads),
         tally,
         tokens: caller::Tokens::new(config.token_keys.clone()),
         bodies: body::Bodies::default(),

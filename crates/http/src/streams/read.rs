@@ -22,7 +22,7 @@ const PAGE_BYTES: u32 = 128 << 10;
 pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Read)?;
     let offset = Offset::parse(asked.parameter("offset")?)?;
-    let client = &streams.client()?;
+    let client = &streams.client(asked)?;
     let read = gather(client, &channel, offset.follow());
     let (chunk, body) = streams.reads.in_turn(asked, client, &channel, read).await?;
     Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(&asked.headers, body) })
@@ -56,7 +56,7 @@ async fn gather(client: &Client, channel: &Channel, first: Follow) -> Result<(Ch
 pub async fn head(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let channel = asked.channel(Action::Read)?;
     preconditions::check_read(&asked.headers, false)?;
-    let info = streams.client()?.inspect(channel).await?;
+    let info = streams.client(asked)?.inspect(channel).await?;
     if !info.exists {
         return Err(Error::from(Code::NoSuchChannel).into());
     }

@@ -31,7 +31,7 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     body.make_room_for(messages.len())?;
     let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..required.append() };
     asked.caller.confirm()?;
-    let client = &streams.client()?;
+    let client = &streams.client(asked)?;
     let make = |append| client.try_append(&channel, append);
     let uploaded_bytes = body.bytes.len();
     let appended = trace::append(&asked.headers, &mut body, uploaded_bytes, append, make).await?;
@@ -89,9 +89,9 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let mut appended = append_whole(streams, asked, &channel, &mut body, terms.clone()).await;
     if appended.as_ref().is_err_and(|problem| problem.status == StatusCode::PAYLOAD_TOO_LARGE)
         && parts::are_allowed(&terms, asked.family)
-        && !parts::has_lower_limit(&streams.client()?, asked.topic()).await?
+        && !parts::has_lower_limit(&streams.client(asked)?, asked.topic()).await?
     {
-        appended = parts::append(&streams.client()?, &channel, &asked.headers, &mut body, terms).await;
+        appended = parts::append(&streams.client(asked)?, &channel, &asked.headers, &mut body, terms).await;
     }
     match appended {
         Ok(appended) => Ok(report(&appended, producer, !body.bytes.is_empty())),
@@ -125,7 +125,7 @@ async fn append_whole(
     }
     // Only a token's subject has a pace, and a single message is never held to it.
     let waits_for_pace = terms.producer.is_some() && asked.caller.writer().is_some() && messages.len() > 1;
-    let client = &streams.client()?;
+    let client = &streams.client(asked)?;
     let make = |append| async move {
         match waits_for_pace {
             true => turns::append_at_pace(client, channel.clone(), append).await,
@@ -138,7 +138,7 @@ async fn append_whole(
 pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let (channel, force) = (asked.channel(Action::Admin)?, asked.flag("force")?);
     preconditions::allow_only(&asked.headers, &[])?;
-    streams.client()?.delete(channel, force).await?;
+    streams.client(asked)?.delete(channel, force).await?;
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 

@@ -55,7 +55,7 @@ pub async fn make_call(
         return Err(Problem::bad_request("a call has no body"));
     }
     asked.caller.confirm()?;
-    let client = &streams.client()?;
+    let client = &streams.client(asked)?;
     let consumed = || hold::channel(asked, Action::Consume);
     let lease = |token| consumed().map(|channel| client.leased(channel, token));
     match (call, hold::named(asked)?) {

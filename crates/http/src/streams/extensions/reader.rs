@@ -25,7 +25,7 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     let (offset, has_group) = (live::offset(asked)?, asked.parameter("group")?.is_some());
     let is_holder = has_group || offset.is_some_and(hold::is_held);
     let action = if is_holder { Action::Consume } else { Action::Read };
-    let (client, channel) = (&streams.client()?, hold::channel(asked, action)?);
+    let (client, channel) = (&streams.client(asked)?, hold::channel(asked, action)?);
     let attaches = has_group && matches!(offset, None | Some("-1"));
     let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(asked)?);
     let live = match live {

@@ -101,7 +101,7 @@ async fn check_closure(streams: &Streams, asked: &Asked, offset: &str) -> Result
         return Ok(());
     };
     let follow = Follow { max_bytes: 1, goes_on: true, ..bookmark.follow() };
-    match streams.client()?.follow(&channel, follow).await.map(Chunk::from).map_err(Problem::from) {
+    match streams.client(asked)?.follow(&channel, follow).await.map(Chunk::from).map_err(Problem::from) {
         Ok(chunk) if chunk.is_last() && chunk.messages.is_empty() => Ok(()),
         Ok(_) => {
             Err(Error::new(Code::NotHeld, "the stream no longer ends there; read it again from -1").into())
@@ -127,7 +127,7 @@ pub async fn open(
     offset: Offset,
     live: &Live,
 ) -> Result<(Step, Reader), Problem> {
-    let (feeds, client) = (Arc::clone(&streams.feeds), &streams.client()?);
+    let (feeds, client) = (Arc::clone(&streams.feeds), &streams.client(asked)?);
     let open = Reader::open(feeds, client.clone(), channel.clone(), offset, live.awaits_creation);
     streams.reads.in_turn(asked, client, channel, open).await
 }
