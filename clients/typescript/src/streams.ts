@@ -148,6 +148,7 @@ export function append(
     messages: sends,
     part: 0,
     hasMoreParts: false,
+    effects: undefined,
     form: formOf(options),
     order: short("an order", order, 0),
     expectedLast: expectedLastOf(options),

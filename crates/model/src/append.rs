@@ -2,15 +2,16 @@
 //!
 //! ```text
 //! append  topic | channel | mode | form | order | flags | [id (16) | epoch | place] | [life | seq] | [group | life | seq]
-//!         | [generation] | count | (length | message)*
+//!         | [generation] | [group | effects, as protobuf] | count | (length | message)*
 //! ```
 //!
 //! The flags say whether the optional parts are there: the producer, the expected last position, the message that
-//! must be unread, and the generation of the expected last position.
+//! must be unread, the generation of the expected last position, and the effects.
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
 //! transfers messages knows that they came together.
 
+use prost::Message as _;
 use runnel_proto::Position;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{self, Appended};
@@ -24,6 +25,7 @@ const HAS_PRODUCER: u8 = 1;
 const HAS_EXPECTED_LAST: u8 = 2;
 const HAS_EXPECTED_UNREAD: u8 = 4;
 const HAS_EXPECTED_GENERATION: u8 = 8;
+const HAS_EFFECTS: u8 = 16;
 
 /// An encoded append, taken apart.
 #[derive(Clone, Debug)]
@@ -34,11 +36,13 @@ pub struct Append<'a> {
     pub terms: Terms<'a>,
     /// The generation in which its caller saw the last position that it expects.
     pub expected_generation: Option<u64>,
+    /// What else it does, and to which group.
+    pub effects: Option<(GroupId, wire::Effects)>,
     messages: &'a [u8],
 }
 
 impl<'a> Append<'a> {
-    /// Appends the encoding of a call that the leader took at `time`. Only `expected_unread` uses `group`.
+    /// Appends the encoding of a call that the leader took at `time`. Only `expected_unread` and `effects` use `group`.
     pub fn encode(out: &mut Vec<u8>, key: Key, group: GroupId, time: LogTime, append: &wire::Append) {
         out.number(key.topic.0);
         out.string(key.name);
@@ -49,7 +53,8 @@ impl<'a> Append<'a> {
         let expected_last_flag = if append.expected_last.is_some() { HAS_EXPECTED_LAST } else { 0 };
         let expected_unread_flag = if append.expected_unread.is_some() { HAS_EXPECTED_UNREAD } else { 0 };
         let generation_flag = if append.expected_generation.is_some() { HAS_EXPECTED_GENERATION } else { 0 };
-        out.push(producer_flag | expected_last_flag | expected_unread_flag | generation_flag);
+        let effects_flag = if append.effects.is_some() { HAS_EFFECTS } else { 0 };
+        out.push(producer_flag | expected_last_flag | expected_unread_flag | generation_flag | effects_flag);
         if let Some(producer) = Producer::of(append) {
             producer.encode(out);
         }
@@ -64,6 +69,10 @@ impl<'a> Append<'a> {
         }
         if let Some(generation) = append.expected_generation {
             out.number(generation);
+        }
+        if let Some(effects) = &append.effects {
+            out.number(group.0);
+            out.string(&effects.encode_to_vec());
         }
         out.number(append.messages.len() as u64);
         let mut message = Vec::new();
@@ -91,9 +100,24 @@ impl<'a> Append<'a> {
         };
         let expected_generation =
             (flags & HAS_EXPECTED_GENERATION != 0).then(|| reader.number()).transpose()?;
+        let effects = match flags & HAS_EFFECTS {
+            0 => None,
+            _ => Some((
+                GroupId(reader.number()?),
+                wire::Effects::decode(reader.string()?).map_err(|_| Malformed)?,
+            )),
+        };
         let terms =
             Terms { mode, form, order, producer, expected_last, expected_unread, count: reader.number()? };
-        Ok(Append { key, terms, expected_generation, messages: reader.0 })
+        Ok(Append { key, terms, expected_generation, effects, messages: reader.0 })
+    }
+
+    /// The skipped message, if this stands for an operator's `skip`.
+    pub fn skip(&self) -> Option<Position> {
+        match self.effects?.1.group? {
+            wire::effects::Group::Skip(message) => Some(message),
+            _ => None,
+        }
     }
 
     /// Gives its channel, if all of it can be decoded.
@@ -189,7 +213,7 @@ mod tests {
             expiry: Option<(bool, u64)>, cut: prop::sample::Index,
             producer in prop::option::of((any::<Vec<u8>>(), any::<u64>(), 0..1_u64 << 53)), part in 0..1_024_u32, has_more_parts: bool,
             expected_last: Option<(u64, u64)>, abandon_after: Option<u64>, unread: Option<(u64, u64)>,
-            expected_generation: Option<u64>,
+            expected_generation: Option<u64>, suspension: Option<u64>,
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
             let form = wire::Form { content_type, closed, expiry, abandon_after: abandon_after.unwrap_or(0), abandoned: false };
@@ -197,6 +221,7 @@ mod tests {
             let call = wire::Append {
                 expected_last,
                 expected_generation,
+                effects: suspension.map(|span| wire::Effects { group: Some(wire::effects::Group::SuspendFor(span)), trim_through: None }),
                 expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
                 part,
@@ -217,6 +242,7 @@ mod tests {
             let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
             let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_unread, count };
             prop_assert_eq!((&append.terms, append.expected_generation), (&terms, expected_generation));
+            prop_assert_eq!(append.effects, call.effects.map(|effects| (GroupId(5), effects)));
             let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;
             prop_assert_eq!(append.messages().map(body).collect::<Vec<_>>(), bodies);
         }

@@ -10,6 +10,8 @@ pub const DEFAULT: &str = "default";
 pub const STREAMS: &str = "streams";
 /// What `inspect` and `list` call the holder of a lease.
 pub const LEASE_HOLDER: &str = "lease";
+/// In a topic that holds turns, the channel that lists a folder's conversations has this after the folder's name.
+pub const TURNS_INDEX: &str = "/.conversations";
 
 /// On the wire an empty topic or group stands for [`DEFAULT`].
 pub fn or_default(name: &[u8]) -> &[u8] {

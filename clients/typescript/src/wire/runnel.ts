@@ -652,6 +652,7 @@ export interface Append {
   part: number;
   hasMoreParts: boolean;
   expectedGeneration?: bigint | undefined;
+  effects: Effects | undefined;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -691,6 +692,20 @@ export function append_ModeToNumber(object: Append_Mode): number {
     default:
       return 0;
   }
+}
+
+export interface Effects {
+  group: { $case: "wake"; value: Wake } | { $case: "suspendFor"; value: bigint } | { $case: "commit"; value: Empty } | {
+    $case: "skip";
+    value: Position;
+  } | undefined;
+  trimThrough: Position | undefined;
+}
+
+export interface Wake {
+  through: bigint;
+  also: bigint;
+  keepsFailures: boolean;
 }
 
 export interface Producer {
@@ -4718,6 +4733,7 @@ function createBaseAppend(): Append {
     part: 0,
     hasMoreParts: false,
     expectedGeneration: undefined,
+    effects: undefined,
   };
 }
 
@@ -4755,6 +4771,9 @@ export const Append: MessageFns<Append> = {
         throw new globalThis.Error("value provided for field message.expectedGeneration of type uint64 too large");
       }
       writer.uint32(240).uint64(message.expectedGeneration);
+    }
+    if (message.effects !== undefined) {
+      Effects.encode(message.effects, writer.uint32(14082).fork()).join();
     }
     return writer;
   },
@@ -4850,6 +4869,183 @@ export const Append: MessageFns<Append> = {
             }
 
             message.expectedGeneration = reader.uint64() as bigint;
+            continue;
+          }
+          case 1760: {
+            if (tag !== 14082) {
+              break;
+            }
+
+            message.effects = Effects.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseEffects(): Effects {
+  return { group: undefined, trimThrough: undefined };
+}
+
+export const Effects: MessageFns<Effects> = {
+  encode(message: Effects, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    switch (message.group?.$case) {
+      case "wake":
+        Wake.encode(message.group.value, writer.uint32(10).fork()).join();
+        break;
+      case "suspendFor":
+        if (BigInt.asUintN(64, message.group.value) !== message.group.value) {
+          throw new globalThis.Error("value provided for field message.group.value of type uint64 too large");
+        }
+        writer.uint32(16).uint64(message.group.value);
+        break;
+      case "commit":
+        Empty.encode(message.group.value, writer.uint32(26).fork()).join();
+        break;
+      case "skip":
+        Position.encode(message.group.value, writer.uint32(34).fork()).join();
+        break;
+    }
+    if (message.trimThrough !== undefined) {
+      Position.encode(message.trimThrough, writer.uint32(42).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Effects {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseEffects();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.group = { $case: "wake", value: Wake.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.group = { $case: "suspendFor", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.group = { $case: "commit", value: Empty.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 4: {
+            if (tag !== 34) {
+              break;
+            }
+
+            message.group = { $case: "skip", value: Position.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 5: {
+            if (tag !== 42) {
+              break;
+            }
+
+            message.trimThrough = Position.decode(reader, reader.uint32());
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseWake(): Wake {
+  return { through: 0n, also: 0n, keepsFailures: false };
+}
+
+export const Wake: MessageFns<Wake> = {
+  encode(message: Wake, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.through !== 0n) {
+      if (BigInt.asUintN(64, message.through) !== message.through) {
+        throw new globalThis.Error("value provided for field message.through of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.through);
+    }
+    if (message.also !== 0n) {
+      if (BigInt.asUintN(64, message.also) !== message.also) {
+        throw new globalThis.Error("value provided for field message.also of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.also);
+    }
+    if (message.keepsFailures !== false) {
+      writer.uint32(24).bool(message.keepsFailures);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Wake {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseWake();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.through = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.also = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.keepsFailures = reader.bool();
             continue;
           }
         }

@@ -9,6 +9,7 @@ mod appending;
 mod attempts;
 mod backlog;
 mod borrowed;
+mod effects;
 mod encoding;
 mod eras;
 mod form;

@@ -128,7 +128,7 @@ impl Record {
     }
 
     #[inline]
-    fn age_stamps_before(&mut self, time: LogTime) {
+    pub(super) fn age_stamps_before(&mut self, time: LogTime) {
         while self.stamps.first().is_some_and(|stamp| stamp.time < time) {
             self.aged = Stamp { bytes: 0, ..self.stamps.remove(0) };
         }

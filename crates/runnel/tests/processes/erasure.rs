@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use runnel_client::{Channel, Client, Header, NodeId};
+use runnel_client::{Channel, Client, Header, NodeId, TopicChange};
 use serde_json::json;
 
 use crate::harness::*;
@@ -65,6 +65,22 @@ async fn the_command_erases_bodies_headers_and_names_under_load_and_nothing_else
     ledger.verify(&client).await;
     assert_eq!(read_all(&client, "bulk").await.len(), 40);
     assert_erased(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trimmed_message_is_erased_although_its_topic_keeps_everything() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    client.create_topic(TopicChange { history: Some(runnel_client::NEVER), ..topic("kept") }).await.unwrap();
+    let channel = Channel::new(NAME).in_topic("kept");
+    send_secrets(&cluster, &client, &channel).await;
+    let secret = read_all(&client, &channel).await[0].position;
+    commit(&client, &channel, secret).await;
+    cluster.run("cluster erase").await.ok();
+    client.append(&channel, crate::effects::with(None, Some(secret))).await.unwrap();
+    cluster.run("cluster erase").await.ok();
+    assert_eq!(files_with(&cluster.folder(NodeId(1)), BODY), Vec::<PathBuf>::new());
+    assert_eq!(read_all(&client, &channel).await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

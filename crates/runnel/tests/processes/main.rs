@@ -28,6 +28,7 @@ mod disks;
 #[cfg(target_os = "linux")]
 mod documents;
 mod draining;
+mod effects;
 mod erasure;
 mod expiry;
 mod failover;

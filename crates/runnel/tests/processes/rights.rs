@@ -388,6 +388,26 @@ async fn a_worker_may_mark_its_topic_as_one_of_turns_once_and_change_nothing_els
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_append_s_effects_need_rights_of_their_own() {
+    use runnel_proto::wire::effects::Group;
+
+    use crate::effects::{waking, with};
+    let guarded = Guarded::start(1, &[]);
+    let sender = guarded.client(&guarded.token("alice", &[on_prefix(Action::Send, "default", "")])).await;
+    assert_refused(sender.append("a", waking(1, 0, false)).await, Code::Forbidden);
+    let turns =
+        TopicChange { history: Some(runnel_client::NEVER), holds_turns: Some(true), ..topic("default") };
+    guarded.cluster.client().await.set_topic(turns).await.unwrap();
+    let end = sender.append("a", waking(1, 0, false)).await.unwrap().end;
+    assert_refused(sender.append("a", with(Some(Group::Commit(Empty {})), None)).await, Code::Forbidden);
+    assert_refused(sender.append("a/.conversations", with(None, end)).await, Code::Forbidden);
+
+    let worker = guarded.client(&guarded.token("agent", &talk(""))).await;
+    assert_refused(worker.append("a", with(None, end)).await, Code::Forbidden);
+    worker.append("a/.conversations", with(None, end)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_fewer_rights_deliveries_stop_and_a_retry_still_learns_its_outcome() {
     let guarded = Guarded::start(1, &[]);
     let (owner, hello) = (guarded.cluster.client().await, hello_with(&guarded.token("alice", &talk(""))));

@@ -15,7 +15,7 @@ use runnel_proto::limits::{MAX_AWAITED, MAX_HEADERS};
 use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, call, suspend};
 use runnel_proto::{Code, Error, ShardId, Token, limits};
 
-use super::appends::encode_append;
+use super::appends::{encode_append, encode_skip};
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::intake::{Leave, check_intake, take_share};
@@ -230,6 +230,14 @@ impl Leading<'_> {
             _ => return self.ask(reply_to, call, kind),
         };
         let target = target(call, kind, &self.cx)?;
+        if let Change::Skip(message) = change
+            && topic_of_channel(call, &self.cx)?.holds_turns
+        {
+            let bytes = encode_skip(target.key, target.group, message, &mut self.cx);
+            self.log(reply_to, call, Action::Append(&bytes))?;
+            self.await_outcome(reply_to, call, Condition::Fence, None);
+            return Ok(());
+        }
         let is_loan = matches!(change, Change::Borrow { .. });
         if is_loan && self.has_or_expects_holder(target, token) {
             return Err(Code::NotAvailable.into());

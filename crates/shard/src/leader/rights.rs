@@ -6,8 +6,8 @@
 use runnel_model::channel::Key;
 use runnel_model::ids::ConnectionId;
 use runnel_proto::grants::{Action, Grants, Scope};
-use runnel_proto::name::DEFAULT;
-use runnel_proto::wire::{Call, Cluster, TopicChange, admin, call};
+use runnel_proto::name::{DEFAULT, TURNS_INDEX, or_default};
+use runnel_proto::wire::{Call, Cluster, Effects, TopicChange, admin, call, effects};
 use runnel_proto::{Code, Error};
 
 use super::context::{LeaderContext, too_many_calls};
@@ -19,7 +19,11 @@ fn check(grants: &Grants, cluster: &Cluster, call: &Call, kind: &call::Kind) -> 
     use call::Kind::*;
     let channel = Scope::Channel(&call.topic, &call.channel);
     let (action, scope) = match kind {
-        Send(_) | Append(_) => (Action::Send, channel),
+        Send(_) => (Action::Send, channel),
+        Append(append) => {
+            append.effects.iter().try_for_each(|effects| check_effects(grants, cluster, call, effects))?;
+            (Action::Send, channel)
+        }
         Suspend(_) | Resume(_) if call.token == 0 => (Action::Admin, channel),
         Delete(_) | Skip(_) => (Action::Admin, channel),
         Read(_) | Inspect(_) => (Action::Read, channel),
@@ -37,6 +41,20 @@ fn check(grants: &Grants, cluster: &Cluster, call: &Call, kind: &call::Kind) -> 
         Release(_) => return Ok(()),
     };
     grants.check(action, scope)
+}
+
+/// Whoever may send to a conversation may stop its turns, and its servers compact the index of its folder.
+fn check_effects(grants: &Grants, cluster: &Cluster, call: &Call, effects: &Effects) -> Result<(), Error> {
+    let channel = || Scope::Channel(&call.topic, &call.channel);
+    let holds_turns = cluster.topic(&call.topic).is_some_and(|topic| topic.holds_turns)
+        && or_default(&call.group) == DEFAULT.as_bytes();
+    if effects.trim_through.is_some() && !(holds_turns && call.channel.ends_with(TURNS_INDEX.as_bytes())) {
+        grants.check(Action::Admin, channel())?;
+    }
+    match effects {
+        Effects { group: Some(effects::Group::Wake(_)), trim_through: None } if holds_turns => Ok(()),
+        _ => grants.check_consume(&call.group, channel()),
+    }
 }
 
 /// A server of turns seldom has `admin`, but must be able to protect its topic. It may do that only once, because

@@ -5,6 +5,7 @@ use runnel_model::append::Append;
 use runnel_model::command::{Action, Change};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
+use runnel_proto::wire::effects::Group;
 use runnel_proto::{Code, Token};
 
 use super::Leader;
@@ -105,7 +106,9 @@ impl Leading<'_> {
             applied;
         // The others wait as queries, for a fence or for the news to spread.
         let answered_here = match action {
-            Action::Send(_) | Action::Append(_) | Action::Release => true,
+            Action::Send(_) | Action::Release => true,
+            Action::Append(_) if matches!(outcome, Outcome::Appended(_)) => true,
+            Action::Append(bytes) => Append::decode(bytes).is_ok_and(|append| append.skip().is_none()),
             Action::Change(.., change) => !change.stops_deliveries(),
             Action::Admin(_) => false,
         };
@@ -220,11 +223,18 @@ impl Leading<'_> {
     fn append_applied(&mut self, subject: Subject, bytes: &[u8], entry: &Bytes) {
         let append = Append::decode(bytes).expect("it has been applied");
         self.cx.local.counters.sends += append.terms.count;
+        if append
+            .effects
+            .is_some_and(|(_, it)| matches!(it.group, Some(Group::Skip(_) | Group::SuspendFor(_))))
+        {
+            // A hold that this has ended or restarted must not be given the messages.
+            self.changed(subject, Some(Code::LoanEnded));
+        }
         let first = subject.record.last + 1 - append.terms.count;
         for (seq, message) in (first..).zip(append.messages()) {
             self.appended(subject, seq, message, entry);
         }
-        if append.terms.form.closed {
+        if append.terms.form.closed || append.effects.is_some() {
             self.changed(subject, None);
         }
     }

@@ -7,6 +7,7 @@ use runnel_model::ids::{SessionId, TopicId};
 use runnel_model::message::{Address, Location};
 use runnel_model::stats::with_loan_headroom;
 use runnel_model::storage::Placed;
+use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position};
 
 use super::{Outcome, Pending, SlotId, State};
@@ -61,6 +62,17 @@ impl State {
         let (terms, topic) = (&append.terms, append.key.topic);
         let (time, mut lives) = (self.summary.time, self.summary.lives);
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
+        if let (Some(message), Some((group, effects))) = (append.skip(), append.effects) {
+            // No limit refuses the record of a skip, since it only takes the place of the unread message.
+            let history = eras.topic().history;
+            record.skip(group, message, self.latest)?;
+            if let Some(message) = append.messages().next().filter(|_| !record.is_closed()) {
+                let run = record.push(history, time, entry.locate(message));
+                self.place(slot, topic, record, entry.locate(message), run);
+            }
+            record.take_effects(group, &effects, self.latest);
+            return Ok(Outcome::Done);
+        }
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
             // The leader has checked the disks for an append with messages.
@@ -68,7 +80,16 @@ impl State {
                 return Err(Code::DiskFull);
             }
             let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
-            if is_by_borrower {
+            let mut has_headroom = is_by_borrower;
+            if let Some((group, effects)) = &append.effects {
+                record.check_effects(*group, effects, record.is_by_borrower(terms, session))?;
+                // A channel that is both paused and full could otherwise never drain.
+                has_headroom |= terms.count != 0 && record.would_wake(*group, effects);
+            }
+            if is_by_borrower && eras.topic().holds_turns {
+                // What it commits stays on the disks too, so a limit on what is unread would bound nothing here.
+                record.accept(terms, &Topic::default(), (time, self.latest), &mut lives)?;
+            } else if has_headroom {
                 let limits = with_loan_headroom(eras.topic(), record.borrowed(), terms.count);
                 eras.stats.admit_borrower(eras.topic())?;
                 record.accept(terms, &limits, (time, self.latest), &mut lives)?;
@@ -80,11 +101,18 @@ impl State {
             let history = eras.topic().history;
             self.summary.lives = lives;
             for location in append.messages().map(|message| entry.locate(message)) {
-                if is_by_borrower {
+                if has_headroom {
                     record.count_borrowed(location.length);
                 }
                 let run = record.push(history, time, location);
                 self.place(slot, topic, record, location, run);
+            }
+            if let Some((group, effects)) = &append.effects {
+                let had_deaths = record.cursor(*group).is_some_and(|cursor| cursor.worker_deaths > 0);
+                record.take_effects(*group, effects, self.latest);
+                if had_deaths {
+                    self.summary.remove_cleared_verdicts(append.key, record);
+                }
             }
         }
         Ok(Outcome::Appended(Receipt::new(record.appended(terms, verdict), terms.count != 0)))

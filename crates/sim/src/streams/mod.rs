@@ -40,6 +40,7 @@ enum Action {
     Depose,
 }
 
+#[allow(clippy::large_enum_variant, reason = "the simulator keeps few of these")]
 pub enum Intent {
     Act,
     Follow(Reader),
@@ -50,6 +51,7 @@ pub enum Intent {
 }
 
 /// Why a call was made.
+#[allow(clippy::large_enum_variant, reason = "the simulator keeps few of these")]
 enum Errand {
     Write(Writing),
     Lease(Reader),

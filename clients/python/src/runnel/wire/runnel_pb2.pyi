@@ -598,7 +598,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -617,6 +617,7 @@ class Append(_message.Message):
     PART_FIELD_NUMBER: _ClassVar[int]
     HAS_MORE_PARTS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    EFFECTS_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
@@ -627,7 +628,32 @@ class Append(_message.Message):
     part: int
     has_more_parts: bool
     expected_generation: int
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ...) -> None: ...
+    effects: Effects
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ...) -> None: ...
+
+class Effects(_message.Message):
+    __slots__ = ("wake", "suspend_for", "commit", "skip", "trim_through")
+    WAKE_FIELD_NUMBER: _ClassVar[int]
+    SUSPEND_FOR_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    SKIP_FIELD_NUMBER: _ClassVar[int]
+    TRIM_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    wake: Wake
+    suspend_for: int
+    commit: Empty
+    skip: Position
+    trim_through: Position
+    def __init__(self, wake: _Optional[_Union[Wake, _Mapping]] = ..., suspend_for: _Optional[int] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., trim_through: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class Wake(_message.Message):
+    __slots__ = ("through", "also", "keeps_failures")
+    THROUGH_FIELD_NUMBER: _ClassVar[int]
+    ALSO_FIELD_NUMBER: _ClassVar[int]
+    KEEPS_FAILURES_FIELD_NUMBER: _ClassVar[int]
+    through: int
+    also: int
+    keeps_failures: bool
+    def __init__(self, through: _Optional[int] = ..., also: _Optional[int] = ..., keeps_failures: bool = ...) -> None: ...
 
 class Producer(_message.Message):
     __slots__ = ("id", "epoch", "seq")

@@ -1,0 +1,78 @@
+//! What an append does to a group and to the history, in the same step as it adds its messages.
+//!
+//! Turns keep their state in a channel's messages, and their pauses in its cursor. Changing the two by separate calls
+//! would leave them at odds whenever the caller died or lost a race in between.
+
+use runnel_proto::wire::effects::Group;
+use runnel_proto::wire::{Effects, Wake};
+use runnel_proto::{Code, Position};
+
+use super::{Cursor, Record, Requester, Stamp};
+use crate::ids::{GroupId, LogTime};
+
+impl Record {
+    /// Refuses effects that cannot be had. `is_by_borrower` is as in [`Record::is_by_borrower`].
+    pub fn check_effects(&self, group: GroupId, effects: &Effects, is_by_borrower: bool) -> Result<(), Code> {
+        let cursor = self.cursor(group).ok_or(Code::UnknownGroup)?;
+        match effects.group {
+            Some(Group::SuspendFor(_)) if !(is_by_borrower && cursor.is_lent()) => Err(Code::HoldLost),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the effects would end a parking or a holder's suspension.
+    pub fn would_wake(&self, group: GroupId, effects: &Effects) -> bool {
+        let (Some(Group::Wake(wake)), Some(&before)) = (effects.group, self.cursor(group)) else {
+            return false;
+        };
+        let mut after = before;
+        after.wake(wake);
+        (after.parked, after.suspended_until) != (before.parked, before.suspended_until)
+    }
+
+    /// Has the effects of an append whose messages have been pushed.
+    pub fn take_effects(&mut self, group: GroupId, effects: &Effects, now: LogTime) {
+        let Some(cursor) = self.cursors.iter_mut().find(|cursor| cursor.group == group) else { return };
+        match effects.group {
+            Some(Group::Wake(wake)) => cursor.wake(wake),
+            Some(Group::SuspendFor(span)) => {
+                cursor.suspend(Requester::Holder, now.saturating_add(span).saturating_add(1));
+            }
+            Some(Group::Commit(_)) if cursor.owner.is_none() => {
+                *cursor = Cursor { committed: self.last, retry_at: 0, parked: false, ..*cursor };
+                cursor.clear_attempts();
+                self.backlog.keep(self.last - self.read_by_all());
+            }
+            // The skipped turn may have been postponed.
+            Some(Group::Skip(_)) => cursor.suspended_until = cursor.operator_suspended_until,
+            Some(Group::Commit(_)) | None => {}
+        }
+        if let Some(through) = effects.trim_through {
+            self.trim(through);
+        }
+    }
+
+    /// Takes the messages up to this one out of the history. Like aged ones, they stay while they are unread.
+    fn trim(&mut self, Position { life, seq }: Position) {
+        let stamp = self.stamps.iter().find(|stamp| stamp.seq >= seq);
+        if let Some(&Stamp { time, .. }) = stamp.filter(|_| life == self.life && seq > self.aged.seq) {
+            self.aged = Stamp { seq, time, bytes: 0 };
+            self.stamps.retain(|stamp| stamp.seq > seq);
+            self.age_stamps_before(0);
+        }
+    }
+}
+
+impl Cursor {
+    fn wake(&mut self, wake: Wake) {
+        let first_unread = self.committed + 1;
+        if first_unread > wake.through && first_unread != wake.also {
+            return;
+        }
+        self.suspended_until = self.operator_suspended_until;
+        if !wake.keeps_failures {
+            (self.retry_at, self.parked) = (0, false);
+            self.clear_attempts();
+        }
+    }
+}
