@@ -1,0 +1,42 @@
+// The TypeScript server of benchmark_costs.py, which does what costs_server.py does.
+import { createServer } from "node:http";
+import { pipeline } from "node:stream/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
+
+import { connect } from "../../typescript/dist/index.js";
+import { Turns, fetchHandler } from "../../typescript/dist/turns/index.js";
+
+async function* model({ tokens, gap }) {
+  for (let count = 0; count < tokens; count++) {
+    yield "tok ";
+    await (gap > 0 ? setTimeout(1000 * gap) : setImmediate());
+  }
+}
+
+async function* plain(query) {
+  for await (const text of model(query)) yield Buffer.from(`data: ${JSON.stringify({ type: "text", text })}\n\n`);
+}
+
+const [port, topic, options] = process.argv.slice(2);
+const { flush_interval: interval, ...settings } = JSON.parse(options);
+const turns = await Turns.open(await connect(), { topic });
+const handle = fetchHandler(turns, { prefix: "/chat", authorize: "everybody" });
+
+async function route(request) {
+  const { pathname, searchParams: query } = new URL(request.url);
+  if (pathname === "/cpu") return Response.json((process.cpuUsage().user + process.cpuUsage().system) / 1e6);
+  if (pathname === "/list") return Response.json((await turns.list(query.get("folder"))).length);
+  if (pathname === "/plain") return new Response(ReadableStream.from(plain(Object.fromEntries(query))));
+  return handle(request);
+}
+
+createServer(async (incoming, outgoing) => {
+  const { method, url, headers } = incoming;
+  const init = { method, headers, body: method === "POST" ? incoming : null, duplex: "half" };
+  const response = await route(new Request(`http://localhost${url}`, init));
+  outgoing.writeHead(response.status, Object.fromEntries(response.headers));
+  // This fails whenever a reader leaves.
+  await pipeline(response.body ?? [], outgoing).catch(() => {});
+}).listen(port, "127.0.0.1");
+if (interval !== undefined) settings.flushInterval = 1000 * interval;
+await turns.serve((turn) => model(turn.content), settings);

@@ -1,0 +1,45 @@
+"""The Python server of `benchmark_costs.py`. It takes a port, a topic and `router`'s options as JSON."""
+
+import asyncio
+import json
+import sys
+import time
+from collections.abc import AsyncIterator
+
+import uvicorn
+from fastapi import FastAPI
+from fastapi.responses import StreamingResponse
+
+from runnel.turns.fastapi import router
+
+
+async def model(tokens: int, gap: float) -> AsyncIterator[str]:
+    for _ in range(tokens):
+        yield "tok "
+        await asyncio.sleep(gap)
+
+
+app = FastAPI()
+routes = router(
+    lambda turn: model(**turn.content), authorize="everybody", topic=sys.argv[2], **json.loads(sys.argv[3])
+)
+app.include_router(routes, prefix="/chat")
+
+
+@app.get("/cpu")
+async def cpu() -> float:
+    return time.process_time()
+
+
+@app.get("/list")
+async def listed(folder: str) -> int:
+    return len(await routes.turns.list(folder))
+
+
+@app.get("/plain")
+async def plain(tokens: int, gap: float) -> StreamingResponse:
+    events = (f"data: {json.dumps({'type': 'text', 'text': text})}\n\n" async for text in model(tokens, gap))
+    return StreamingResponse(events, media_type="text/event-stream")
+
+
+uvicorn.run(app, port=int(sys.argv[1]), log_level="warning")
