@@ -170,6 +170,9 @@ When you add an entry, add one line for it to the list where it belongs.
 - [274](274-the-clients-counters.md) The clients count queued calls apart from calls in flight, and only when asked.
 - [288](288-a-newcomer-s-chat.md) A chat built from the documents alone and tried in a browser under faults, and what that changed in the documents.
 - [290](290-the-first-hour.md) How the tutorial and the snippets are tested, why the API references are not committed, and a mistake in the benchmark of turns.
+- [1760](1760-turns-written-once.md) Turns run in the client core, and an append ends a pause in the same step, which removed most of their rules.
+- [1761](1761-conversations-of-any-length.md) Checkpoints, pages, trimming, and the list of a folder's conversations.
+- [1762](1762-steps-waits-and-tokens.md) Steps, waiting for a person, deploys, typed parts, and what a token costs.
 - [1370](1370-the-routes-require-a-check.md) The routes of turns require `authorize`, and each router has its own `Turns`.
 - [1371](1371-the-broker-knows-a-topic-of-turns.md) The broker refuses a short `history` on a topic of turns, and a worker may mark its topic.
 - [1372](1372-a-deleted-conversation-s-answers.md) Outputs expire seconds after their turn, and are deleted with their conversation.

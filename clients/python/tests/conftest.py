@@ -3,15 +3,18 @@ from __future__ import annotations
 import asyncio
 import gc
 import tempfile
+import uuid
 from collections.abc import AsyncIterator, Generator, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, until
 from stage import Stage
+from turns_kit import Device, Gate, Spawn, background
 
 import runnel
+from runnel.turns import Turns
 
 
 @pytest.hookimpl(wrapper=True)
@@ -58,3 +61,36 @@ async def client(cluster: Cluster, clean_loop: None) -> AsyncIterator[runnel.Cli
 async def stage(clean_loop: None) -> AsyncIterator[Stage]:
     async with Stage() as stage:
         yield stage
+
+
+@pytest.fixture
+def topic() -> str:
+    return f"turns-{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+async def turns(client: runnel.Client, topic: str) -> Turns:
+    return await Turns.open(client, topic)
+
+
+@pytest.fixture
+async def spawn(client: runnel.Client) -> AsyncIterator[Spawn]:
+    async with background() as spawn:
+        yield spawn
+
+
+@pytest.fixture
+async def device(turns: Turns, spawn: Spawn) -> Device:
+    """Watches the conversation "c" from before its first message."""
+    device = Device()
+    spawn(device.watch(turns.watch("c")))
+    await until(lambda: device.events)
+    assert device.events[0] == {"type": "snapshot", "turns": []}
+    return device
+
+
+@pytest.fixture
+async def gate(cluster: Cluster, topic: str, turns: Turns) -> AsyncIterator[Gate]:
+    async with background() as spawn, cluster.client("gated") as client:
+        await client.admin.describe()
+        yield Gate(client, topic, spawn)

@@ -15,11 +15,12 @@ from unittest.mock import Mock
 
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, until
+from stage import Stage
 
 import runnel
 from runnel import blocking
 from runnel.turns import Turn, Turns
-from runnel.turns._worker import Worker
+from runnel.wire import runnel_pb2 as pb
 
 # This worker borrows two channels and dies.
 VICTIM = """
@@ -354,17 +355,31 @@ async def test_a_server_that_wakes_to_a_new_leader_ends_no_parking(tmp_path: Pat
             await asyncio.wait([serving])
 
 
-async def test_a_server_of_turns_extends_while_answers_are_held_up_and_not_after_a_freeze() -> None:
-    loan = Mock()
-    loan.extend.side_effect = asyncio.get_running_loop().create_future
-    keeping_alive = asyncio.create_task(Worker(Mock(topic="turns"), loan, Mock(), 1)._keep_alive())
-    await until(lambda: loan.extend.call_count >= 3)
-    extensions = loan.extend.call_count
+async def test_a_server_of_turns_extends_while_answers_are_held_up_and_not_after_a_freeze(
+    stage: Stage,
+) -> None:
+    async def next_call(kind: str) -> pb.Call:
+        while (call := (await asyncio.wait_for(stage.a.requests.get(), PATIENCE)).call).WhichOneof(
+            "kind"
+        ) != kind:
+            pass
+        return call
+
+    client = await stage.opened()
+    serving = asyncio.create_task(Turns(client, "default").serve(Mock(), deadline=1))
+    join = await next_call("join")
+    stage.a.answer(join)
+    stage.a.push(offer=pb.Offer(shard=join.shard, member=join.join.member, channel=b"c", offer=1))
+    stage.a.grant(await next_call("attach"))
+    for _ in range(3):
+        await next_call("extend")
+    calls = client.stats().queued_calls
     time.sleep(1.1)
-    for _ in range(10):
-        await asyncio.sleep(0)
-    assert loan.extend.call_count == extensions
-    keeping_alive.cancel()
+    # This exchange finds the next extension due.
+    client.stats()
+    assert client.stats().queued_calls <= calls
+    serving.cancel()
+    await asyncio.wait([serving])
 
 
 @pytest.mark.parametrize("way", ["commit", "suspend"])

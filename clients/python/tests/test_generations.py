@@ -16,6 +16,7 @@ from cluster import PATIENCE
 
 import runnel
 from runnel.turns import Turns
+from runnel.wire import runnel_pb2 as pb
 
 
 def undo_first_answer(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -42,7 +43,15 @@ async def test_a_tail_is_told(client: runnel.Client, monkeypatch: pytest.MonkeyP
 async def test_a_watcher_gets_a_new_snapshot(client: runnel.Client, monkeypatch: pytest.MonkeyPatch) -> None:
     turns = await Turns.open(client, f"turns-{uuid.uuid4().hex}")
     await turns.send("c", "hello")
-    undo_first_answer(client, monkeypatch)
+    write = client._engine.on_write
+    real, undone = (pb.Follow(generation=it, await_creation=True).SerializeToString() for it in (0, 7))
+
+    def write_undone_once(connection: int, data: bytes) -> None:
+        if real in data:
+            monkeypatch.undo()
+        write(connection, data.replace(real, undone))
+
+    monkeypatch.setattr(client._engine, "on_write", write_undone_once)
     events = turns.watch("c")
     first, second = [await asyncio.wait_for(anext(events), PATIENCE) for _ in range(2)]
     await events.aclose()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster
+from turns_kit import statuses
 
 import runnel
 from runnel import Code
@@ -103,6 +104,30 @@ async def test_a_token_to_read_watches_a_conversation_from_before_its_first_mess
                     await call
         serving.cancel()
         await asyncio.wait([serving])
+
+
+async def test_a_token_that_cannot_read_stops_the_right_turns_and_ends_their_parking(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    def connect(flags: str) -> runnel.Client:
+        token = command(f"token create {flags} --topic turns --topic turns.output")
+        return runnel.Client(guarded.servers, token=token, timeout=PATIENCE)
+
+    async with connect("ops --admin --send --consume") as ops, connect("ada --send") as ada:
+        turns = await Turns.open(ops, max_attempts=1)
+        blind = Turns(ada, "turns")
+        for id in "abcd":
+            await blind.send("c", "?", id=id)
+        await ops.skip("c", (await ops.read("c", topic="turns")).messages[0], topic="turns")
+        await ops.send("c", '{"type": "start", "id": "b", "epoch": 0, "text": ""}', topic="turns")
+        async with ops.attach("c", topic="turns") as hold:
+            await hold.next()
+            await hold.fail()
+        await blind.stop("c", "d")
+        assert await statuses(turns) == ["failed", "parked", "queued", "stopped"]
+        for _ in range(2):
+            await blind.stop("c")
+        assert await statuses(turns) == ["failed", "running", "stopped", "stopped"]
 
 
 async def test_a_server_without_admin_protects_the_topics_of_an_earlier_release(

@@ -4,110 +4,41 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import io
 import itertools
 import json
 import signal
-import socket
 import sys
 import time
 import tracemalloc
-import uuid
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any, cast
 
 import aiohttp
 import pytest
-import uvicorn
 from cluster import PATIENCE, PROGRAM, Cluster, until
 from fastapi import Depends, FastAPI, Request
+from turns_kit import (
+    SUSPENSION,
+    Device,
+    Gate,
+    Spawn,
+    background,
+    echo,
+    events_from,
+    group_of,
+    server,
+    serving,
+    statuses,
+    writers_of,
+)
 
 import runnel
 from runnel.testing import LocalCluster
-from runnel.turns import Busy, Event, Postpone, Turn, Turns, _outputs, _worker
-from runnel.turns._transcript import Transcript
+from runnel.turns import Busy, Event, Postpone, Turn, Turns
 from runnel.turns.fastapi import event_response, router
-
-Spawn = Callable[[Coroutine[Any, Any, None]], "asyncio.Task[None]"]
-
-
-class Device:
-    """Draws a conversation from its events alone, as docs/turns.md says that a reader should."""
-
-    def __init__(self) -> None:
-        self.events: list[Event] = []
-        self.turns: dict[str, dict[str, Any]] = {}
-
-    async def watch(self, events: AsyncIterator[Event]) -> None:
-        async for event in events:
-            self.events.append(json.loads(json.dumps(event)))
-            if event["type"] == "snapshot":
-                self.turns = {turn["id"]: turn for turn in event["turns"]}
-            elif event["type"] == "text":
-                self.turns[event["id"]]["text"] += event["text"]
-            elif event["type"] == "turn":
-                new = event["turn"]
-                old = self.turns.get(new["id"], {"text": "", "resumed": None})
-                restarts = new["resumed"] == "restarted" and old["resumed"] is None
-                assert new["text"] == ("" if restarts else old["text"]), "text has changed with no event"
-                self.turns[new["id"]] = new
-
-    async def sees(self, id: str, **fields: object) -> dict[str, Any]:
-        await until(lambda: id in self.turns and fields.items() <= self.turns[id].items())
-        return self.turns[id]
-
-
-@pytest.fixture
-def topic() -> str:
-    return f"turns-{uuid.uuid4().hex}"
-
-
-@pytest.fixture
-async def turns(client: runnel.Client, topic: str) -> Turns:
-    return await Turns.open(client, topic)
-
-
-@contextlib.asynccontextmanager
-async def background() -> AsyncIterator[Spawn]:
-    """Runs coroutines until the block ends, and raises what any of them raised."""
-    tasks: list[asyncio.Task[None]] = []
-
-    def spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        tasks.append(asyncio.create_task(work))
-        return tasks[-1]
-
-    try:
-        yield spawn
-    finally:
-        for task in tasks:
-            task.cancel()
-        for task in tasks:
-            with contextlib.suppress(asyncio.CancelledError):
-                await task
-
-
-@pytest.fixture
-async def spawn(client: runnel.Client) -> AsyncIterator[Spawn]:
-    async with background() as spawn:
-        yield spawn
-
-
-@pytest.fixture
-async def device(turns: Turns, spawn: Spawn) -> Device:
-    """Watches the conversation "c" from before its first message."""
-    device = Device()
-    spawn(device.watch(turns.watch("c")))
-    await until(lambda: device.events)
-    assert device.events[0] == {"type": "snapshot", "turns": []}
-    return device
-
-
-async def echo(turn: Turn) -> AsyncIterator[str]:
-    """Answers with the message. After the message "hang" it falls silent."""
-    yield turn.content
-    if turn.content == "hang":
-        await asyncio.Event().wait()
 
 
 async def test_queued_turns_run_one_at_a_time_with_their_history(
@@ -299,7 +230,7 @@ async def test_a_postponed_turn_waits_without_delaying_other_conversations(
     assert [(turn["status"], turn["text"]) for turn in await turns.read("other")] == [("stopped", "1 ")]
 
 
-@pytest.mark.parametrize("piece", [None, 7, "x" * 1_000_000], ids=["raises", "not text", "too long"])
+@pytest.mark.parametrize("piece", [None, 7, "x" * (32 << 20)], ids=["raises", "not text", "too long"])
 async def test_a_failed_turn_keeps_its_text_and_blocks_nothing(
     piece: Any, turns: Turns, spawn: Spawn, device: Device, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -313,7 +244,7 @@ async def test_a_failed_turn_keeps_its_text_and_blocks_nothing(
         await turns.send("c", "?", id=id)
     await device.sees("good", status="completed")
     await device.sees("bad", status="failed", text="begun", attempt=1)
-    assert "the handler of the conversation 'c' failed" in caplog.text
+    assert "of the conversation 'c' failed" in caplog.text
 
 
 async def test_a_silent_handler_keeps_its_turn_and_its_output(
@@ -324,10 +255,10 @@ async def test_a_silent_handler_keeps_its_turn_and_its_output(
     device: Device,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(_worker, "OUTPUT_RENEWAL_SECONDS", 0)
+    monkeypatch.setattr(turns._link, "ask", functools.partial(turns._link.ask, renewal=1_100))
 
     async def is_past_the_deadline() -> bool:
-        # Each keep-alive renews the output here, and four of them make a deadline.
+        # Four renewals of the output outlast a deadline here.
         outputs = [each.last async for each in client.channels(topic=f"{topic}.output")]
         return any(last and last.seq >= 5 for last in outputs)
 
@@ -376,36 +307,26 @@ async def test_a_turn_that_is_stopped_or_skipped_while_it_has_no_server_is_not_r
     await device.sees(id, status=status, text="hang", attempt=1)
 
 
-class DeafLoan:
-    """The loan of a worker that has been frozen. It has ended, and the worker has not heard of that."""
-
-    lost = None
-
-    def __init__(self, loan: runnel.Loan) -> None:
-        self.channel, self.token, self.committed = loan.channel, loan.token, loan.committed
-        self.attempt = loan.attempt
-        loan.release()
-
-    def __aiter__(self) -> DeafLoan:
-        return self
-
-    async def __anext__(self) -> None:
-        await asyncio.Event().wait()
-
-
-@pytest.mark.parametrize("frozen_before", ["its start", "a word", "its end"])
+@pytest.mark.parametrize(
+    "frozen_before", [b'"type":"start"', b'"text":"old "', b'"type":"step"', b'"type":"end"']
+)
 async def test_a_worker_that_wakes_up_late_changes_nothing(
-    frozen_before: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+    frozen_before: bytes,
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    gate: Gate,
+    spawn: Spawn,
+    device: Device,
 ) -> None:
     is_frozen, has_woken, may_finish = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
-    async def freeze(point: str) -> None:
-        if point == frozen_before:
-            is_frozen.set()
-            await has_woken.wait()
+    async def freeze() -> None:
+        is_frozen.set()
+        await has_woken.wait()
 
     async def old(turn: Turn) -> AsyncIterator[str]:
-        await freeze("a word")
+        await turn.step("who", lambda: "old")
         yield "old "
 
     async def new(turn: Turn) -> AsyncIterator[str]:
@@ -414,41 +335,38 @@ async def test_a_worker_that_wakes_up_late_changes_nothing(
         await may_finish.wait()
         yield "end"
 
-    class Frozen(_worker.Worker):
-        async def _work(self) -> None:
-            await freeze("its start")
-            await super()._work()
-
-        async def _write_output(self) -> None:
-            await super()._write_output()
-            await freeze("its end")
+    async def stored() -> list[bytes]:
+        channels = [(topic, "c"), *((f"{topic}.output", name) for name in outputs)]
+        bodies = []
+        for its_topic, name in channels:
+            # The old output may have expired.
+            with contextlib.suppress(runnel.Refused):
+                bodies += [each.body for each in (await client.read(name, topic=its_topic)).messages]
+        return bodies
 
     id = await turns.send("c", "?")
-    async with client.join(topic=topic) as pool:
-        loan = cast(runnel.Loan, DeafLoan(await anext(pool)))
-    late = spawn(Frozen(Transcript(client, topic, "c"), loan, old, 10 * PATIENCE).run())
-    await is_frozen.wait()
+    gate.before(frozen_before, freeze)
+    spawn(gate.turns.serve(old, deadline=10 * PATIENCE, concurrency=1, stop=is_frozen, drain=PATIENCE))
+    await asyncio.wait_for(is_frozen.wait(), PATIENCE)
+    outputs = await outputs_in(client, topic)
+    # This ends the loan while the worker's call is on its way.
+    await (await client.attach("c", topic=topic)).detach()
     spawn(turns.serve(new))
-    kept = "old " if frozen_before == "its end" else ""
+    kept = "old " if b"end" in frozen_before else ""
     attempt = (await device.sees(id, text=f"{kept}new "))["attempt"]
-    output = f"c/{loan.token}"
-    written = (await client.inspect(output, topic=f"{topic}.output")).last
+    before = await stored()
     has_woken.set()
-    await asyncio.wait_for(late, PATIENCE)
-    assert (await client.inspect(output, topic=f"{topic}.output")).last == written
+    await gate.client.close()
+    assert set(await stored()) <= set(before)
     may_finish.set()
     await device.sees(id, status="completed", text=f"{kept}new end", attempt=attempt)
     assert await turns.read("c") == list(device.turns.values())
 
 
 async def test_a_turn_that_is_stopped_just_before_its_start_is_recorded_never_runs(
-    turns: Turns, spawn: Spawn, device: Device, monkeypatch: pytest.MonkeyPatch
+    turns: Turns, gate: Gate, spawn: Spawn, device: Device
 ) -> None:
-    record, answered = _worker.Worker._record, []
-
-    async def stop_and_record(worker: _worker.Worker, *arguments: Any, **options: Any) -> None:
-        await turns.stop("c", "first")
-        await record(worker, *arguments, **options)
+    answered = []
 
     def answer(turn: Turn) -> AsyncIterator[str]:
         answered.append(turn.id)
@@ -456,9 +374,8 @@ async def test_a_turn_that_is_stopped_just_before_its_start_is_recorded_never_ru
 
     for id in ("first", "second"):
         await turns.send("c", "hello", id=id)
-    stops = iter([stop_and_record])
-    monkeypatch.setattr(_worker.Worker, "_record", lambda *args, **kw: next(stops, record)(*args, **kw))
-    spawn(turns.serve(answer))
+    gate.before(b'"type":"start"', lambda: turns.stop("c", "first"))
+    spawn(gate.turns.serve(answer))
     await device.sees("second", status="completed")
     assert answered == ["second"] and device.turns["first"]["status"] == "stopped"
 
@@ -497,7 +414,7 @@ async def test_an_output_expires_only_once_it_is_not_the_only_copy_of_its_text(
     await asyncio.wait([server])
     await client.delete("deleted", topic=topic, force=True)
     await client.admin.set_topic(f"{topic}.output", idle=1)
-    await _outputs.sweep(client, topic, quiet_seconds=-PATIENCE)
+    await turns._link.ask("sweep", quiet=0)
     await asyncio.sleep(1.5)
     await until(lambda: outputs_are("c"))
     assert (await turns.read("c"))[0]["text"] == "hang"
@@ -571,14 +488,13 @@ async def test_deleting_a_conversation_takes_the_outputs_of_dead_servers_and_no_
 
 
 async def test_a_reader_that_finds_an_output_expired_reads_on(
-    client: runnel.Client, topic: str, turns: Turns
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
     await turns.send("c", "?", id="a")
     await client.send("c", '{"type": "start", "id": "a", "epoch": 7, "text": ""}', topic=topic)
-    slow = Transcript(client, topic, "c")
-    await slow.catch_up()
-    await client.send("c", '{"type": "end", "id": "a", "status": "completed", "text": "all"}', topic=topic)
-    assert [turn["text"] for turn in await slow.snapshot()] == ["all"]
+    end = '{"type": "end", "id": "a", "status": "completed", "text": "all"}'
+    gate.before(b"c/7", lambda: client.send("c", end, topic=topic))
+    assert [turn["text"] for turn in await gate.turns.read("c")] == ["all"]
 
 
 @pytest.mark.parametrize("count", [1, 2])
@@ -625,13 +541,11 @@ async def test_a_repeated_stop_with_a_key_ends_no_second_turn(
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued"]
 
 
-async def test_a_full_conversation_refuses_new_messages_even_if_they_race(
-    client: runnel.Client, topic: str, turns: Turns
-) -> None:
+async def test_a_full_conversation_refuses_new_messages_even_if_they_race(turns: Turns, gate: Gate) -> None:
     # Each message has 300 kB, and takes about 7 MB once it is parsed.
     content: list[Any] = [{}] * 100_000
-    servers = [turns, await Turns.open(client, topic), await Turns.open(client, topic)]
-    sends = [server.send("c", content) for server in servers * 2]
+    servers = [turns, gate.turns]
+    sends = [server.send("c", content) for server in servers * 3]
     outcomes = await asyncio.gather(*sends, return_exceptions=True)
     accepted = [each for each in outcomes if isinstance(each, str)]
     refusals = [each.code for each in outcomes if isinstance(each, runnel.Refused)]
@@ -698,7 +612,8 @@ async def test_a_connection_is_given_a_large_snapshot_in_pieces(turns: Turns) ->
     await body.aclose()
     assert max(map(len, pieces)) < 200_000
     event = json.loads(b"".join(pieces).removeprefix(b"data: "))
-    assert event == {"type": "snapshot", "turns": await turns.read("c")}
+    assert event["type"] == "snapshot"
+    assert [{**turn, "parts": []} for turn in event["turns"]] == await turns.read("c")
 
 
 async def test_no_message_makes_its_conversation_unreadable(
@@ -783,7 +698,7 @@ async def test_a_late_stop_leaves_the_next_turn_s_pause_alone(
     turns: Turns,
     spawn: Spawn,
     device: Device,
-    monkeypatch: pytest.MonkeyPatch,
+    gate: Gate,
 ) -> None:
     before = []
 
@@ -805,8 +720,8 @@ async def test_a_late_stop_leaves_the_next_turn_s_pause_alone(
             await hold.fail()
             await hold.next()
 
-    async def lease_late(*arguments: Any, **options: Any) -> runnel.Lease:
-        monkeypatch.undo()
+    async def get_in_first() -> None:
+        await turns.stop("c", "first")
         server = spawn(turns.serve(answer))
         await (device.sees("next", text="begun") if pause == "attempts" else until(is_suspended))
         server.cancel()
@@ -814,14 +729,13 @@ async def test_a_late_stop_leaves_the_next_turn_s_pause_alone(
         if pause == "attempts":
             await fail()
         before.append(await paused())
-        return await client.lease(*arguments, **options)
 
     await client.admin.set_topic(topic, backoff=0.01)
     for id in ("first", "next"):
         await turns.send("c", "?", id=id)
     await fail()
-    monkeypatch.setattr(client, "lease", lease_late)
-    await turns.stop("c", "first")
+    gate.before(b'"type":"stop"', get_in_first)
+    await gate.turns.stop("c", "first")
     assert [await paused()] == before
 
 
@@ -833,7 +747,7 @@ async def test_a_late_stop_leaves_the_next_turn_s_worker_alone(
     turns: Turns,
     spawn: Spawn,
     device: Device,
-    monkeypatch: pytest.MonkeyPatch,
+    gate: Gate,
 ) -> None:
     has_stopped = asyncio.Event()
 
@@ -841,17 +755,13 @@ async def test_a_late_stop_leaves_the_next_turn_s_worker_alone(
         yield "begun"
         await has_stopped.wait()
 
-    async def lease_late(*arguments: Any, **options: Any) -> runnel.Lease:
-        monkeypatch.undo()
-        if pause == "suspension":
-            await client.resume("c", topic=topic)
+    async def get_in_first() -> None:
+        await turns.stop("c", "first")
         spawn(turns.serve(answer, deadline=600))
         await device.sees("next", text="begun")
-        return await client.lease(*arguments, **options)
 
     await client.admin.set_topic(topic, backoff=0.01)
-    if pause == "attempts":
-        await turns.send("c", "?", id="first")
+    await turns.send("c", "?", id="first")
     await turns.send("c", "?", id="next")
     async with client.attach("c", topic=topic) as hold:
         await hold.next()
@@ -859,56 +769,49 @@ async def test_a_late_stop_leaves_the_next_turn_s_worker_alone(
             await hold.fail()
             await hold.next()
         else:
-            # The next turn can then start without a commit.
             await hold.suspend(3600)
-    monkeypatch.setattr(client, "lease", lease_late)
-    await turns.stop("c", "first")
+    gate.before(b'"type":"stop"', get_in_first)
+    await gate.turns.stop("c", "first")
     assert (await client.inspect("c", topic=topic)).groups["default"].holder
     has_stopped.set()
     await device.sees("next", status="completed")
     assert (await turns.read("c"))[-1]["attempt"] == 1
 
 
-@pytest.mark.parametrize("failures", [1, 3])
-async def test_an_interruption_is_ok_only_once_the_conversation_has_been_resumed(
-    failures: int, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+async def test_an_interruption_ends_the_parking_although_its_sender_dies_at_once(
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
-    left = [runnel.Code.HOLD_LOST] * failures
+    async def go_silent() -> None:
+        gate.before(b"^(?!.*interrupt)", is_over.wait)
 
-    async def resume(_: runnel.Lease) -> None:
-        code = left.pop()
-        if not left:
-            monkeypatch.undo()
-        raise runnel.Refused(code)
+    async def is_stored() -> bool:
+        return len(await turns.read("c")) == 2
 
+    is_over = asyncio.Event()
     await turns.send("c", "poison")
     await client.admin.set_topic(topic, max_attempts=1)
     async with client.attach("c", topic=topic) as hold:
         await hold.next()
         assert (await hold.fail()).parked
-    monkeypatch.setattr(runnel.Lease, "resume", resume)
-    if failures > 1:
-        with pytest.raises(runnel.Unknown, match="repeat the call"):
-            await turns.send("c", "hello", id="next", when_busy="interrupt")
-    await turns.send("c", "hello", id="next", when_busy="interrupt")
-    assert [turn["status"] for turn in await turns.read("c")] == ["interrupted", "queued"]
+    gate.before(b"interrupt", go_silent)
+    sending = asyncio.create_task(gate.turns.send("c", "hello", when_busy="interrupt"))
+    try:
+        await until(is_stored)
+        assert await statuses(turns) == ["interrupted", "queued"]
+    finally:
+        is_over.set()
+        await sending
 
 
 async def test_the_output_of_a_turn_that_never_started_is_released(
-    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, monkeypatch: pytest.MonkeyPatch
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate, spawn: Spawn
 ) -> None:
-    record = _worker.Worker._record
-
-    async def stop_and_record(worker: _worker.Worker, *arguments: Any, **options: Any) -> None:
-        await turns.stop("c")
-        await record(worker, *arguments, **options)
-
     async def is_all_read() -> bool:
-        return (await client.inspect("c", topic=topic)).groups["default"].unread == 0
+        return (await group_of(client, topic)).unread == 0
 
-    monkeypatch.setattr(_worker.Worker, "_record", stop_and_record)
     await turns.send("c", "hello")
-    spawn(turns.serve(echo))
+    gate.before(b'"type":"start"', lambda: turns.stop("c"))
+    spawn(gate.turns.serve(echo))
     await until(is_all_read)
     assert [each.unread_bytes async for each in client.channels(topic=f"{topic}.output")] == [0]
 
@@ -946,23 +849,17 @@ async def test_a_stop_that_comes_just_before_the_suspension_ends_it_but_not_an_o
     turns: Turns,
     spawn: Spawn,
     device: Device,
-    monkeypatch: pytest.MonkeyPatch,
+    gate: Gate,
 ) -> None:
-    suspend = runnel.Loan.suspend
-
-    async def stop_and_suspend(loan: runnel.Loan, delay: float) -> None:
-        await turns.stop("c", "first")
-        await suspend(loan, delay)
-
     async def answer(turn: Turn) -> AsyncIterator[str]:
         yield "begun"
         if turn.id == "first":
             raise Postpone(3600)
 
-    monkeypatch.setattr(runnel.Loan, "suspend", stop_and_suspend)
+    gate.before(SUSPENSION, lambda: turns.stop("c", "first"))
     for id in ("first", "next"):
         await turns.send("c", "?", id=id)
-    spawn(turns.serve(answer))
+    spawn(gate.turns.serve(answer))
     await device.sees("next", status="completed")
 
     await client.suspend("c", 3600, topic=topic)
@@ -972,27 +869,22 @@ async def test_a_stop_that_comes_just_before_the_suspension_ends_it_but_not_an_o
 
 @pytest.mark.parametrize("way", ["stopped", "interrupted"])
 async def test_a_stop_that_comes_just_before_the_suspension_needs_no_living_worker(
-    way: str, turns: Turns, spawn: Spawn, device: Device, monkeypatch: pytest.MonkeyPatch
+    way: str, turns: Turns, spawn: Spawn, device: Device, gate: Gate
 ) -> None:
-    suspend = runnel.Loan.suspend
-
-    async def stop_and_suspend_and_die(loan: runnel.Loan, delay: float) -> None:
+    async def stop_and_die() -> None:
         await turns.send("c", "hello", id="next", when_busy="queue" if way == "stopped" else "interrupt")
         if way == "stopped":
             await turns.stop("c", "first")
-        with contextlib.suppress(runnel.Refused):
-            await suspend(loan, delay)
         dying.cancel()
-        await asyncio.Event().wait()
 
     async def postpone(turn: Turn) -> AsyncIterator[str]:
         yield turn.content
         if turn.id == "first":
             raise Postpone(3600)
 
-    monkeypatch.setattr(runnel.Loan, "suspend", stop_and_suspend_and_die)
+    gate.before(SUSPENSION, stop_and_die)
     await turns.send("c", "?", id="first")
-    dying = spawn(turns.serve(postpone))
+    dying = spawn(gate.turns.serve(postpone))
     await asyncio.wait([dying])
     spawn(turns.serve(echo))
     await device.sees("next", status="completed")
@@ -1029,147 +921,106 @@ async def test_several_skipped_turns_keep_nothing_busy(
     await turns.send("c", "?", when_busy="reject")
 
 
+async def skip_first(client: runnel.Client, topic: str) -> None:
+    await client.skip("c", (await client.read("c", topic=topic)).messages[0].position, topic=topic)
+
+
 @pytest.mark.parametrize("way", ["stopped", "interrupted"])
 async def test_a_turn_that_is_skipped_during_its_stop_has_one_final_status(
-    way: str, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+    way: str, client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
-    append, seen = Transcript.append, set()
-
-    async def skip_and_append(transcript: Transcript, *arguments: Any, **conditions: Any) -> Any:
-        monkeypatch.undo()
-        await client.skip("c", transcript.position, topic=topic)
-        seen.add((await turns.read("c"))[0]["status"])
-        return await append(transcript, *arguments, **conditions)
+    async def skip() -> None:
+        await skip_first(client, topic)
+        assert await statuses(turns) == ["failed"]
 
     await turns.send("c", "poison")
-    monkeypatch.setattr(Transcript, "append", skip_and_append)
+    gate.before(b'"type"', skip)
+    await (gate.turns.stop("c") if way == "stopped" else gate.turns.send("c", "?", when_busy="interrupt"))
+    assert (await statuses(turns))[0] == "failed"
+
+
+@pytest.mark.parametrize("way", ["stopped", "interrupted"])
+async def test_a_turn_that_was_skipped_without_a_record_stays_failed(
+    way: str, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    for id in "ab":
+        await turns.send("c", "?", id=id)
+    async with client.attach("c", topic=topic) as hold:
+        await hold.commit(await hold.next())
+    assert await statuses(turns) == ["failed", "queued"]
     await (turns.stop("c") if way == "stopped" else turns.send("c", "?", when_busy="interrupt"))
-    assert seen - {"queued"} <= {(await turns.read("c"))[0]["status"]}
+    assert (await statuses(turns))[:2] == ["failed", way]
 
 
 async def test_a_turn_that_is_skipped_just_before_its_start_stays_failed(
-    client: runnel.Client,
-    topic: str,
-    turns: Turns,
-    spawn: Spawn,
-    device: Device,
-    monkeypatch: pytest.MonkeyPatch,
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate, spawn: Spawn, device: Device
 ) -> None:
-    append, has_tried = Transcript.append, asyncio.Event()
-
-    async def skip_and_append(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
-        await client.skip("c", transcript.position, topic=topic)
-        await append(transcript, *arguments, **conditions)
-
-    async def race(*arguments: Any, **conditions: Any) -> None:
-        monkeypatch.undo()
-        racing = asyncio.create_task(skip_and_append(*arguments, **conditions))
-        racing.add_done_callback(lambda _: has_tried.set())
-        await asyncio.shield(racing)
-
     await turns.send("c", "poison", id="skipped")
-    monkeypatch.setattr(Transcript, "append", race)
-    spawn(turns.serve(echo))
-    await asyncio.wait_for(has_tried.wait(), PATIENCE)
+    gate.before(b'"type":"start"', lambda: skip_first(client, topic))
+    spawn(gate.turns.serve(echo))
+    await until(lambda: gate.passed)
     await device.sees(await turns.send("c", "hello"), status="completed")
     assert (device.turns["skipped"]["status"], device.turns["skipped"]["attempt"]) == ("failed", 0)
-
-
-async def test_a_skipped_turn_stays_failed_after_a_stop_that_cannot_read(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def forbid(_: Transcript) -> None:
-        raise runnel.Refused(runnel.Code.FORBIDDEN)
-
-    await turns.send("c", "poison")
-    await client.skip("c", (await client.read("c", topic=topic)).messages[0].position, topic=topic)
-    before = await turns.read("c")
-    with monkeypatch.context() as patch:
-        patch.setattr(Transcript, "catch_up", forbid)
-        await turns.stop("c")
-    assert await turns.read("c") == before
 
 
 @pytest.mark.parametrize("id", [None, "first"])
 @pytest.mark.parametrize("is_skipped", [False, True])
 async def test_a_stop_gets_in_although_records_keep_coming(
-    id: str | None,
-    is_skipped: bool,
-    client: runnel.Client,
-    topic: str,
-    turns: Turns,
-    monkeypatch: pytest.MonkeyPatch,
+    id: str | None, is_skipped: bool, client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
-    append, races = Transcript.append, iter(range(10))
-
-    async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
-        assert next(races, None) is not None, "the stop is starved"
-        await client.append("c", "{}", topic=topic)
-        if is_skipped and "expected_last" not in conditions and unskipped:
-            await client.skip("c", unskipped.pop(), topic=topic)
-            assert (await turns.read("c"))[0]["status"] == "failed"
-        await append(transcript, *arguments, **conditions)
-
     await turns.send("c", "?", id="first")
-    unskipped = [(await client.read("c", topic=topic)).end]
     await turns.send("c", "?")
-    with monkeypatch.context() as patch:
-        patch.setattr(Transcript, "append", lose_race)
-        await turns.stop("c", id, key="once")
+    flood(gate, client, topic)
+    if is_skipped:
+        gate.before(b'"type":"stop"', lambda: skip_first(client, topic))
+    await gate.turns.stop("c", id, key="once")
+    assert gate.passed <= 10, "the stop is starved"
     await turns.stop("c", id, key="once")
-    assert [turn["status"] for turn in await turns.read("c")] == [
-        "failed" if is_skipped else "stopped",
-        "queued",
-    ]
+    # After the skip, the second turn is the oldest unfinished one.
+    second = "stopped" if is_skipped and id is None else "queued"
+    assert await statuses(turns) == ["failed" if is_skipped else "stopped", second]
 
 
-def flood(monkeypatch: pytest.MonkeyPatch, before: Callable[[Any], Awaitable[None]] | None = None) -> None:
-    """Puts a record ahead of every append of the turns. `before` gets each record that may follow others."""
-    append = Transcript.append
-
-    async def lose_race(transcript: Transcript, messages: list[Any], **conditions: Any) -> Any:
-        await append(transcript, [b"{}"])
-        if before and "expected_last" not in conditions:
-            await before(json.loads(messages[0][0] if isinstance(messages[0], tuple) else messages[0]))
-        return await append(transcript, messages, **conditions)
-
-    monkeypatch.setattr(Transcript, "append", lose_race)
+def flood(gate: Gate, client: runnel.Client, topic: str) -> None:
+    """Puts a record ahead of each of the gated client's."""
+    gate.before(b'"type"', lambda: client.append("c", "{}", topic=topic), times=sys.maxsize)
 
 
-@pytest.mark.parametrize("skipped_before", [None, "the call", "message", "unread"])
+@pytest.mark.parametrize("skipped_before_try", [None, 0, 1, 4])
 async def test_an_interruption_gets_in_although_records_keep_coming(
-    skipped_before: str | None,
+    skipped_before_try: int | None,
     client: runnel.Client,
     topic: str,
     turns: Turns,
     device: Device,
-    monkeypatch: pytest.MonkeyPatch,
+    gate: Gate,
 ) -> None:
-    async def skip(record: Any) -> None:
-        if record["type"] == skipped_before and unskipped:
-            await client.skip("c", unskipped.pop(), topic=topic)
+    async def skip() -> None:
+        if next(tries) == skipped_before_try:
+            await skip_first(client, topic)
 
     for id in "ab":
         await turns.send("c", "?", id=id)
-    unskipped = [(await client.read("c", topic=topic)).messages[0].position]
-    await skip({"type": "the call"})
-    flood(monkeypatch, skip)
-    await asyncio.wait_for(turns.send("c", "?", id="c", when_busy="interrupt"), PATIENCE)
-    status = "failed" if skipped_before else "interrupted"
-    assert [turn["status"] for turn in await turns.read("c")] == [status, "interrupted", "queued"]
+    tries = itertools.count()
+    await skip()
+    flood(gate, client, topic)
+    gate.before(b'"type"', skip, times=4)
+    await asyncio.wait_for(gate.turns.send("c", "?", id="c", when_busy="interrupt"), PATIENCE)
+    status = "interrupted" if skipped_before_try is None else "failed"
+    assert await statuses(turns) == [status, "interrupted", "queued"]
     await device.sees("b", status="interrupted")
     shown = [event["turn"] for event in device.events if event["type"] == "turn"]
     assert {turn["status"] for turn in shown if turn["id"] == "a"} == {"queued", status}
 
 
 async def test_a_stop_passes_over_a_skipped_turn_although_records_keep_coming(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
     for id in "abc":
         await turns.send("c", "?", id=id)
     await client.skip("c", (await client.read("c", topic=topic)).messages[0].position, topic=topic)
-    flood(monkeypatch)
-    await asyncio.wait_for(turns.stop("c"), PATIENCE)
+    flood(gate, client, topic)
+    await asyncio.wait_for(gate.turns.stop("c"), PATIENCE)
     assert [turn["status"] for turn in await turns.read("c")] == ["failed", "stopped", "queued"]
 
 
@@ -1180,10 +1031,10 @@ async def start_without_a_worker(client: runnel.Client, topic: str, id: str) -> 
 
 @pytest.mark.parametrize("traffic", ["quiet", "flood", "rival"])
 async def test_a_stop_passes_over_a_running_turn_that_has_been_stopped(
-    traffic: str, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+    traffic: str, client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
-    async def stop_first(record: Any) -> None:
-        if traffic == "rival" and record.get("tentative"):
+    async def stop_first() -> None:
+        if traffic == "rival":
             await client.append("c", json.dumps({"type": "stop", "id": "b"}), topic=topic)
 
     for id in "abcd":
@@ -1191,27 +1042,12 @@ async def test_a_stop_passes_over_a_running_turn_that_has_been_stopped(
     await start_without_a_worker(client, topic, "a")
     await turns.stop("c")
     if traffic != "quiet":
-        flood(monkeypatch, stop_first)
+        flood(gate, client, topic)
+        gate.before(b'"type":"stop"', stop_first)
     for _ in range(2):
-        await turns.stop("c", key="once")
+        await gate.turns.stop("c", key="once")
     third = "stopped" if traffic == "rival" else "queued"
     assert [turn["status"] for turn in await turns.read("c")] == ["running", "stopped", third, "queued"]
-
-
-async def test_a_stop_that_cannot_read_passes_over_a_running_turn_that_has_been_stopped(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def refuse(_: Transcript) -> None:
-        raise runnel.Refused(runnel.Code.FORBIDDEN)
-
-    for id in "ab":
-        await turns.send("c", "?", id=id)
-    await start_without_a_worker(client, topic, "a")
-    with monkeypatch.context() as patch:
-        patch.setattr(Transcript, "catch_up", refuse)
-        for _ in range(2):
-            await turns.stop("c")
-    assert (await turns.read("c"))[1]["status"] == "stopped"
 
 
 async def test_a_worker_settles_the_stops_of_a_server_that_cannot_read(
@@ -1230,23 +1066,28 @@ async def test_a_worker_settles_the_stops_of_a_server_that_cannot_read(
 
 
 async def test_racing_sends_get_in_and_keep_the_limit_although_records_keep_coming(
-    client: runnel.Client, topic: str, monkeypatch: pytest.MonkeyPatch
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
 ) -> None:
-    servers = [await Turns.open(client, topic, max_bytes=300_000) for _ in range(5)]
-    await servers[0].send("c", "?")
-    flood(monkeypatch)
-    sends = asyncio.gather(*(server.send("c", "x" * 100_000) for server in servers), return_exceptions=True)
-    refusals = [
-        each.code for each in await asyncio.wait_for(sends, PATIENCE) if isinstance(each, runnel.Refused)
-    ]
-    assert refusals == [runnel.Code.MESSAGE_TOO_LARGE] * 3 and len(await servers[0].read("c")) == 3
+    async def send() -> None:
+        async with background() as spawn, cluster.client() as own:
+            flood(Gate(own, topic, spawn), client, topic)
+            await (await Turns.open(own, topic, max_bytes=300_000)).send("c", "x" * 100_000)
+
+    await turns.send("c", "?")
+    outcomes = await asyncio.wait_for(
+        asyncio.gather(*(send() for _ in range(5)), return_exceptions=True), PATIENCE
+    )
+    refusals = [each.code for each in outcomes if isinstance(each, runnel.Refused)]
+    assert refusals == [runnel.Code.MESSAGE_TOO_LARGE] * 3 and len(await turns.read("c")) == 3
 
 
-async def test_a_send_that_cannot_get_in_is_refused(turns: Turns, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("runnel.turns._turns.MAX_RACE_SECONDS", 0, raising=False)
-    flood(monkeypatch)
+async def test_a_send_that_cannot_get_in_is_refused(
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
+) -> None:
+    flood(gate, client, topic)
+    gate.before(b'"type"', lambda: asyncio.sleep(0.2), times=sys.maxsize)
     with pytest.raises(runnel.Refused, match="other records keep getting"):
-        await asyncio.wait_for(turns.send("c", "?", when_busy="reject"), PATIENCE)
+        await asyncio.wait_for(gate.turns.send("c", "?", when_busy="reject"), PATIENCE)
     assert await turns.read("c") == []
 
 
@@ -1258,12 +1099,13 @@ async def test_a_turn_starts_although_records_keep_coming(
     turns: Turns,
     spawn: Spawn,
     device: Device,
-    monkeypatch: pytest.MonkeyPatch,
+    gate: Gate,
 ) -> None:
-    answered, earlier_worker = [], runnel.Producer("loan", 0, 1)
+    answered, tries, earlier_worker = [], itertools.count(1), runnel.Producer("loan", 0, 1)
 
-    async def get_in_first(record: Any) -> None:
-        if (record["type"], record.get("id")) != ("start", "a") or not rival:
+    async def get_in_first() -> None:
+        # The fourth try is the first that does not require the last position.
+        if next(tries) < 4 or not rival:
             return
         if rival != "postponement":
             await client.append("c", '{"type":"stop","id":"a"}', topic=topic)
@@ -1282,31 +1124,41 @@ async def test_a_turn_starts_although_records_keep_coming(
         await client.append("c/0", '{"text":""}', topic=f"{topic}.output")
         start = '{"type":"start","id":"a","epoch":0,"text":""}'
         await client.append("c", start, producer=runnel.Producer("loan", 0, 0), topic=topic)
-    flood(monkeypatch, get_in_first)
-    spawn(turns.serve(answer))
+    flood(gate, client, topic)
+    gate.before(b'"type":"start","id":"a"', get_in_first, times=4)
+    spawn(gate.turns.serve(answer))
     await device.sees("b", status="completed", attempt=1)
     is_stopped = rival in ("stop", "stop of a running turn")
     assert answered == (["b"] if is_stopped else ["a", "b"])
     assert device.turns["a"]["status"] == ("stopped" if is_stopped else "completed")
 
 
-async def test_a_stop_is_not_ok_while_a_suspension_keeps_it_from_ending_a_parking(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+async def test_a_stop_ends_a_parking_during_an_operator_s_suspension_which_goes_on(
+    client: runnel.Client, topic: str, turns: Turns
 ) -> None:
-    monkeypatch.setattr("runnel.turns._pauses.SUSPENDED_RETRY_SECONDS", 0, raising=False)
     await turns.send("c", "poison", id="first")
     lease = await client.lease("c", 60, topic=topic)
     while not (await lease.fail("poison")).parked:
         pass
     await lease.detach()
-    await client.suspend("c", 3600, topic=topic)
-    with pytest.raises(runnel.Unknown, match="repeat the call"):
-        await turns.stop("c", "first")
-    await client.suspend("c", 0.001, topic=topic)
-    await asyncio.sleep(0.05)
-    monkeypatch.undo()
+    suspended = await client.suspend("c", 3600, topic=topic)
     await turns.stop("c", "first")
-    assert not (await client.inspect("c", topic=topic)).groups["default"].paused.parked
+    paused = (await group_of(client, topic)).paused
+    assert (paused.parked, paused.suspended_until_ms) == (False, suspended.suspended_until_ms)
+
+
+async def test_a_repeated_stop_ends_the_second_parking_of_a_running_turn(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await client.admin.set_topic(topic, max_attempts=1)
+    await turns.send("c", "poison", id="a")
+    await start_without_a_worker(client, topic, "a")
+    for _ in range(2):
+        async with client.attach("c", topic=topic) as hold:
+            await hold.next()
+            assert (await hold.fail()).parked
+        await turns.stop("c", "a")
+        assert await statuses(turns) == ["running"]
 
 
 @pytest.mark.parametrize("is_postponed", [False, True])
@@ -1329,93 +1181,60 @@ async def test_a_started_turn_fails_after_all_its_records_were_skipped(
     assert turn["text"] == "so far"
 
 
-async def test_a_sweep_brings_a_worker_to_a_running_turn_whose_records_were_all_skipped(
+async def test_a_sweep_brings_a_worker_to_a_running_turn_whose_records_were_all_committed(
     client: runnel.Client, topic: str, turns: Turns
 ) -> None:
     await turns.send("c", "poison", id="first")
     await client.append("c", '{"type":"start","id":"first","epoch":0,"text":""}', topic=topic)
     await client.append("c/0", '{"text":"so far"}', topic=f"{topic}.output")
-    for message in (await client.read("c", topic=topic)).messages:
-        await client.skip("c", message.position, topic=topic)
+    async with client.attach("c", topic=topic) as hold:
+        await hold.commit((await client.read("c", topic=topic)).end)
     for _ in range(2):
-        await _outputs.sweep(client, topic, quiet_seconds=-PATIENCE)
+        await turns._link.ask("sweep", quiet=0)
         assert (await client.inspect("c", topic=topic)).groups["default"].unread == 1
 
 
 @pytest.mark.parametrize("is_committed", [False, True])
 async def test_stops_that_race_each_end_a_turn(
-    is_committed: bool, client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+    is_committed: bool, client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
-    for _ in range(7):
-        await turns.send("c", "?")
-    append, rivals = Transcript.append, list((await client.read("c", topic=topic)).messages[:5])
-
-    async def lose_race(transcript: Transcript, *arguments: Any, **conditions: Any) -> None:
-        # The skips stand for a worker's commits, and no worker commits a turn before it has been settled.
-        if rivals and (not is_committed or b'"type":"stop"' in arguments[0][0]):
-            stopped = rivals.pop(0)
-            await client.append("c", json.dumps({"type": "stop", "id": None}), topic=topic)
+    async def stop_five() -> None:
+        for stopped in (await client.read("c", topic=topic)).messages[:5]:
+            await turns.stop("c")
+            # The skips stand for a worker's commits.
             if is_committed:
                 await client.skip("c", stopped.position, topic=topic)
-        await append(transcript, *arguments, **conditions)
 
-    monkeypatch.setattr(Transcript, "append", lose_race)
-    await turns.stop("c")
-    assert [turn["status"] for turn in await turns.read("c")].count("stopped") == 6 - len(rivals)
-    assert len(rivals) == (1 if is_committed else 0)
+    for _ in range(7):
+        await turns.send("c", "?")
+    gate.before(b'"type":"stop"', stop_five)
+    await gate.turns.stop("c")
+    assert await statuses(turns) == ["stopped"] * 6 + ["queued"]
 
 
 async def test_a_read_that_a_deletion_overtakes_gives_the_new_conversation(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
 ) -> None:
-    async def inspect_late(*arguments: Any, **options: Any) -> runnel.ChannelInfo:
-        monkeypatch.undo()
-        await client.delete("c", topic=topic, force=True)
-        await turns.send("c", "?", id="new")
-        return await client.inspect(*arguments, **options)
+    async def replace_before_the_second_call() -> None:
+        if gate.passed:
+            await client.delete("c", topic=topic, force=True)
+            await turns.send("c", "?", id="new")
 
     await turns.send("c", "?", id="old")
-    monkeypatch.setattr(client, "inspect", inspect_late)
-    assert [(turn["id"], turn["status"]) for turn in await turns.read("c")] == [("new", "queued")]
+    gate.before(topic.encode(), replace_before_the_second_call, times=2)
+    assert [(turn["id"], turn["status"]) for turn in await gate.turns.read("c")] == [("new", "queued")]
 
 
-@pytest.mark.parametrize("has_started", [False, True])
 async def test_watchers_see_that_a_turn_is_stopping(
-    has_started: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:
     await turns.send("c", "?", id="a")
-    if has_started:
-        await client.append(
-            "c", json.dumps({"type": "start", "id": "a", "epoch": 0, "text": ""}), topic=topic
-        )
-    await client.append("c", json.dumps({"type": "stop", "id": "a", "tentative": True}), topic=topic)
-    shown = await device.sees("a", status="running" if has_started else "queued", stopping=True)
+    await start_without_a_worker(client, topic, "a")
+    await turns.stop("c", "a")
+    shown = await device.sees("a", status="running", stopping=True)
     assert await turns.read("c") == [shown]
     spawn(turns.serve(echo))
     await device.sees("a", status="stopped", stopping=False)
-
-
-async def test_a_parked_turn_whose_stop_is_unsettled_does_not_pass_for_skipped(
-    client: runnel.Client, topic: str, turns: Turns, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def stop_and_inspect(*arguments: Any, **options: Any) -> runnel.ChannelInfo:
-        if b'"stop"' in (await client.read("c", last=1, topic=topic)).messages[0].body:
-            # Another server's stop comes after this one has settled all that it knows of.
-            monkeypatch.undo()
-            await client.append("c", json.dumps({"type": "stop", "id": "a", "tentative": True}), topic=topic)
-        return await inspect(*arguments, **options)
-
-    inspect = client.inspect
-    await client.admin.set_topic(topic, max_attempts=1)
-    for id in "abc":
-        await turns.send("c", "?", id=id)
-    async with client.attach("c", topic=topic) as hold:
-        await hold.next()
-        while not (await hold.fail()).parked:
-            pass
-    monkeypatch.setattr(client, "inspect", stop_and_inspect)
-    await turns.stop("c", "c")
-    assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued", "stopped"]
 
 
 async def test_a_stop_that_reaches_the_limit_on_unread_messages_ends_the_parking(
@@ -1465,16 +1284,7 @@ async def test_an_interrupt_that_reaches_the_limit_on_unread_messages_ends_the_p
     assert [turn["status"] for turn in await turns.read("c")] == ["stopped", "queued"]
 
 
-@pytest.mark.parametrize(
-    "is_tentative",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="see the known issues"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_tentative", [False, True])
 async def test_the_repeat_of_a_stop_that_has_taken_the_last_room_ends_the_parking(
     is_tentative: bool, client: runnel.Client, topic: str, turns: Turns
 ) -> None:
@@ -1508,7 +1318,7 @@ async def test_a_conversation_that_has_lost_its_start_does_not_pass_for_whole(
     await turns.send("c", "hello")
 
 
-async def test_an_answer_that_outgrows_the_topic_s_messages_fails_and_blocks_nothing(
+async def test_an_answer_that_outgrows_the_topic_s_messages_is_stored_in_pieces(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
 ) -> None:
     async def answer(turn: Turn) -> AsyncIterator[str]:
@@ -1518,7 +1328,7 @@ async def test_an_answer_that_outgrows_the_topic_s_messages_fails_and_blocks_not
     await client.admin.set_topic(topic, max_message_bytes=1000)
     await client.admin.describe()
     spawn(turns.serve(answer))
-    await device.sees(await turns.send("c", 20), status="failed", text="x" * 800, attempt=1)
+    await device.sees(await turns.send("c", 20), status="completed", text="x" * 2000, attempt=1)
     await device.sees(await turns.send("c", 1), status="completed")
 
 
@@ -1539,7 +1349,6 @@ async def test_accepted_messages_are_answered_at_a_limit_on_what_is_unread(
         await Turns.open(client, topic)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the known issues")
 async def test_a_turn_goes_on_although_its_workers_have_used_up_their_headroom(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, caplog: pytest.LogCaptureFixture
 ) -> None:
@@ -1559,27 +1368,6 @@ async def test_a_turn_goes_on_although_its_workers_have_used_up_their_headroom(
     spawn(turns.serve(echo))
     await until(is_settled)
     assert await is_completed()
-
-
-async def events_from(http: aiohttp.ClientSession, url: str) -> AsyncIterator[Event]:
-    async with http.get(f"{url}/events") as response:
-        assert response.content_type == "text/event-stream"
-        async for line in response.content:
-            if line.startswith(b"data: "):
-                yield json.loads(line[6:])
-
-
-@contextlib.asynccontextmanager
-async def serving(app: FastAPI) -> AsyncIterator[aiohttp.ClientSession]:
-    listener = socket.create_server(("127.0.0.1", 0))
-    server = uvicorn.Server(uvicorn.Config(app, log_config=None))
-    task = asyncio.create_task(server.serve([listener]))
-    try:
-        async with aiohttp.ClientSession(f"http://127.0.0.1:{listener.getsockname()[1]}") as http:
-            yield http
-    finally:
-        server.should_exit = True
-        await task
 
 
 async def test_the_routes_for_fastapi(cluster: Cluster, topic: str) -> None:
@@ -1644,44 +1432,17 @@ async def test_each_route_lets_in_only_what_its_check_answers_with_true(
     async with serving(app) as http:
         for name in verdicts:
             statuses = []
-            for method, route in (("POST", "messages"), ("POST", "stop"), ("GET", "events")):
+            for method, route in (
+                ("POST", "messages"),
+                ("POST", "stop"),
+                ("GET", "events"),
+                ("GET", "turns"),
+                ("POST", "reply"),
+            ):
                 async with http.request(method, f"/{name}/{route}", json={"content": "?"}) as response:
                     statuses.append(response.status)
-            assert statuses == ([202, 204, 200] if name == "yes" else [403] * 3)
+            assert statuses == ([202, 204, 200, 200, 400] if name == "yes" else [403] * 5)
             assert len(await turns.read(name)) == (name == "yes")
-
-
-class Server:
-    """A process that runs `turns_server.py`."""
-
-    def __init__(self, process: asyncio.subprocess.Process, port: str) -> None:
-        self.process, self.url = process, f"http://127.0.0.1:{port}/chat"
-
-    async def prints(self, line: str) -> None:
-        assert self.process.stdout is not None
-        assert await asyncio.wait_for(self.process.stdout.readline(), PATIENCE) == f"{line}\n".encode()
-
-
-@contextlib.asynccontextmanager
-async def server(cluster: Cluster, name: str, topic: str) -> AsyncIterator[Server]:
-    script = Path(__file__).with_name("turns_server.py")
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, script, name, topic, env=cluster.environment(), stdout=asyncio.subprocess.PIPE
-    )
-    try:
-        assert process.stdout is not None
-        yield Server(process, (await process.stdout.readline()).decode().strip())
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.communicate()
-
-
-def writers_of(text: str) -> list[str]:
-    """Checks that no word is missing or doubled, and returns who wrote each run of words."""
-    words = [word.split(":") for word in text.split()]
-    assert [int(number) for _, number, _ in words] == list(range(len(words)))
-    return [name for name, _ in itertools.groupby(name for name, _, _ in words)]
 
 
 @pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
@@ -1746,20 +1507,21 @@ async def test_a_message_that_kills_servers_is_parked_until_an_operator_skips_it
 
 
 async def test_a_cluster_in_trouble_counts_as_no_attempt(
-    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+    client: runnel.Client,
+    topic: str,
+    turns: Turns,
+    spawn: Spawn,
+    device: Device,
+    caplog: pytest.LogCaptureFixture,
 ) -> None:
-    append, refusals = _worker.Worker._record, [runnel.Code.DISK_FULL]
-
-    async def record(worker: _worker.Worker, *arguments: Any, **conditions: Any) -> None:
-        if refusals:
-            raise runnel.Refused(refusals.pop())
-        await append(worker, *arguments, **conditions)
-
     await client.admin.set_topic(topic, max_attempts=1)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_worker.Worker, "_record", record)
-        spawn(turns.serve(echo))
-        await device.sees(await turns.send("c", "hello"), status="completed", text="hello")
+    # The output's first record fills it, so the broker refuses the first word.
+    await client.admin.set_topic(f"{topic}.output", max_unread_messages=1)
+    spawn(turns.serve(echo))
+    id = await turns.send("c", "hello")
+    await until(lambda: "putting off the conversation" in caplog.text)
+    await client.admin.set_topic(f"{topic}.output", max_unread_messages=0)
+    await device.sees(id, status="completed", text="hello")
 
 
 async def test_answers_go_on_while_each_broker_is_killed_in_turn(tmp_path: Path, topic: str) -> None:

@@ -6,7 +6,7 @@ import { Admin } from "./admin.js";
 import { type TokenOptions, sourceOf } from "./bearer.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import { Dialer, checkClusterId, newClientId, splitAddress } from "./dialer.js";
-import { Engine } from "./engine.js";
+import { ENGINE, Engine } from "./engine.js";
 import { Refused, attempt, ignore } from "./errors.js";
 import type { History } from "./history.js";
 import { Hold } from "./hold.js";
@@ -181,6 +181,11 @@ export class Client implements AsyncDisposable {
     );
     this.#engine.exchange();
     this.admin = new Admin(this.#engine);
+  }
+
+  /** @hidden */
+  get [ENGINE](): Engine {
+    return this.#engine;
   }
 
   /**

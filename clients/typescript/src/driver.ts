@@ -24,6 +24,7 @@ export function clock(): number {
 export abstract class Driver {
   /** Follow each command with `flushSoon` or `exchange`. */
   readonly commands = new Commands();
+  isClosed = false;
   /** Whether every command goes to the core at once. */
   protected isUnbatched = false;
   readonly #dialer: Dialer;
@@ -44,10 +45,13 @@ export abstract class Driver {
   /** The core has failed, and takes no more commands. This is repeated for each later exchange. */
   protected abstract onCrash(cause?: unknown): void;
 
-  /** Whatever else is asked for in this turn of the event loop goes in the same batch, and the same frame. */
-  flushSoon(): void {
+  /**
+   * Whatever else is asked for in this turn of the event loop goes in the same batch, and the same frame. A
+   * command that is not urgent waits for the next exchange, whatever brings that about.
+   */
+  flushSoon(isUrgent = true): void {
     if (this.isUnbatched || this.commands.length >= FULL_BATCH_BYTES) this.exchange();
-    else this.onFlushWanted();
+    else if (isUrgent) this.onFlushWanted();
   }
 
   /** Has the core carry out the queued commands now, and handles the events. */
@@ -116,7 +120,7 @@ export abstract class Driver {
   }
 
   protected stop(): void {
-    this.isUnbatched = true;
+    this.isClosed = this.isUnbatched = true;
     clearTimeout(this.#alarm);
     for (const connection of this.#sockets.keys()) this.onDisconnect(connection);
   }

@@ -28,6 +28,14 @@ export interface Settings {
   readonly history?: History | undefined;
 }
 
+/** Gives turns a client's engine. */
+export const ENGINE = Symbol("engine");
+
+interface TurnServer {
+  begin(attempt: number, turn: string): void;
+  onProblem(error: Refused, conversation: string): void;
+}
+
 /** A call that has not ended. */
 interface Pending {
   readonly promise: Promise<unknown>;
@@ -49,6 +57,10 @@ export class Engine extends Driver implements Events {
   /** The holds and members that the core may still have news of. */
   readonly holds = new Map<number, Holding>();
   readonly members = new Map<number, Member>();
+  /** The watchers and servers of turns by their calls' ids, and their running attempts. */
+  readonly watchers = new Map<number, (data: Uint8Array) => void>();
+  readonly servers = new Map<number, TurnServer>();
+  readonly attempts = new Map<number, { isIdle: boolean; cancel(): void }>();
   lastMember = 0;
   readonly #calls = new Map<number, Pending>();
   readonly #failures = new Failures(this);
@@ -222,6 +234,32 @@ export class Engine extends Driver implements Events {
 
   onCounted(reconnects: number, retries: number, queuedCalls: number, callsInFlight: number): void {
     this.#stats = { reconnects, retries, queuedCalls, callsInFlight };
+  }
+
+  onReturned(call: number, json: string): void {
+    this.#succeed(call, json);
+  }
+
+  onPulled(call: number, data: Uint8Array): void {
+    this.watchers.get(call)?.(data);
+  }
+
+  onAttemptBegun(call: number, attempt: number, turn: string): void {
+    this.servers.get(call)?.begin(attempt, turn);
+  }
+
+  onAttemptIdle(attempt: number): void {
+    const running = this.attempts.get(attempt);
+    if (running) running.isIdle = true;
+  }
+
+  onAttemptCancelled(attempt: number): void {
+    this.attempts.get(attempt)?.cancel();
+  }
+
+  onProblem(call: number, conversation: string, error: Uint8Array): void {
+    const { code, message } = wire.Error.decode(error);
+    this.servers.get(call)?.onProblem(new Refused(code, message), conversation);
   }
 
   onTokenWanted(): void {

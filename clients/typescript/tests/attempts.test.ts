@@ -234,7 +234,7 @@ test("a message that blocks its server for a while is parked", async () => {
   }
   await turns.send("c", "poison");
   const end = new AbortController();
-  const serving = turns.serve(answer, { deadline: 1_000, signal: end.signal });
+  const serving = turns.serve(answer, { deadline: 1_000, drain: 0, signal: end.signal });
   try {
     await until(async () => (await turns.read("c"))[0]!.status === "parked");
   } finally {
@@ -255,7 +255,7 @@ test("a freeze stays counted when its server reconnects", async () => {
   }
   await turns.send("c", "poison");
   const end = new AbortController();
-  const serving = turns.serve(answer, { deadline: 1_000, signal: end.signal });
+  const serving = turns.serve(answer, { deadline: 1_000, drain: 0, signal: end.signal });
   try {
     await until(() => hasCounted);
   } finally {
@@ -294,7 +294,7 @@ test("a server that wakes to a new leader ends no parking", async () => {
   }
   const isParked = async () => (await turns.read("c"))[0]!.status === "parked";
   const end = new AbortController();
-  const serving = turns.serve(answer, { deadline: 1_000, signal: end.signal });
+  const serving = turns.serve(answer, { deadline: 1_000, drain: 0, signal: end.signal });
   try {
     await until(isParked);
     await sleep(2_000);

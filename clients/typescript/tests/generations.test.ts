@@ -5,10 +5,9 @@
  * it. The real broker must then refuse the next follow. The Rust process tests make real salvages.
  */
 
-import { deepEqual, equal, rejects } from "node:assert/strict";
+import { rejects } from "node:assert/strict";
 import { type TestContext, after, test } from "node:test";
 
-import { Turns } from "../dist/turns/index.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -31,15 +30,4 @@ test("a tail is told", async (t) => {
   await messages.next();
   await client.send("chat", "after");
   await rejects(messages.next(), /restored or salvaged/);
-});
-
-test("a watcher gets a new snapshot", async (t) => {
-  const turns = await Turns.open<string>(client);
-  await turns.send("c", "hello");
-  undoFirstAnswer(t);
-  const events = turns.watch("c");
-  const [first, second] = [await events.next(), await events.next()];
-  await events.return();
-  equal(first.value?.type, "snapshot");
-  deepEqual(second.value, first.value);
 });

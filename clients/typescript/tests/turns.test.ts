@@ -8,14 +8,20 @@ import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Lease, Loan, Refused, Unknown } from "../dist/index.js";
 import { Conversation } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
-import { Busy, Postpone, Turns, applyEvent, eventResponse, fetchHandler } from "../dist/turns/index.js";
+import {
+  Busy,
+  Fail,
+  NotWaiting,
+  Postpone,
+  Turns,
+  applyEvent,
+  eventResponse,
+  fetchHandler,
+} from "../dist/turns/index.js";
 import { Cluster, PATIENCE_MS, ROOT, until } from "./cluster.js";
-import { sweep } from "../dist/turns/outputs.js";
-import { Transcript } from "../dist/turns/transcript.js";
-import { Worker } from "../dist/turns/worker.js";
+import { LINK } from "../dist/turns/turns.js";
 
 /** With this deadline no keep-alive is sent during a test, and no loan is overrun. */
 const LONG = { deadline: 10 * PATIENCE_MS };
@@ -56,7 +62,7 @@ async function setUp(t: TestContext) {
   function serve(handler: Handler<string>, options: ServeOptions = {}): () => Promise<void> {
     const stop = new AbortController();
     end.signal.addEventListener("abort", () => stop.abort());
-    const serving = turns.serve(handler, { ...options, signal: stop.signal });
+    const serving = turns.serve(handler, { drain: 0, ...options, signal: stop.signal });
     running.push(serving);
     return () => (stop.abort(), serving);
   }
@@ -240,14 +246,14 @@ test("a failed turn keeps its text, and blocks nothing", async (t) => {
     yield "begun";
     if (turn.id === "throws") throw new SyntaxError();
     if (turn.id === "not text") yield 7 as unknown as string;
-    if (turn.id === "too long") yield "x".repeat(1_000_000);
+    if (turn.id === "too long") yield "x".repeat(32 << 20);
   }
   serve(answer, { onError: (error) => errors.push((error as Error).name) });
   const bad = ["throws", "not text", "too long"];
   for (const id of [...bad, "good"]) await turns.send("c", "?", { id });
   await sees("good", { status: "completed" });
   for (const id of bad) await sees(id, { status: "failed", text: "begun", attempt: 1 });
-  deepEqual(errors, ["SyntaxError", "TypeError", "RangeError"]);
+  deepEqual(errors, ["SyntaxError", "Refused", "Refused"]);
 });
 
 test("a silent handler keeps its turn beyond the deadline", async (t) => {
@@ -293,72 +299,6 @@ for (const status of ["stopped", "failed"] as const) {
     await sees(id, { status, text: "hang", attempt: 1 });
   });
 }
-
-for (const frozenBefore of ["its start", "a word", "its end"]) {
-  test(`a worker that is frozen before ${frozenBefore} changes nothing when it wakes`, async (t) => {
-    const { topic, turns, device, serve, sees } = await setUp(t);
-    let [isFrozen, hasWoken, mayFinish] = [false, false, false];
-    async function freeze(point: string) {
-      if (point !== frozenBefore) return;
-      isFrozen = true;
-      await until(() => hasWoken);
-    }
-    async function* old() {
-      await freeze("a word");
-      yield "old ";
-    }
-    const id = await turns.send("c", "?");
-    const pool = client.join({ topic });
-    const lent = (await pool.loans().next()).value!;
-    pool.close();
-    lent.release();
-    // The loan has ended, and the frozen worker has not heard of that.
-    const { channel, token, committed } = lent;
-    const { signal } = new AbortController();
-    const loan = { channel, token, committed, signal, async *[Symbol.asyncIterator]() {} } as unknown as Loan;
-    await using frozen = cluster.client();
-    const append = frozen.append.bind(frozen);
-    frozen.append = async (channel, body, options) => {
-      if (String(body).includes('"type":"end"')) await freeze("its end");
-      return append(channel, body, options);
-    };
-    const settings = { ...LONG, handler: old, onError: console.error };
-    const worker = new Worker(new Transcript(frozen, topic, "c"), loan, settings);
-    const late = freeze("its start").then(() => worker.run());
-    await until(() => isFrozen);
-
-    serve(async function* (turn) {
-      turn.resume();
-      yield "new ";
-      await until(() => mayFinish);
-      yield "end";
-    });
-    const kept = frozenBefore === "its end" ? "old " : "";
-    const { attempt } = await sees(id, { text: `${kept}new ` });
-    const lastOutput = async () => (await client.inspect(`c/${token}`, { topic: `${topic}.output` })).last;
-    const written = await lastOutput();
-    hasWoken = true;
-    await late;
-    deepEqual(await lastOutput(), written);
-    mayFinish = true;
-    await sees(id, { status: "completed", text: `${kept}new end`, attempt });
-    deepEqual(await turns.read("c"), device.turns);
-  });
-}
-
-test("a turn that is stopped just before its start is recorded never runs", async (t) => {
-  const { turns, device, serve, sees } = await setUp(t);
-  for (const id of ["first", "second"]) await turns.send("c", "hello", { id });
-  const append = client.append.bind(client);
-  t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
-    if (/"type":"start","id":"first"/.test(String(call[1]))) await turns.stop("c", "first");
-    return append(...call);
-  });
-  const answered: string[] = [];
-  serve((turn) => (answered.push(turn.id), echo(turn)));
-  await sees("second", { status: "completed" });
-  deepEqual([answered, device.turns[0]?.status], [["second"], "stopped"]);
-});
 
 test("a watcher outlasts a deletion", async (t) => {
   const { topic, turns, device, serve, sees } = await setUp(t);
@@ -429,7 +369,13 @@ test("the routes require a check or the choice to have none, and only true lets 
   for (const verdict of [false, undefined, new Response(null, { status: 403 })]) {
     const handle = fetchHandler(turns, { authorize: async () => verdict as never });
     const post = { method: "POST", headers: { "Content-Type": "application/json" }, body: '{"content": 1}' };
-    for (const [route, init] of Object.entries({ messages: post, stop: post, events: {} }))
+    for (const [route, init] of Object.entries({
+      messages: post,
+      stop: post,
+      reply: post,
+      events: {},
+      turns: {},
+    }))
       equal((await handle(new Request(`http://app/c/${route}`, init))).status, 403);
   }
   deepEqual(await turns.read("c"), []);
@@ -467,7 +413,7 @@ test("an output expires only once it is not the only copy of its text", async (t
   await stop();
   await client.delete("deleted", { topic, force: true });
   await client.admin.setTopic(`${topic}.output`, { idle: 1_000 });
-  await sweep(client, topic, -Infinity);
+  await turns[LINK].ask("sweep", { quiet: 0 });
   await sleep(1_500);
   await until(async () => (await outputs()) === "c");
   equal((await turns.read("c"))[0]?.text, "hang");
@@ -539,16 +485,6 @@ test("deleting a conversation takes the outputs of dead servers, and no other's"
     await client.send(output, '{"text": "secret"}', { topic: `${topic}.output` });
   for (const _ of ["once", "again"]) await turns.delete("c");
   deepEqual([await turns.read("c"), await outputsIn(topic)], [[], ["c/7/9", "cd/7"]]);
-});
-
-test("a reader that finds an output expired reads on", async (t) => {
-  const { topic, turns } = await setUp(t);
-  await turns.send("slow", "?", { id: "a" });
-  await client.send("slow", '{"type": "start", "id": "a", "epoch": 7, "text": ""}', { topic });
-  const slow = new Transcript(client, topic, "slow");
-  await slow.catchUp();
-  await client.send("slow", '{"type": "end", "id": "a", "status": "completed", "text": "all"}', { topic });
-  equal((await slow.snapshot())[0]?.text, "all");
 });
 
 test("the routes store content as it was sent, or refuse it", async (t) => {
@@ -808,7 +744,7 @@ test("a connection is given a large snapshot in pieces", async (t) => {
     text += Buffer.from(piece).toString();
     if (text.endsWith("\n\n")) break;
   }
-  deepEqual(JSON.parse(text.slice("data: ".length)), { type: "snapshot", turns: await turns.read("large") });
+  deepEqual(applyEvent([], JSON.parse(text.slice("data: ".length))), await turns.read("large"));
 });
 
 test("no message makes its conversation unreadable", async (t) => {
@@ -877,40 +813,6 @@ test("a stop that comes just before the parking lets the next turn run", async (
 });
 
 for (const way of ["stopped", "interrupted"] as const) {
-  test(`a turn that is ${way} just before its suspension needs no living worker`, async (t) => {
-    const { topic, turns, serve, sees } = await setUp(t);
-    const { suspend } = Loan.prototype;
-    await using dying = cluster.client();
-    t.mock.method(Loan.prototype, "suspend", async function (this: Loan, delay: number) {
-      await turns.send("c", "hello", { id: "next", whenBusy: way === "stopped" ? "queue" : "interrupt" });
-      if (way === "stopped") await turns.stop("c", "first");
-      return suspend.call(this, delay).finally(() => dying.close());
-    });
-    async function* postpone(turn: Turn<string>) {
-      yield turn.content;
-      if (turn.id === "first") throw new Postpone(3_600_000);
-    }
-    await turns.send("c", "?", { id: "first" });
-    await (await Turns.open<string>(dying, { topic })).serve(postpone).catch(() => {});
-    serve(echo);
-    await sees("next", { status: "completed" });
-    await sees("first", { status: way });
-  });
-
-  test(`a turn that is skipped while it is being ${way} has one final status`, async (t) => {
-    const { topic, turns } = await setUp(t);
-    const status = async () => (await turns.read("c"))[0]!.status;
-    await turns.send("c", "poison");
-    const append = t.mock.method(client, "append", async (...call: Parameters<typeof client.append>) => {
-      append.mock.restore();
-      await client.skip("c", (await client.inspect("c", { topic })).last!, { topic });
-      equal(await status(), "failed");
-      return client.append(...call);
-    });
-    await (way === "stopped" ? turns.stop("c") : turns.send("c", "?", { whenBusy: "interrupt" }));
-    equal(await status(), "failed");
-  });
-
   test(`skipped turns stay failed when a later one is ${way}`, async (t) => {
     const { topic, turns, device, sees } = await setUp(t);
     const statuses = async () => (await turns.read("c")).map(({ status }) => status);
@@ -926,273 +828,6 @@ for (const way of ["stopped", "interrupted"] as const) {
   });
 }
 
-test("a turn that is skipped just before its start stays failed", async (t) => {
-  const { topic, turns, serve, sees } = await setUp(t);
-  await turns.send("c", "poison", { id: "skipped" });
-  const append = client.append.bind(client);
-  let hasTried = false;
-  t.mock.method(client, "append", async (...[channel, records, options]: Parameters<typeof append>) => {
-    if (hasTried || !/"type":"start"/.test(String(records))) return append(channel, records, options);
-    await client.skip("c", (await client.inspect("c", { topic })).last!, { topic });
-    // Without its signal, the append is like one that was on its way when the loan ended.
-    return append(channel, records, { ...options, signal: undefined }).finally(() => (hasTried = true));
-  });
-  serve(echo);
-  await until(() => hasTried);
-  await sees(await turns.send("c", "hello"), { status: "completed" });
-  const [{ status, attempt }] = (await turns.read("c")) as [TurnState];
-  deepEqual([status, attempt], ["failed", 0]);
-});
-
-for (const pause of ["attempts", "postponement"]) {
-  test(`a late stop leaves the next turn's ${pause} alone`, async (t) => {
-    const { topic, turns, serve, sees } = await setUp(t);
-    const paused = async () => (await client.inspect("c", { topic })).groups.get("default")!.paused;
-    async function* answer({ signal }: Turn<string>) {
-      yield "begun";
-      if (pause === "postponement") throw new Postpone(3_600_000);
-      await once(signal, "abort");
-    }
-    async function fail() {
-      const hold = await client.attach("c", { topic });
-      await hold.next();
-      await hold.fail();
-      await hold.next();
-      await hold.detach();
-    }
-    await client.admin.setTopic(topic, { backoff: 10 });
-    for (const id of ["first", "next"]) await turns.send("c", "?", { id });
-    await fail();
-    let before;
-    const lease = t.mock.method(client, "lease", async (...call: Parameters<typeof client.lease>) => {
-      lease.mock.restore();
-      const stop = serve(answer);
-      if (pause === "attempts") await sees("next", { text: "begun" });
-      else await until(async () => (await paused()).suspendedUntilMs > 0);
-      await stop();
-      if (pause === "attempts") await fail();
-      before = await paused();
-      return client.lease(...call);
-    });
-    await turns.stop("c", "first");
-    deepEqual(await paused(), before);
-  });
-}
-
-for (const pause of ["attempts", "suspension"]) {
-  test(`a late stop leaves the next turn's worker alone, after ${pause}`, async (t) => {
-    const { topic, turns, serve, sees } = await setUp(t);
-    const stopped = new AbortController();
-    async function* answer({ signal }: Turn<string>) {
-      yield "begun";
-      if (!stopped.signal.aborted) await Promise.race([once(stopped.signal, "abort"), once(signal, "abort")]);
-    }
-    await client.admin.setTopic(topic, { backoff: 10 });
-    if (pause === "attempts") await turns.send("c", "?", { id: "first" });
-    await turns.send("c", "?", { id: "next" });
-    const hold = await client.attach("c", { topic });
-    await hold.next();
-    // After a suspension, the next turn can start without a commit.
-    await (pause === "attempts" ? hold.fail().then(() => hold.next()) : hold.suspend(3_600_000));
-    await hold.detach();
-    const lease = t.mock.method(client, "lease", async (...call: Parameters<typeof client.lease>) => {
-      lease.mock.restore();
-      if (pause === "suspension") await client.resume("c", { topic });
-      serve(answer, LONG);
-      await sees("next", { text: "begun" });
-      return client.lease(...call);
-    });
-    await turns.stop("c", "first");
-    const { holder } = (await client.inspect("c", { topic })).groups.get("default")!;
-    stopped.abort();
-    ok(holder !== undefined);
-    equal((await sees("next", { status: "completed" })).attempt, 1);
-  });
-}
-
-for (const traffic of ["quiet", "flood", "rival"]) {
-  test(`a stop passes over a running turn that has been stopped: ${traffic}`, async (t) => {
-    const { topic, turns } = await setUp(t);
-    const record = (fields: object) => client.append("c", [JSON.stringify(fields)], { topic });
-    for (const id of "abcd") await turns.send("c", "?", { id });
-    // The turn's server has died.
-    await record({ type: "start", id: "a", epoch: 0, text: "" });
-    await turns.stop("c");
-    const { append } = Transcript.prototype;
-    async function loseRace(this: Transcript<unknown>, ...call: Parameters<typeof append>) {
-      const hasRival = traffic === "rival" && String(call[0]).includes('"tentative"');
-      await record(hasRival ? { type: "stop", id: "b" } : {});
-      return append.apply(this, call);
-    }
-    if (traffic !== "quiet") t.mock.method(Transcript.prototype, "append", loseRace);
-    for (let repeats = 0; repeats < 2; repeats++) await turns.stop("c", undefined, { key: "once" });
-    const statuses = (await turns.read("c")).map(({ status }) => status);
-    deepEqual(statuses, ["running", "stopped", traffic === "rival" ? "stopped" : "queued", "queued"]);
-  });
-}
-
-for (const times of [1, 3]) {
-  test(`an interruption is ok only once the conversation has been resumed, after ${times} failures`, async (t) => {
-    const { topic, turns } = await setUp(t);
-    await turns.send("c", "poison");
-    await client.admin.setTopic(topic, { maxAttempts: 1 });
-    const hold = await client.attach("c", { topic });
-    await hold.next();
-    ok((await hold.fail()).parked);
-    await hold.detach();
-    t.mock.method(Lease.prototype, "resume", () => Promise.reject(new Refused("HOLD_LOST")), { times });
-    const interrupt = () => turns.send("c", "hello", { id: "next", whenBusy: "interrupt" });
-    if (times > 1) await rejects(interrupt(), Unknown);
-    await interrupt();
-    const statuses = (await turns.read("c")).map(({ status }) => status);
-    deepEqual(statuses, ["interrupted", "queued"]);
-  });
-}
-
-for (const id of [undefined, "first"])
-  for (const status of ["stopped", "failed"])
-    test(`a stop with the id ${id} gets in although records keep coming, and its turn is ${status}`, async (t) => {
-      const { topic, turns } = await setUp(t);
-      await turns.send("c", "?", { id: "first" });
-      await turns.send("c", "?");
-      const unskipped = [(await client.read("c", { topic })).messages[0]!.position];
-      const append = client.append.bind(client);
-      let races = 0;
-      const racing = t.mock.method(
-        client,
-        "append",
-        async (...[channel, records, options]: Parameters<typeof append>) => {
-          ok(++races <= 10, "the stop is starved");
-          await append("c", ["{}"], { topic });
-          if (status === "failed" && !options?.expectedLast && unskipped.length)
-            await client.skip("c", unskipped.pop()!, { topic });
-          return append(channel, records, options);
-        },
-      );
-      await turns.stop("c", id, { key: "once" });
-      racing.mock.restore();
-      await turns.stop("c", id, { key: "once" });
-      const statuses = (await turns.read("c")).map((turn) => turn.status);
-      deepEqual(statuses, [status, "queued"]);
-    });
-
-/** Puts a record ahead of every append to "c". `before` gets each record that may follow others. */
-function flood(t: TestContext, before?: (record: { type: string; id?: string }) => Promise<unknown>): void {
-  const append = Transcript.prototype.append;
-  t.mock.method(
-    Transcript.prototype,
-    "append",
-    async function (this: Transcript<string>, ...[records, options]: Parameters<typeof append>) {
-      await append.call(this, ["{}"]);
-      const record = records[0] as string | { body: string };
-      if (!options?.expectedLast)
-        await before?.(JSON.parse(typeof record === "string" ? record : record.body));
-      return append.call(this, records, options);
-    },
-  );
-}
-
-for (const skippedBefore of ["nothing", "the call", "message", "unread"])
-  test(`an interruption gets in although records keep coming, with a skip before ${skippedBefore}`, async (t) => {
-    const { topic, turns, device, sees } = await setUp(t);
-    for (const id of "ab") await turns.send("c", "?", { id });
-    const unskipped = [(await client.read("c", { topic })).messages[0]!.position];
-    const skip = async ({ type }: { type: string }) =>
-      type === skippedBefore && unskipped.length && client.skip("c", unskipped.pop()!, { topic });
-    await skip({ type: "the call" });
-    flood(t, skip);
-    await turns.send("c", "?", { id: "c", whenBusy: "interrupt" });
-    const status = skippedBefore === "nothing" ? "interrupted" : "failed";
-    const statuses = (await turns.read("c")).map((turn) => turn.status);
-    deepEqual(statuses, [status, "interrupted", "queued"]);
-    await sees("b", { status: "interrupted" });
-    const shown = device.events.flatMap((each) =>
-      each.type === "turn" && each.turn.id === "a" ? [each.turn.status] : [],
-    );
-    deepEqual(new Set(shown), new Set(["queued", status]));
-  });
-
-test("a stop passes over a skipped turn although records keep coming", async (t) => {
-  const { topic, turns } = await setUp(t);
-  for (const id of "abc") await turns.send("c", "?", { id });
-  await client.skip("c", (await client.read("c", { topic })).messages[0]!.position, { topic });
-  flood(t);
-  await turns.stop("c");
-  const statuses = (await turns.read("c")).map((turn) => turn.status);
-  deepEqual(statuses, ["failed", "stopped", "queued"]);
-});
-
-test("a stop that cannot read leaves a skipped turn failed, and a worker settles the others", async (t) => {
-  const { topic, turns, serve, sees } = await setUp(t);
-  for (const id of "abcde") await turns.send("c", "?", { id });
-  await client.skip("c", (await client.read("c", { topic })).messages[0]!.position, { topic });
-  const reading = t.mock.method(Transcript.prototype, "catchUp", () =>
-    Promise.reject(new Refused("FORBIDDEN")),
-  );
-  t.mock.method(console, "warn", () => {});
-  for (const id of ["d", "a", undefined]) await turns.stop("c", id);
-  reading.mock.restore();
-  equal((await turns.read("c"))[0]!.status, "failed");
-  serve(async function* ({ history }) {
-    yield history.map(({ status }) => status).join(" ");
-  });
-  await sees("e", { status: "completed", text: "failed stopped completed stopped" });
-});
-
-test("racing sends get in and keep the limit although records keep coming", async (t) => {
-  const { topic, turns } = await setUp(t);
-  const servers = await Promise.all(
-    [1, 2, 3, 4, 5].map(() => Turns.open(client, { topic, maxBytes: 300_000 })),
-  );
-  await turns.send("c", "?");
-  flood(t);
-  const outcomes = await Promise.allSettled(servers.map((server) => server.send("c", "x".repeat(100_000))));
-  const refusals = outcomes.flatMap((each) => (each.status === "rejected" ? [each.reason.code] : []));
-  deepEqual(refusals, Array(3).fill("MESSAGE_TOO_LARGE"));
-  equal((await turns.read("c")).length, 3);
-});
-
-for (const rival of ["nothing", "a stop", "a stop of a running turn", "a postponement"])
-  test(`a turn starts although records keep coming, and ${rival} gets in first`, async (t) => {
-    const { topic, turns, serve, sees } = await setUp(t);
-    const [answered, isStopped] = [[] as string[], rival.includes("stop")];
-    const asEarlierWorker = (seq: number, fields: object) =>
-      client.append("c", [JSON.stringify({ id: "a", text: "", ...fields })], {
-        topic,
-        producer: { id: "loan", epoch: 0, seq },
-      });
-    for (const id of "ab") await turns.send("c", "hello", { id });
-    if (rival === "a stop of a running turn" || rival === "a postponement") {
-      await client.append("c/0", ['{"text":""}'], { topic: `${topic}.output` });
-      await asEarlierWorker(0, { type: "start", epoch: 0 });
-    }
-    flood(t, async ({ type, id }) => {
-      if (type !== "start" || id !== "a") return;
-      if (isStopped) await client.append("c", ['{"type":"stop","id":"a"}'], { topic });
-      if (rival === "a postponement")
-        await rejects(asEarlierWorker(1, { type: "end", status: "postponed", until: 1 }), {
-          code: "STALE_EPOCH",
-        });
-    });
-    serve((turn) => (answered.push(turn.id), echo(turn)));
-    await sees("b", { status: "completed", attempt: 1 });
-    deepEqual(answered, isStopped ? ["b"] : ["a", "b"]);
-    await sees("a", { status: isStopped ? "stopped" : "completed" });
-  });
-
-test("a stop is not ok while a suspension keeps it from ending a parking", async (t) => {
-  const { topic, turns } = await setUp(t);
-  await turns.send("c", "poison", { id: "first" });
-  const lease = await client.lease("c", { span: 60_000, topic });
-  while (!(await lease.fail()).parked);
-  await lease.detach();
-  await client.suspend("c", 3_600_000, { topic });
-  await rejects(turns.stop("c", "first"), /repeat the call/);
-  await client.suspend("c", 1, { topic });
-  await turns.stop("c", "first");
-  equal((await client.inspect("c", { topic })).groups.get("default")!.paused.parked, false);
-});
-
 for (const status of ["running", "postponed"])
   test(`a ${status} turn fails after all its records were skipped`, async (t) => {
     const { topic, turns, serve, sees } = await setUp(t);
@@ -1207,73 +842,6 @@ for (const status of ["running", "postponed"])
     serve(echo);
     await sees("first", { status: "failed" });
   });
-
-test("a sweep brings a worker to a running turn whose records were all skipped", async () => {
-  const topic = `turns-${randomUUID()}`;
-  await (await Turns.open(client, { topic })).send("c", "poison", { id: "first" });
-  await client.append("c", ['{"type":"start","id":"first","epoch":0,"text":""}'], { topic });
-  await client.append("c/0", ['{"text":"so far"}'], { topic: `${topic}.output` });
-  for (const { position } of (await client.read("c", { topic })).messages)
-    await client.skip("c", position, { topic });
-  for (let sweeps = 0; sweeps < 2; sweeps++) {
-    await sweep(client, topic, -PATIENCE_MS);
-    equal((await client.inspect("c", { topic })).groups.get("default")!.unread, 1);
-  }
-});
-
-for (const isCommitted of [false, true])
-  test(`stops that race each end a turn${isCommitted ? ", while those turns are committed" : ""}`, async (t) => {
-    const { topic, turns } = await setUp(t);
-    for (let sent = 0; sent < 7; sent++) await turns.send("c", "?");
-    const append = client.append.bind(client);
-    const rivals = (await client.read("c", { topic })).messages.slice(0, 5);
-    t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
-      // The skips stand for a worker's commits, and no worker commits a turn before it has been settled.
-      const stopped = !isCommitted || /"type":"stop"/.test(String(call[1])) ? rivals.shift() : undefined;
-      if (stopped) await append("c", [JSON.stringify({ type: "stop", id: null })], { topic });
-      if (stopped && isCommitted) await client.skip("c", stopped.position, { topic });
-      return append(...call);
-    });
-    await turns.stop("c");
-    equal((await turns.read("c")).filter((turn) => turn.status === "stopped").length, 6 - rivals.length);
-    equal(rivals.length, isCommitted ? 1 : 0);
-  });
-
-test("a read that a deletion overtakes gives the new conversation", async (t) => {
-  const { topic, turns } = await setUp(t);
-  await turns.send("unwatched", "?", { id: "old" });
-  const inspect = t.mock.method(client, "inspect", async (...call: Parameters<typeof client.inspect>) => {
-    inspect.mock.restore();
-    await client.delete("unwatched", { topic, force: true });
-    await turns.send("unwatched", "?", { id: "new" });
-    return client.inspect(...call);
-  });
-  const shown = (await turns.read("unwatched")).map(({ id, status }) => `${id} ${status}`);
-  deepEqual(shown, ["new queued"]);
-});
-
-test("a parked turn whose stop is unsettled does not pass for skipped", async (t) => {
-  const { topic, turns } = await setUp(t);
-  await client.admin.setTopic(topic, { maxAttempts: 1 });
-  for (const id of "abc") await turns.send("unwatched", "?", { id });
-  {
-    await using hold = await client.attach("unwatched", { topic });
-    await hold.next();
-    while (!(await hold.fail()).parked);
-  }
-  const inspect = client.inspect.bind(client);
-  const mocked = t.mock.method(client, "inspect", async (...call: Parameters<typeof inspect>) => {
-    if ((await client.read("unwatched", { topic, last: 1 })).messages[0]!.text.includes('"stop"')) {
-      // Another server's stop comes after this one has settled all that it knows of.
-      mocked.mock.restore();
-      await client.append("unwatched", JSON.stringify({ type: "stop", id: "a", tentative: true }), { topic });
-    }
-    return inspect(...call);
-  });
-  await turns.stop("unwatched", "c");
-  const statuses = (await turns.read("unwatched")).map(({ status }) => status);
-  deepEqual(statuses, ["stopped", "queued", "stopped"]);
-});
 
 for (const [call, tentative, room] of [
   ["a stop", true, 1],
@@ -1314,22 +882,6 @@ test("a conversation that has lost its start does not pass for whole", async (t)
   await turns.send("old", "hello");
 });
 
-test("the output of a turn that never started is released", async (t) => {
-  const { topic, turns, serve } = await setUp(t);
-  await turns.send("c", "hello");
-  const append = client.append.bind(client);
-  t.mock.method(client, "append", async (...call: Parameters<typeof append>) => {
-    if (/"type":"start"/.test(String(call[1]))) await turns.stop("c");
-    return append(...call);
-  });
-  serve(echo);
-  await until(async () => (await client.inspect("c", { topic })).groups.get("default")?.unread === 0);
-  const unread = [];
-  for await (const output of client.channels("", { topic: `${topic}.output` }))
-    unread.push(output.unreadBytes);
-  deepEqual(unread, [0]);
-});
-
 test("a skipped turn that never started has failed, and keeps nothing busy", async (t) => {
   const { topic, turns, serve, sees } = await setUp(t);
   const statuses = async () => (await turns.read("c")).map(({ status }) => status);
@@ -1354,7 +906,7 @@ test("a handler may be silent for longer than the output topic's idle", async (t
   equal((await sees(await turns.send("c", "?"), { status: "completed" })).attempt, 1);
 });
 
-test("an answer that outgrows the topic's messages fails, and blocks nothing", async (t) => {
+test("an answer that outgrows the topic's messages is stored in pieces", async (t) => {
   const { topic, turns, serve, sees } = await setUp(t);
   await client.admin.setTopic(topic, { maxMessageBytes: 1_000 });
   await client.admin.describe();
@@ -1362,7 +914,7 @@ test("an answer that outgrows the topic's messages fails, and blocks nothing", a
     yield* Array<string>(Number(turn.content)).fill("x".repeat(100));
   }
   serve(answer, { onError() {} });
-  await sees(await turns.send("c", "20"), { status: "failed", text: "x".repeat(800), attempt: 1 });
+  await sees(await turns.send("c", "20"), { status: "completed", text: "x".repeat(2_000), attempt: 1 });
   await sees(await turns.send("c", "1"), { status: "completed" });
 });
 
@@ -1377,4 +929,160 @@ test("accepted messages are answered at a limit on what is unread", async (t) =>
   await client.admin.setTopic(`${topic}.output`, limits);
   await client.admin.describe();
   await rejects(Turns.open(client, { topic }), /would stall answers/);
+});
+
+test("a server that is told to stop finishes its turns, and takes no more", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  let mayFinish = false;
+  async function* answer() {
+    yield "begun";
+    await until(() => mayFinish);
+  }
+  const stop = serve(answer, { ...LONG, drain: PATIENCE_MS });
+  await sees(await turns.send("c", "?"), { text: "begun" });
+  const stopped = stop();
+  for (const name of ["c", "other"]) await turns.send(name, "?");
+  mayFinish = true;
+  await stopped;
+  const statuses = [...(await turns.read("c")), ...(await turns.read("other"))].map(({ status }) => status);
+  deepEqual(statuses, ["completed", "queued", "queued"]);
+});
+
+/** A page on the real routes. It notes its requests' queries, and `cut` breaks its connection. */
+function livePage(t: TestContext, turns: Turns<string>, options: { last?: number } = {}) {
+  const [handle, snapshots] = [fetchHandler(turns, OPEN), [] as string[]];
+  let connection = new AbortController();
+  async function fetch(url: string, init: RequestInit): Promise<Response> {
+    const response = await handle(new Request(`http://app${url}`, init));
+    if (!url.includes("/events")) return response;
+    const own = (connection = new AbortController());
+    init.signal!.addEventListener("abort", () => own.abort());
+    const noting = new TransformStream<Uint8Array, Uint8Array>({
+      transform(piece, stream) {
+        if (Buffer.from(piece).includes('"snapshot"')) snapshots.push(Buffer.from(piece).toString());
+        stream.enqueue(piece);
+      },
+    });
+    return new Response(response.body!.pipeThrough(noting, { signal: own.signal }), response);
+  }
+  const page = new Conversation<string>("/c", () => {}, { ...options, fetch, onError() {} });
+  t.after(() => page.close());
+  return { page, snapshots, cut: () => connection.abort() };
+}
+
+test("a page approves a tool, whose step runs once through a wait and a takeover", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  const [{ page }, ran, keys] = [livePage(t, turns), [] as string[], new Set<string>()];
+  const call = { type: "tool_call", id: "1", arguments: { amount: 5 } };
+  async function* answer(turn: Turn<string>) {
+    keys.add(turn.key("refund"));
+    turn.addUsage({ tokens: 2 });
+    yield* [{ type: "reasoning", text: "Let me " }, { type: "reasoning", text: "see." }, call];
+    const [, reply] = await Promise.all([
+      turn.step("look", () => (ran.push("look"), sleep(100))),
+      turn.step("ask", () => turn.wait("approval", call.arguments)),
+    ]);
+    yield { type: "tool_result", result: await turn.step("refund", () => ran.push(`refund ${reply}`)) };
+    for (const text of ["a", "b"]) {
+      yield text;
+      await until(() => page.turns[0]?.text.endsWith(text));
+    }
+    yield { type: "text", text: "c", source: 1 };
+    if (turn.attempt === 2) await once(turn.signal, "abort");
+    throw new Fail("The shop is closed.", "closed");
+  }
+  const stop = serve(answer, LONG);
+  const id = await page.send("?");
+  await until(() => page.current?.status === "waiting");
+  const waiting = page.current!;
+  deepEqual(waiting.wait, { name: "approval", prompt: { amount: 5 } });
+  await page.reply(waiting, "yes");
+  await rejects(page.reply(waiting, "no"), { status: 409 });
+  await rejects(turns.reply("c", id, "no"), NotWaiting);
+  await until(() => page.current?.text === "abc");
+  const parts = [
+    { type: "reasoning", text: "Let me see." },
+    call,
+    { type: "tool_result", result: 2 },
+    { type: "text", text: "ab" },
+    { type: "text", text: "c", source: 1 },
+  ];
+  deepEqual(page.current!.parts, parts);
+  await stop();
+  serve(answer, LONG);
+  const ended = await sees(id, { status: "failed", attempt: 3 });
+  deepEqual(
+    [ended.parts, ended.usage, ended.error],
+    [parts, { tokens: 6 }, { code: "closed", message: "The shop is closed." }],
+  );
+  deepEqual([ran, keys.size], [["look", "refund yes"], 1]);
+});
+
+test("a wait times out", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  serve(async function* (turn) {
+    yield String(await turn.wait("approval", null, { timeout: 100 }));
+  });
+  await sees(await turns.send("c", "?"), { status: "completed", text: "null" });
+});
+
+test("an answer has 100,000 chunks that cannot be merged", async (t) => {
+  const { turns, serve } = await setUp(t);
+  const chunks = Array.from({ length: 100_000 }, (_, n) => ({
+    type: "EVENT",
+    id: "m".repeat(90),
+    delta: `${n}`,
+  }));
+  let hasEnded = false;
+  async function* answer() {
+    yield* chunks;
+    hasEnded = true;
+  }
+  const stop = serve(answer, { ...LONG, drain: PATIENCE_MS });
+  await turns.send("long", "?");
+  await until(() => hasEnded);
+  await stop();
+  const [turn] = await turns.read("long");
+  deepEqual([turn?.status, turn?.parts], ["completed", chunks]);
+});
+
+test("a page loads its history in pages, edits a turn, and resumes from where it was", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  async function* answer({ history }: Turn<string>) {
+    yield history.map(({ id }) => id).join("");
+  }
+  serve(answer, { history: 3 });
+  for (const id of "abcdefghijkl") await turns.send("c", id, { id });
+  await sees("l", { status: "completed", text: "ijk" });
+  const { page, snapshots, cut } = livePage(t, turns, { last: 2 });
+  await until(() => page.turns.length);
+  const counts = [page.turns.length];
+  while (page.hasEarlier) counts.push((await page.loadEarlier(6), page.turns.length));
+  deepEqual(counts, [2, 8, 12]);
+
+  cut();
+  await page.edit(page.turns[2]!, "edited");
+  await until(() => snapshots.length > 1 && page.turns[12]?.status === "completed");
+  ok(!snapshots[1]!.includes('"id":"k"'), "a finished turn was sent again");
+  deepEqual(page.turns, await turns.read("c"));
+  deepEqual(
+    page.branch().map(({ content, text }) => `${content}:${text}`),
+    ["a:", "b:a", "edited:ab"],
+  );
+});
+
+test("conversations are listed, renamed, trimmed and deleted", async (t) => {
+  const { turns } = await setUp(t);
+  const titles = async () => (await turns.list("ada/")).map(({ title }) => title);
+  for (const name of ["ada/1", "ada/2", "ada/3", "bo/1"]) await turns.send(name, `About ${name}`);
+  await turns.rename("ada/1", "Refunds");
+  await turns.delete("ada/2");
+  deepEqual([await turns.reindex("ada/"), await titles()], [2, ["About ada/3", "Refunds"]]);
+  await turns.send("ada/1", "kept", { whenBusy: "interrupt" });
+  await until(() => turns.trim("ada/1", 0));
+  deepEqual(
+    (await turns.read("ada/1")).map(({ content }) => content),
+    ["kept"],
+  );
+  deepEqual([await turns.deleteAll("ada/"), await titles(), (await turns.list("bo/")).length], [2, [], 1]);
 });

@@ -93,6 +93,17 @@ records! {
         Abort { is_forked: bool },
         /// Waits until a channel has room for another send.
         Room { call: u64, made_at: f64, timeout: f64, topic: &'a [u8], channel: &'a [u8] },
+        /// Makes a call of turns, whose `request` is JSON. `time` is `made_at` in milliseconds since the Unix epoch.
+        /// It ends with `Returned` or a failure, unless `Closed` comes first.
+        Turns { call: u64, made_at: f64, time: u64, request: &'a [u8] },
+        /// A handler has yielded this JSON. Unless the attempt is idle, it needs no `Flush`, since an `Alarm` is set.
+        Chunk { attempt: u64, json: &'a [u8] },
+        /// Asks a watch for one `Pulled`.
+        Pull { call: u64 },
+        /// Has a server of turns take no more, and end once its running ones have, or after so many seconds.
+        Drain { call: u64, limit: f64 },
+        /// Ends a watch or a server of turns at once.
+        CallOff { call: u64 },
     }
 }
 
@@ -107,6 +118,8 @@ records! {
         Message { hold: u32, life: u64, seq: u64, time: u64, round: u64, body: &'a [u8], headers: &'a [u8] },
         /// Write these bytes.
         Write { connection: u64, data: &'a [u8] },
+        /// Answers `Pull` with the watch's next events.
+        Pulled { call: u64, data: &'a [u8] },
         /// Send `Flush` when the application has had its turn.
         FlushWanted,
         /// Send `Wake` at this moment, and forget any earlier alarm.
@@ -149,6 +162,16 @@ records! {
         Record { line: &'a str },
         /// The core has no connections and no alarm. It refuses every call with this error.
         Closed { error: &'a [u8] },
+        /// A call of turns is ok.
+        Returned { call: u64, json: &'a str },
+        /// A server of turns is to run its handler. `turn` is JSON.
+        AttemptBegun { call: u64, attempt: u64, turn: &'a str },
+        /// The attempt's next `Chunk` needs a `Flush`.
+        AttemptIdle { attempt: u64 },
+        /// Cancel the attempt's handler.
+        AttemptCancelled { attempt: u64 },
+        /// A server of turns has failed a turn or a loan, for a cause that its handler has not seen.
+        Problem { call: u64, conversation: &'a str, error: &'a [u8] },
         /// Log this. Warnings come last in a batch.
         Warning { text: &'a str },
     }

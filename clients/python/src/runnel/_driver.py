@@ -49,12 +49,15 @@ class Driver(records.Events):
     def on_crash(self, is_new: bool) -> None:
         """The core has failed, and takes no more commands. This is repeated for each later exchange."""
 
-    def queue(self, command: bytes) -> None:
-        """Whatever else is asked for in this turn of the loop goes in the same batch, and the same frame."""
+    def queue(self, command: bytes, is_urgent: bool = True) -> None:
+        """Whatever else is asked for in this turn of the loop goes in the same batch, and the same frame.
+
+        A command that is not urgent waits for the next exchange, whatever brings that about.
+        """
         self._batch += command
         if self.is_unbatched or len(self._batch) >= FULL_BATCH_BYTES:
             self.exchange()
-        elif not self._is_flush_due:
+        elif is_urgent and not self._is_flush_due:
             self.on_flush_wanted()
 
     def exchange(self, command: bytes = b"") -> None:

@@ -18,6 +18,7 @@ from ._errors import ConditionFailed, Error, Refused, Unknown, refusal
 from ._failures import Failures, SendFuture
 from ._limits import seconds
 from ._streams import appended_from
+from ._turn_events import TurnEvents
 from ._values import Location, Message, Position, Stats, channel_from, held_from
 from .history import History
 from .wire import runnel_pb2 as pb
@@ -38,11 +39,12 @@ class Settings:
     token: str | Provider = field(default="", repr=False)
 
 
-class Engine(Driver):
+class Engine(TurnEvents, Driver):
     """Its first command must be `start` or `ask`."""
 
     def __init__(self, settings: Settings) -> None:
-        super().__init__(settings.dialer)
+        Driver.__init__(self, settings.dialer)
+        TurnEvents.__init__(self)
         self.settings = settings
         self.is_unbatched = settings.history is not None
         # The holds and members that the core may still have news of.
@@ -152,6 +154,10 @@ class Engine(Driver):
         else:
             _, convert = self._calls[call]
             self._succeed(call, convert(wire))
+
+    def on_returned(self, call: int, json: str) -> None:
+        _, convert = self._calls[call]
+        self._succeed(call, convert(json))
 
     def on_unmet(self, call: int, error: bytes, appended: bytes) -> None:
         cause, answer = _refusal(error), appended_from(pb.Appended.FromString(appended))

@@ -33,10 +33,16 @@ _pack_ask = Struct("<BQdIIIII").pack
 _pack_close = Struct("<B").pack
 _pack_abort = Struct("<B?").pack
 _pack_room = Struct("<BQddII").pack
+_pack_turns = Struct("<BQdQI").pack
+_pack_chunk = Struct("<BQI").pack
+_pack_pull = Struct("<BQ").pack
+_pack_drain = Struct("<BQd").pack
+_pack_call_off = Struct("<BQ").pack
 _unpack_from_sent = Struct("<BQQQ").unpack_from
 _unpack_from_done = Struct("<BQ").unpack_from
 _unpack_from_message = Struct("<BIQQQQII").unpack_from
 _unpack_from_write = Struct("<BQI").unpack_from
+_unpack_from_pulled = Struct("<BQI").unpack_from
 _unpack_from_flush_wanted = Struct("<B").unpack_from
 _unpack_from_alarm = Struct("<Bd").unpack_from
 _unpack_from_answered = Struct("<BQI").unpack_from
@@ -58,6 +64,11 @@ _unpack_from_disconnect = Struct("<BQ").unpack_from
 _unpack_from_token_wanted = Struct("<B").unpack_from
 _unpack_from_record = Struct("<BI").unpack_from
 _unpack_from_closed = Struct("<BI").unpack_from
+_unpack_from_returned = Struct("<BQI").unpack_from
+_unpack_from_attempt_begun = Struct("<BQQI").unpack_from
+_unpack_from_attempt_idle = Struct("<BQ").unpack_from
+_unpack_from_attempt_cancelled = Struct("<BQ").unpack_from
+_unpack_from_problem = Struct("<BQII").unpack_from
 _unpack_from_warning = Struct("<BI").unpack_from
 
 
@@ -190,11 +201,32 @@ def room(call: int, made_at: float, timeout: float, topic: bytes, channel: bytes
     return _pack_room(29, call, made_at, timeout, len(topic), len(channel)) + topic + channel
 
 
+def turns(call: int, made_at: float, time: int, request: bytes) -> bytes:
+    return _pack_turns(30, call, made_at, time, len(request)) + request
+
+
+def chunk(attempt: int, json: bytes) -> bytes:
+    return _pack_chunk(31, attempt, len(json)) + json
+
+
+def pull(call: int) -> bytes:
+    return _pack_pull(32, call)
+
+
+def drain(call: int, limit: float) -> bytes:
+    return _pack_drain(33, call, limit)
+
+
+def call_off(call: int) -> bytes:
+    return _pack_call_off(34, call)
+
+
 class Events(Protocol):
     def on_sent(self, call: int, life: int, seq: int) -> None: ...
     def on_done(self, call: int) -> None: ...
     def on_message(self, hold: int, life: int, seq: int, time: int, round: int, body: bytes, headers: bytes) -> None: ...
     def on_write(self, connection: int, data: bytes) -> None: ...
+    def on_pulled(self, call: int, data: bytes) -> None: ...
     def on_flush_wanted(self) -> None: ...
     def on_alarm(self, moment: float) -> None: ...
     def on_answered(self, call: int, answer: bytes) -> None: ...
@@ -216,6 +248,11 @@ class Events(Protocol):
     def on_token_wanted(self) -> None: ...
     def on_record(self, line: str) -> None: ...
     def on_closed(self, error: bytes) -> None: ...
+    def on_returned(self, call: int, json: str) -> None: ...
+    def on_attempt_begun(self, call: int, attempt: int, turn: str) -> None: ...
+    def on_attempt_idle(self, attempt: int) -> None: ...
+    def on_attempt_cancelled(self, attempt: int) -> None: ...
+    def on_problem(self, call: int, conversation: str, error: bytes) -> None: ...
     def on_warning(self, text: str) -> None: ...
 
 
@@ -240,88 +277,112 @@ def dispatch(batch: bytes, to: Events) -> None:
             at += 13
             to.on_write(connection, batch[at : (at := at + data)])
         elif tag == 4:
+            _, call, data = _unpack_from_pulled(batch, at)
+            at += 13
+            to.on_pulled(call, batch[at : (at := at + data)])
+        elif tag == 5:
             at += 1
             to.on_flush_wanted()
-        elif tag == 5:
+        elif tag == 6:
             _, moment = _unpack_from_alarm(batch, at)
             at += 9
             to.on_alarm(moment)
-        elif tag == 6:
+        elif tag == 7:
             _, call, answer = _unpack_from_answered(batch, at)
             at += 13
             to.on_answered(call, batch[at : (at := at + answer)])
-        elif tag == 7:
+        elif tag == 8:
             _, call, error, appended = _unpack_from_unmet(batch, at)
             at += 17
             to.on_unmet(call, batch[at : (at := at + error)], batch[at : (at := at + appended)])
-        elif tag == 8:
+        elif tag == 9:
             _, call, hold, held = _unpack_from_attached(batch, at)
             at += 17
             to.on_attached(call, hold, batch[at : (at := at + held)])
-        elif tag == 9:
+        elif tag == 10:
             _, hold = _unpack_from_more(batch, at)
             at += 5
             to.on_more(hold)
-        elif tag == 10:
+        elif tag == 11:
             _, hold = _unpack_from_revoked(batch, at)
             at += 5
             to.on_revoked(hold)
-        elif tag == 11:
+        elif tag == 12:
             _, hold, round, event = _unpack_from_took(batch, at)
             at += 17
             to.on_took(hold, round, batch[at : (at := at + event)])
-        elif tag == 12:
+        elif tag == 13:
             _, hold, error = _unpack_from_lost(batch, at)
             at += 9
             to.on_lost(hold, batch[at : (at := at + error)])
-        elif tag == 13:
+        elif tag == 14:
             _, hold, life, seq = _unpack_from_undone(batch, at)
             at += 21
             to.on_undone(hold, life, seq)
-        elif tag == 14:
+        elif tag == 15:
             _, member = _unpack_from_lendable(batch, at)
             at += 9
             to.on_lendable(member)
-        elif tag == 15:
+        elif tag == 16:
             _, member, hold, channel, held = _unpack_from_lent(batch, at)
             at += 21
             to.on_lent(member, hold, batch[at : (at := at + channel)], batch[at : (at := at + held)])
-        elif tag == 16:
+        elif tag == 17:
             _, member, error = _unpack_from_dismissed(batch, at)
             at += 13
             to.on_dismissed(member, batch[at : (at := at + error)])
-        elif tag == 17:
+        elif tag == 18:
             _, info = _unpack_from_located(batch, at)
             at += 5
             to.on_located(batch[at : (at := at + info)])
-        elif tag == 18:
+        elif tag == 19:
             _, reconnects, retries, queued_calls, calls_in_flight = _unpack_from_counted(batch, at)
             at += 33
             to.on_counted(reconnects, retries, queued_calls, calls_in_flight)
-        elif tag == 19:
+        elif tag == 20:
             _, call, status = _unpack_from_status(batch, at)
             at += 13
             to.on_status(call, batch[at : (at := at + status)])
-        elif tag == 20:
+        elif tag == 21:
             _, connection, address = _unpack_from_connect(batch, at)
             at += 13
             to.on_connect(connection, batch[at : (at := at + address)].decode())
-        elif tag == 21:
+        elif tag == 22:
             _, connection = _unpack_from_disconnect(batch, at)
             at += 9
             to.on_disconnect(connection)
-        elif tag == 22:
+        elif tag == 23:
             at += 1
             to.on_token_wanted()
-        elif tag == 23:
+        elif tag == 24:
             _, line = _unpack_from_record(batch, at)
             at += 5
             to.on_record(batch[at : (at := at + line)].decode())
-        elif tag == 24:
+        elif tag == 25:
             _, error = _unpack_from_closed(batch, at)
             at += 5
             to.on_closed(batch[at : (at := at + error)])
-        elif tag == 25:
+        elif tag == 26:
+            _, call, json = _unpack_from_returned(batch, at)
+            at += 13
+            to.on_returned(call, batch[at : (at := at + json)].decode())
+        elif tag == 27:
+            _, call, attempt, turn = _unpack_from_attempt_begun(batch, at)
+            at += 21
+            to.on_attempt_begun(call, attempt, batch[at : (at := at + turn)].decode())
+        elif tag == 28:
+            _, attempt = _unpack_from_attempt_idle(batch, at)
+            at += 9
+            to.on_attempt_idle(attempt)
+        elif tag == 29:
+            _, attempt = _unpack_from_attempt_cancelled(batch, at)
+            at += 9
+            to.on_attempt_cancelled(attempt)
+        elif tag == 30:
+            _, call, conversation, error = _unpack_from_problem(batch, at)
+            at += 17
+            to.on_problem(call, batch[at : (at := at + conversation)].decode(), batch[at : (at := at + error)])
+        elif tag == 31:
             _, text = _unpack_from_warning(batch, at)
             at += 5
             to.on_warning(batch[at : (at := at + text)].decode())

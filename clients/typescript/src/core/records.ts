@@ -176,6 +176,31 @@ export class Commands extends Writer {
     this.putBytes(25, topic);
     this.putBytes(29, channel);
   }
+  turns(call: number, madeAt: number, time: number, request: Uint8Array | string): void {
+    this.begin(30, 29);
+    this.putU64(1, call);
+    this.putF64(9, madeAt);
+    this.putU64(17, time);
+    this.putBytes(25, request);
+  }
+  chunk(attempt: number, json: Uint8Array | string): void {
+    this.begin(31, 13);
+    this.putU64(1, attempt);
+    this.putBytes(9, json);
+  }
+  pull(call: number): void {
+    this.begin(32, 9);
+    this.putU64(1, call);
+  }
+  drain(call: number, limit: number): void {
+    this.begin(33, 17);
+    this.putU64(1, call);
+    this.putF64(9, limit);
+  }
+  callOff(call: number): void {
+    this.begin(34, 9);
+    this.putU64(1, call);
+  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */
@@ -184,6 +209,7 @@ export interface Events {
   onDone(call: number): void;
   onMessage(hold: number, life: number, seq: number, time: number, round: number, body: Uint8Array, headers: Uint8Array): void;
   onWrite(connection: number, data: Uint8Array): void;
+  onPulled(call: number, data: Uint8Array): void;
   onFlushWanted(): void;
   onAlarm(moment: number): void;
   onAnswered(call: number, answer: Uint8Array): void;
@@ -205,6 +231,11 @@ export interface Events {
   onTokenWanted(): void;
   onRecord(line: string): void;
   onClosed(error: Uint8Array): void;
+  onReturned(call: number, json: string): void;
+  onAttemptBegun(call: number, attempt: number, turn: string): void;
+  onAttemptIdle(attempt: number): void;
+  onAttemptCancelled(attempt: number): void;
+  onProblem(call: number, conversation: string, error: Uint8Array): void;
   onWarning(text: string): void;
 }
 
@@ -228,90 +259,114 @@ export function dispatch(batch: Reader, to: Events): void {
         to.onWrite(batch.getU64(1), batch.getBytes(9));
         break;
       case 4:
+        batch.begin(13);
+        to.onPulled(batch.getU64(1), batch.getBytes(9));
+        break;
+      case 5:
         batch.begin(1);
         to.onFlushWanted();
         break;
-      case 5:
+      case 6:
         batch.begin(9);
         to.onAlarm(batch.getF64(1));
         break;
-      case 6:
+      case 7:
         batch.begin(13);
         to.onAnswered(batch.getU64(1), batch.getBytes(9));
         break;
-      case 7:
+      case 8:
         batch.begin(17);
         to.onUnmet(batch.getU64(1), batch.getBytes(9), batch.getBytes(13));
         break;
-      case 8:
+      case 9:
         batch.begin(17);
         to.onAttached(batch.getU64(1), batch.getU32(9), batch.getBytes(13));
         break;
-      case 9:
+      case 10:
         batch.begin(5);
         to.onMore(batch.getU32(1));
         break;
-      case 10:
+      case 11:
         batch.begin(5);
         to.onRevoked(batch.getU32(1));
         break;
-      case 11:
+      case 12:
         batch.begin(17);
         to.onTook(batch.getU32(1), batch.getU64(5), batch.getBytes(13));
         break;
-      case 12:
+      case 13:
         batch.begin(9);
         to.onLost(batch.getU32(1), batch.getBytes(5));
         break;
-      case 13:
+      case 14:
         batch.begin(21);
         to.onUndone(batch.getU32(1), batch.getU64(5), batch.getU64(13));
         break;
-      case 14:
+      case 15:
         batch.begin(9);
         to.onLendable(batch.getU64(1));
         break;
-      case 15:
+      case 16:
         batch.begin(21);
         to.onLent(batch.getU64(1), batch.getU32(9), batch.getBytes(13), batch.getBytes(17));
         break;
-      case 16:
+      case 17:
         batch.begin(13);
         to.onDismissed(batch.getU64(1), batch.getBytes(9));
         break;
-      case 17:
+      case 18:
         batch.begin(5);
         to.onLocated(batch.getBytes(1));
         break;
-      case 18:
+      case 19:
         batch.begin(33);
         to.onCounted(batch.getU64(1), batch.getU64(9), batch.getU64(17), batch.getU64(25));
         break;
-      case 19:
+      case 20:
         batch.begin(13);
         to.onStatus(batch.getU64(1), batch.getBytes(9));
         break;
-      case 20:
+      case 21:
         batch.begin(13);
         to.onConnect(batch.getU64(1), batch.getText(9));
         break;
-      case 21:
+      case 22:
         batch.begin(9);
         to.onDisconnect(batch.getU64(1));
         break;
-      case 22:
+      case 23:
         batch.begin(1);
         to.onTokenWanted();
         break;
-      case 23:
+      case 24:
         batch.begin(5);
         to.onRecord(batch.getText(1));
         break;
-      case 24:
+      case 25:
         batch.begin(5);
         to.onClosed(batch.getBytes(1));
         break;
-      case 25:
+      case 26:
+        batch.begin(13);
+        to.onReturned(batch.getU64(1), batch.getText(9));
+        break;
+      case 27:
+        batch.begin(21);
+        to.onAttemptBegun(batch.getU64(1), batch.getU64(9), batch.getText(17));
+        break;
+      case 28:
+        batch.begin(9);
+        to.onAttemptIdle(batch.getU64(1));
+        break;
+      case 29:
+        batch.begin(9);
+        to.onAttemptCancelled(batch.getU64(1));
+        break;
+      case 30:
+        batch.begin(17);
+        to.onProblem(batch.getU64(1), batch.getText(9), batch.getBytes(13));
+        break;
+      case 31:
         batch.begin(5);
         to.onWarning(batch.getText(1));
         break;

@@ -6,31 +6,69 @@
  */
 
 export type Status =
-  "queued" | "running" | "postponed" | "parked" | "completed" | "stopped" | "interrupted" | "failed";
+  | "queued"
+  | "running"
+  | "postponed"
+  | "waiting"
+  | "parked"
+  | "completed"
+  | "stopped"
+  | "interrupted"
+  | "failed";
+
+/** A piece of an answer, such as text, reasoning, a tool's call or its result. The handler chooses its fields. */
+export interface Part {
+  type: string;
+  text?: string;
+  [field: string]: unknown;
+}
 
 /** One message and its answer, as watchers see them. */
 export interface TurnState<Content = unknown> {
   id: string;
+  /** The id of the turn that it follows. */
+  parent: string | null;
+  /** Names the turn for `before`. */
+  cursor: string;
   content: Content;
   status: Status;
-  /** The answer so far. */
+  /** The answer so far, and the text of those of its parts whose type is "text". */
+  parts: Part[];
   text: string;
   /** How many times a handler has been started for this turn. */
   attempt: number;
   /** What the latest attempt did with the text of the earlier ones. */
   resumed: "continued" | "restarted" | null;
-  /** When a postponed turn is due, in milliseconds since the Unix epoch. */
+  /** When a postponed or waiting turn is due, in milliseconds since the Unix epoch. */
   until: number | null;
   /** Whether the turn has been stopped or interrupted, and has yet to end. */
   stopping: boolean;
   /** Present only on the turn at which an operator has suspended the conversation. */
   suspended?: true;
+  /** What a waiting turn asks. */
+  wait: { name: string; prompt: unknown } | null;
+  /** By the names of the turn's waits. One that has timed out has null. */
+  replies: Record<string, unknown>;
+  usage: Record<string, number>;
+  /** Why it has failed. */
+  error: { code: string; message: string } | null;
+  /** When it was sent, was first started and ended, in milliseconds since the Unix epoch. */
+  created_at: number;
+  started_at: number | null;
+  ended_at: number | null;
+}
+
+/** Consecutive turns, oldest first, and whether there may be earlier ones. */
+export interface TurnPage<Content = unknown> {
+  turns: TurnState<Content>[];
+  more: boolean;
 }
 
 /** A message of this page that is not among its turns yet. */
 export interface PendingMessage<Content = unknown> {
   id: string;
   content: Content;
+  parent?: string | null;
   /** A message that has `failed` stays until it is sent again with its id, or discarded. */
   status: "sending" | "sent" | "failed";
   /** Why it has failed. */
@@ -38,12 +76,17 @@ export interface PendingMessage<Content = unknown> {
 }
 
 export type TurnEvent<Content = unknown> =
-  | { type: "snapshot"; turns: TurnState<Content>[] }
+  | { type: "snapshot"; turns: TurnState<Content>[]; more?: true; resumes?: true }
   | { type: "turn"; turn: TurnState<Content> }
-  | { type: "text"; id: string; text: string }
+  | { type: "text"; id: string; text: string; index?: number; part?: Part }
+  | { type: "part"; id: string; index: number; part: Part }
   | { type: "heartbeat" };
 
 export interface ConversationOptions {
+  // This gains that a page opens as quickly with 5,000 turns as with 5. It is off because the page must then
+  // offer `loadEarlier`. Turn it on for conversations that grow long (journal 1761).
+  /** Loads only so many of the latest turns at first. */
+  last?: number;
   /** Is called when `pending` or `connection` has changed. */
   onStatus?: () => void;
   // This gains that a reload loses no message that was on its way. It is off because it leaves users' text in
@@ -68,7 +111,7 @@ const SLOWEST_BYTES_PER_MS = 16;
 const STOP_WAIT_MS = 1_000;
 /** A hidden tab that has given up its connection loads the conversation this often. */
 const HIDDEN_POLL_MS = 10_000;
-const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "parked"];
+const UNFINISHED: readonly Status[] = ["queued", "running", "postponed", "waiting", "parked"];
 
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
@@ -90,7 +133,7 @@ export class HttpError extends Error {
 }
 
 /**
- * A message or a stop has failed, but one of its attempts got no clear answer, and may have taken effect or may
+ * A message, a stop or a reply has failed, but one of its attempts got no clear answer, and may have taken effect or may
  * still do so. To find out about a message, send it again with this `id`. `cause` is the last attempt's error.
  */
 export class UnknownOutcome extends Error {
@@ -104,19 +147,43 @@ export class UnknownOutcome extends Error {
   }
 }
 
+/** On the wire, an answer that is only plain text has no `parts`. */
+export function withParts<Content>(turn: TurnState<Content>): TurnState<Content> {
+  return turn.parts ? turn : { ...turn, parts: turn.text ? [{ type: "text", text: turn.text }] : [] };
+}
+
+/** Without an index, the part is plain text, which extends the last part if that is plain too. */
+function addPart(parts: Part[], part: Part, index?: number): Part[] {
+  const last = parts[parts.length - 1];
+  index ??= parts.length - Number(last?.type === "text" && Object.keys(last).length === 2);
+  const [added, old] = [[...parts], parts[index]];
+  added[index] = old ? { ...old, text: old.text! + part.text! } : part;
+  return added;
+}
+
 /** Returns the turns after an event. It changes none of its arguments, and reuses the unchanged turns. */
 export function applyEvent<Content>(
   turns: TurnState<Content>[],
   event: TurnEvent<Content>,
 ): TurnState<Content>[] {
   switch (event.type) {
-    case "snapshot":
-      return event.turns;
+    case "snapshot": {
+      const kept = event.resumes ? turns.findIndex(({ cursor }) => cursor === event.turns[0]?.cursor) : 0;
+      return [...turns.slice(0, kept), ...event.turns.map(withParts)];
+    }
     case "turn":
-      if (!turns.some(({ id }) => id === event.turn.id)) return [...turns, event.turn];
-      return turns.map((turn) => (turn.id === event.turn.id ? event.turn : turn));
+      if (!turns.some(({ id }) => id === event.turn.id)) return [...turns, withParts(event.turn)];
+      return turns.map((turn) => (turn.id === event.turn.id ? withParts(event.turn) : turn));
     case "text":
-      return turns.map((turn) => (turn.id === event.id ? { ...turn, text: turn.text + event.text } : turn));
+    case "part": {
+      const text = event.type === "text" ? event.text : "";
+      const part = event.part ?? { type: "text", text };
+      return turns.map((turn) =>
+        turn.id === event.id
+          ? { ...turn, text: turn.text + text, parts: addPart(turn.parts, part, event.index) }
+          : turn,
+      );
+    }
     default:
       return turns;
   }
@@ -126,11 +193,14 @@ export function applyEvent<Content>(
 export class Conversation<Content = unknown> {
   /** The turns, oldest first. Each change makes a new array. */
   turns: TurnState<Content>[] = [];
+  /** Whether `loadEarlier` may find turns before the first of `turns`. */
+  hasEarlier = false;
   /** This page's messages that are not among the turns yet, oldest first. Each change makes a new array. */
   pending: PendingMessage<Content>[] = [];
   /** Until it is "connected", `turns` may be incomplete. It is "closed" after `close`, or a final error. */
   connection: "connecting" | "connected" | "closed" = "connecting";
   readonly #url: string;
+  readonly #onChange: (turns: TurnState<Content>[]) => void;
   readonly #options: ConversationOptions;
   readonly #fetch: NonNullable<ConversationOptions["fetch"]>;
   #stream: AbortController | undefined;
@@ -151,43 +221,80 @@ export class Conversation<Content = unknown> {
     options: ConversationOptions = {},
   ) {
     this.#url = url;
+    this.#onChange = onChange;
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
     this.#options = options;
     this.pending = JSON.parse(options.storage?.getItem(`runnel ${url}`) ?? "[]");
-    for (const { id, content, status } of this.pending) {
+    for (const { id, content, status, parent } of this.pending) {
       // An attempt from before the reload may have been stored.
       this.#inDoubt.add(`messages ${id}`);
       // A failure shows in `pending`.
-      if (status === "sending") this.send(content, id).catch(() => {});
+      if (status === "sending") this.send(content, id, parent).catch(() => {});
     }
-    void this.#watch(onChange, options.onError ?? ((error) => console.warn("runnel:", error)));
+    void this.#watch(options.onError ?? ((error) => console.warn("runnel:", error)));
   }
 
-  /** The oldest turn that is queued, running or postponed. */
+  /** The oldest unfinished turn. */
   get current(): TurnState<Content> | undefined {
     return this.turns.find(({ status }) => UNFINISHED.includes(status));
+  }
+
+  /** A turn, by default the latest, after those of its ancestors that are loaded. Edited turns are not among them. */
+  branch(id = this.turns[this.turns.length - 1]?.id): TurnState<Content>[] {
+    let wanted: string | null | undefined = id;
+    return [...this.turns]
+      .reverse()
+      .filter((turn) => turn.id === wanted && ((wanted = turn.parent), true))
+      .reverse();
+  }
+
+  /** Puts so many earlier turns, 100 at most, in front of `turns`. */
+  async loadEarlier(count = 50): Promise<void> {
+    const cursor = this.turns[0]?.cursor;
+    if (!this.hasEarlier || !cursor) return;
+    const response = await this.#request(`turns?before=${cursor}&last=${count}`, {
+      signal: AbortSignal.timeout(REPEAT_FOR_MS),
+    });
+    const { turns, more } = (await response.json()) as TurnPage<Content>;
+    // Another call or a new snapshot may have come first.
+    if (this.turns[0]?.cursor !== cursor || this.#isClosed) return;
+    [this.turns, this.hasEarlier] = [[...turns, ...this.turns], more];
+    this.#onChange(this.turns);
+  }
+
+  /** Sends a message in place of a turn's. Without new content, that regenerates its answer. */
+  edit(turn: TurnState<Content>, content = turn.content): Promise<string> {
+    return this.send(content, undefined, turn.parent);
+  }
+
+  /** Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. */
+  async reply({ id, wait }: TurnState<Content>, value: unknown): Promise<void> {
+    if (!wait) throw new HttpError(409, "the turn is not waiting");
+    const body = JSON.stringify({ id, name: wait.name, value });
+    await this.#post("reply", id, body, (status) => status === 204);
   }
 
   /**
    * Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. An
    * `HttpError` means that it was not stored, and an `UnknownOutcome` that it may be.
    */
-  async send(content: Content, id: string = randomId()): Promise<string> {
+  async send(content: Content, id: string = randomId(), parent?: string | null): Promise<string> {
     const before = this.#lastSent;
     this.#lastSent = id;
+    const message = parent === undefined ? { id, content } : { id, content, parent };
     try {
-      const body = JSON.stringify({ id, content });
-      this.#setPending(id, { id, content, status: "sending" });
+      const body = JSON.stringify(message);
+      this.#setPending(id, { ...message, status: "sending" });
       await this.#inOrder(Infinity, () =>
         this.#post("messages", id, body, (_, answer) => fieldOf(answer, "id") === id),
       );
     } catch (error) {
       if (!(error instanceof UnknownOutcome) && this.#lastSent === id) this.#lastSent = before;
       if (this.#isPending(id))
-        this.#setPending(id, { id, content, status: "failed", error: (error as Error).message });
+        this.#setPending(id, { ...message, status: "failed", error: (error as Error).message });
       throw error;
     }
-    if (this.#isPending(id)) this.#setPending(id, { id, content, status: "sent" });
+    if (this.#isPending(id)) this.#setPending(id, { ...message, status: "sent" });
     return id;
   }
 
@@ -260,19 +367,21 @@ export class Conversation<Content = unknown> {
     queueMicrotask(() => this.#options.onStatus?.());
   }
 
-  async #watch(onChange: (turns: TurnState<Content>[]) => void, onError: (error: unknown) => void) {
+  async #watch(onError: (error: unknown) => void) {
     for (let failures = 0; !this.#isClosed; await pause(failures++)) {
       try {
         for await (const events of this.#readEvents()) {
           failures = 0;
           const before = this.turns;
           this.turns = events.reduce(applyEvent, before);
+          for (const event of events)
+            if (event.type === "snapshot" && !event.resumes) this.hasEarlier = !!event.more;
           this.#setConnection("connected");
           // A message that was sent and is not in a new snapshot is either about to follow, or has been deleted.
           const isNew = events[0]?.type === "snapshot";
           for (const { id, status } of this.pending)
             if ((isNew && status === "sent") || this.turns.some((turn) => turn.id === id)) this.discard(id);
-          if (this.turns !== before) onChange(this.turns);
+          if (this.turns !== before) this.#onChange(this.turns);
           if (mustYieldConnection(this.#url)) break;
         }
         if (mustYieldConnection(this.#url)) await shownOrAfter(HIDDEN_POLL_MS);
@@ -293,7 +402,12 @@ export class Conversation<Content = unknown> {
     const giveUp = () => connection.abort(new Error("the server has been silent for too long"));
     let watchdog = setTimeout(giveUp, SILENCE_MS);
     try {
-      const response = await this.#request("events", { signal: connection.signal });
+      // The turns before this one are finished, so they need not be sent again.
+      const [from, { last }] = [(this.current ?? this.turns[this.turns.length - 1])?.cursor, this.#options];
+      const query = [from && `from=${from}`, last && `last=${last}`].filter(Boolean).join("&");
+      const response = await this.#request(query ? `events?${query}` : "events", {
+        signal: connection.signal,
+      });
       const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
       let [partialLine, hasEvents] = ["", false];
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {

@@ -5,10 +5,10 @@ import { MAX_MESSAGE_BYTES, checkOptions } from "../limits.js";
 import type { Code } from "../wire/runnel.js";
 import { BROWSER_JS } from "./browser-text.js";
 import { HttpError } from "./browser.js";
-import { Busy, type Turns, type WhenBusy } from "./turns.js";
+import { Busy, LINK, NotWaiting, type Turns, type WhenBusy } from "./turns.js";
 
 const FORWARDED_HEADERS = ["traceparent", "tracestate"];
-const PIECE_LENGTH = 64 << 10;
+const MAX_PAGE_TURNS = 100;
 /** Any other error is a 503, after which the browser repeats the request with the same id. */
 const STATUSES: Partial<Record<Code, number>> = { BAD_REQUEST: 400, BAD_NAME: 400, MESSAGE_TOO_LARGE: 413 };
 
@@ -23,7 +23,7 @@ export interface FetchHandlerOptions {
   authorize: ((request: Request, conversation: string) => boolean | Promise<boolean>) | "everybody";
 }
 
-/** Routes to send, stop and watch, for any server that takes a function from `Request` to `Response`. */
+/** Routes to send, stop, reply and watch, for any server that takes a function from `Request` to `Response`. */
 export function fetchHandler<Content>(
   turns: Turns<Content>,
   options: FetchHandlerOptions,
@@ -34,55 +34,74 @@ export function fetchHandler<Content>(
   const { prefix = "", whenBusy, authorize } = options;
 
   async function route(request: Request): Promise<Response> {
-    const { pathname } = new URL(request.url);
+    const { pathname, searchParams: query } = new URL(request.url);
     const path = pathname.startsWith(prefix) ? pathname.slice(prefix.length) : "";
     if (path === "/browser.js")
       return new Response(BROWSER_JS, { headers: { "Content-Type": "text/javascript" } });
-    const [, name, action] = /^\/(.+)\/(events|messages|stop)$/.exec(path) ?? [];
+    const [, name, action] = /^\/(.+)\/(events|turns|messages|stop|reply)$/.exec(path) ?? [];
     if (name === undefined) throw new HttpError(404, "there is no such route");
-    if (request.method !== (action === "events" ? "GET" : "POST"))
+    if (request.method !== (action === "events" || action === "turns" ? "GET" : "POST"))
       throw new HttpError(405, "this route takes another method");
     const conversation = decodeName(name);
     if (authorize !== "everybody" && (await authorize(request, conversation)) !== true)
       throw new HttpError(403, "you may not use this conversation");
-    if (action === "events") return eventResponse(turns, conversation);
+    if (action === "events")
+      return eventResponse(turns, conversation, {
+        last: lastIn(query),
+        from: query.get("from") ?? undefined,
+      });
+    if (action === "turns") {
+      const [last, before] = [
+        Math.min(lastIn(query) ?? Infinity, MAX_PAGE_TURNS),
+        query.get("before") ?? undefined,
+      ];
+      return Response.json(await turns.page(conversation, { last, before }), {
+        headers: { "Cache-Control": "no-store" },
+      });
+    }
 
     const body = await jsonOf(request);
-    // `send` and `stop` refuse an id or a key that is not text.
+    // The core refuses an id, a key or a name that is not text.
     const id = (body.id ?? undefined) as string | undefined;
     if (action === "stop") {
       await turns.stop(conversation, id, { key: (body.key ?? undefined) as string | undefined });
+      return new Response(null, { status: 204 });
+    }
+    if (action === "reply") {
+      await turns.reply(conversation, id ?? "", body.value, { name: body.name as string | undefined });
       return new Response(null, { status: 204 });
     }
     if (!("content" in body)) throw new HttpError(400, "the body must have a `content`");
     const headers = Object.fromEntries(
       [...request.headers].filter(([name]) => FORWARDED_HEADERS.includes(name)),
     );
-    const sent = await turns.send(conversation, body.content as Content, { id, whenBusy, headers });
+    const parent = body.parent as string | null | undefined;
+    const sent = await turns.send(conversation, body.content as Content, { id, parent, whenBusy, headers });
     return Response.json({ id: sent }, { status: 202 });
   }
 
   return (request) => route(request).catch(errorResponse);
 }
 
-/** A conversation's events as server-sent events, for a route of your own. */
-export async function eventResponse<Content>(turns: Turns<Content>, conversation: string): Promise<Response> {
+/** A conversation's events as server-sent events, for a route of your own. The options are those of the query. */
+export async function eventResponse<Content>(
+  turns: Turns<Content>,
+  conversation: string,
+  { last, from }: { last?: number | undefined; from?: string | undefined } = {},
+): Promise<Response> {
   const cancellation = new AbortController();
-  const events = turns.watch(conversation, { signal: cancellation.signal });
-  const encode = (event: unknown) => Buffer.from(`data: ${JSON.stringify(event)}\n\n`);
-  let snapshot: Iterator<Uint8Array>;
+  const pieces = turns[LINK].watch({ conversation, last, from, sse: true }, cancellation.signal);
+  let unsent: IteratorResult<Buffer, void>[];
   try {
-    snapshot = encodeSnapshot(((await events.next()).value as { turns: unknown[] }).turns);
+    unsent = [await pieces.next()];
   } catch (error) {
     return errorResponse(error);
   }
   const body = new ReadableStream<Uint8Array>({
     async pull(stream) {
-      const piece = snapshot.next();
-      if (!piece.done) return stream.enqueue(piece.value);
       try {
-        const { value } = await events.next();
-        if (!cancellation.signal.aborted) stream.enqueue(encode(value));
+        const { value } = unsent.pop() ?? (await pieces.next());
+        if (value && !cancellation.signal.aborted) stream.enqueue(value);
       } catch (error) {
         if (!(error instanceof RunnelError)) throw error;
         // The browser connects again, perhaps to a server that can reach the cluster.
@@ -101,16 +120,11 @@ export async function eventResponse<Content>(turns: Turns<Content>, conversation
   return new Response(body, { headers });
 }
 
-/** Gives the event in pieces, so that a connection which takes nothing holds a few pieces and not all. */
-function* encodeSnapshot(states: unknown[]): Generator<Uint8Array> {
-  let piece = 'data: {"type":"snapshot","turns":[';
-  for (const [number, state] of states.entries()) {
-    piece += (number ? "," : "") + JSON.stringify(state);
-    if (piece.length < PIECE_LENGTH) continue;
-    yield Buffer.from(piece);
-    piece = "";
-  }
-  yield Buffer.from(`${piece}]}\n\n`);
+function lastIn(query: URLSearchParams): number | undefined {
+  const text = query.get("last");
+  if (text !== null && !/^[1-9]\d{0,8}$/.test(text))
+    throw new HttpError(400, "`last` must be a whole number from 1");
+  return text === null ? undefined : Number(text);
 }
 
 function decodeName(name: string): string {
@@ -160,7 +174,7 @@ function checkIntegers(json: string): void {
 function errorResponse(error: unknown): Response {
   let status;
   if (error instanceof HttpError) status = error.status;
-  else if (error instanceof Busy) status = 409;
+  else if (error instanceof Busy || error instanceof NotWaiting) status = 409;
   else if (error instanceof RunnelError) status = STATUSES[error.code] ?? 503;
   else throw error;
   return Response.json({ detail: error.message }, { status });

@@ -1,7 +1,21 @@
 /** Turns, as `runnel-client/turns`. Start with `Turns.open`. A page imports `runnel-client/browser` instead. */
 
-export { type Status, type TurnEvent, type TurnState, applyEvent } from "./browser.js";
+export { Fail, type Handler, Postpone, type Turn } from "./attempt.js";
+export {
+  type Part,
+  type Status,
+  type TurnEvent,
+  type TurnPage,
+  type TurnState,
+  applyEvent,
+} from "./browser.js";
 export { type FetchHandlerOptions, eventResponse, fetchHandler } from "./http.js";
-export { Busy, Turns } from "./turns.js";
-export type { SendTurnOptions, ServeOptions, TurnsOptions, WhenBusy } from "./turns.js";
-export { type Handler, Postpone, type Turn } from "./worker.js";
+export { Busy, NotWaiting, Turns } from "./turns.js";
+export type {
+  Listed,
+  ReadTurnsOptions,
+  SendTurnOptions,
+  ServeOptions,
+  TurnsOptions,
+  WhenBusy,
+} from "./turns.js";

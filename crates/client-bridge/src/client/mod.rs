@@ -2,6 +2,7 @@
 
 mod holding;
 mod sockets;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -48,6 +49,8 @@ pub(crate) struct Client {
     readable: Vec<HoldId>,
     members: BTreeSet<MemberId>,
     recorder: Option<Recorder>,
+    /// Absent until the first call of turns.
+    turns: Option<runnel_turns::Engine>,
 }
 
 /// The fields that every call's record has.
@@ -116,6 +119,7 @@ impl Client {
             holds: HashMap::default(),
             readable: Vec::new(),
             members: BTreeSet::new(),
+            turns: None,
             recorder: (!recorded_as.is_empty()).then(|| Recorder::new(recorded_as, clock, epoch)),
         })))
     }
@@ -201,13 +205,23 @@ impl Client {
             }
             Command::Flush => {
                 self.hurry(events);
+                self.run_turns(events);
                 self.sockets.flush(&mut self.machine, events);
             }
             Command::Wake => {
                 self.alarm = None;
                 self.machine.handle_timeout(now);
             }
+            Command::Turns { call, made_at, time, request } => {
+                let made_at = self.clock.moment(made_at);
+                self.turns().call(call, made_at, time, request);
+            }
+            Command::Chunk { attempt, json } => self.turns().add_chunk(attempt, json),
+            Command::Pull { call } => self.turns().pull(call),
+            Command::Drain { call, limit } => self.turns().drain(call, span(limit)),
+            Command::CallOff { call } => self.turns().cancel(call),
             Command::Close => {
+                self.run_turns(events);
                 self.record_stop(events);
                 self.machine.close(now, now + self.timeout);
             }
@@ -226,8 +240,10 @@ impl Client {
     pub fn end_batch(&mut self, events: &mut Vec<u8>) {
         self.cancel();
         self.hurry(events);
+        self.run_turns(events);
         self.report_holds(events);
         if std::mem::take(&mut self.has_just_closed) {
+            self.turns = None;
             self.record_stop(events);
             Event::Closed { error: &self.machine.closed_by().encode_to_vec() }.write(events);
         }
@@ -235,8 +251,10 @@ impl Client {
             Event::FlushWanted.write(events);
         }
         // An alarm that has become too early is left to ring, which is cheaper than moving it each time.
+        let timeouts =
+            [self.machine.poll_timeout(), self.turns.as_ref().and_then(|turns| turns.poll_timeout())];
         if let Some(due) =
-            self.machine.poll_timeout().filter(|&due| self.alarm.is_none_or(|alarm| due < alarm))
+            timeouts.into_iter().flatten().min().filter(|&due| self.alarm.is_none_or(|alarm| due < alarm))
         {
             self.alarm = Some(due);
             Event::Alarm { moment: self.clock.reading(due) }.write(events);
@@ -430,6 +448,11 @@ impl Client {
     /// Acts on all of the machine's outputs.
     fn drain(&mut self, events: &mut Vec<u8>) {
         while let Some(output) = self.machine.poll_output() {
+            let own = match &mut self.turns {
+                Some(turns) => turns.claim(&mut self.machine, self.now, output),
+                None => Some(output),
+            };
+            let Some(output) = own else { continue };
             match output {
                 Output::Ended(id, ending) => self.end_call(id, ending, events),
                 Output::Readable(id) => self.readable.push(id),

@@ -28,6 +28,16 @@ impl Machine {
         self.last_member = id.0 - 1;
     }
 
+    /// Makes one call or member with an id from a second series, which must be apart from the application's. Such
+    /// ids say nothing of the order among the application's calls, so an append is independent of all others.
+    pub fn aside<T>(&mut self, id: u64, make: impl FnOnce(&mut Machine) -> T) -> T {
+        let before = (self.last_call, self.last_member, self.config.independent_sends);
+        (self.last_call, self.last_member, self.config.independent_sends) = (id - 1, id - 1, true);
+        let made = make(self);
+        (self.last_call, self.last_member, self.config.independent_sends) = before;
+        made
+    }
+
     /// Shows a live hold's next messages without taking them. Answer each `Readable` with this.
     ///
     /// The driver may give the copies to the application in order. For each that it gives, it must

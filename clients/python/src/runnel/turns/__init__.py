@@ -1,11 +1,26 @@
 """Conversations in which the application writes only the function that answers one message.
 
-Start with `Turns.open`, or with `runnel.turns.fastapi.router`. docs/turns.md is the guide, and describes
-the records and events, which the TypeScript client shares.
+Start with `Turns.open`, or with `runnel.turns.fastapi.router`. docs/turns.md is the guide. The rules are in
+`crates/turns`, which the TypeScript client runs too.
 """
 
-from ._transcript import Event, Status, TurnState
-from ._turns import Busy, Turns, WhenBusy
-from ._worker import Handler, Postpone, Turn
+from ._attempt import Fail, Handler, Postpone, Turn
+from ._states import Event, History, Listed, Part, Status, TurnState
+from ._turns import Busy, NotWaiting, Turns, WhenBusy
 
-__all__ = ["Busy", "Event", "Handler", "Postpone", "Status", "Turn", "TurnState", "Turns", "WhenBusy"]
+__all__ = [
+    "Busy",
+    "Event",
+    "Fail",
+    "Handler",
+    "History",
+    "Listed",
+    "NotWaiting",
+    "Part",
+    "Postpone",
+    "Status",
+    "Turn",
+    "TurnState",
+    "Turns",
+    "WhenBusy",
+]

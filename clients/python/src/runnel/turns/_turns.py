@@ -3,44 +3,26 @@
 from __future__ import annotations
 
 import asyncio
+import builtins
 import contextlib
-import itertools
-import logging
-import math
-import re
-import time
+import contextvars
 import uuid
 import weakref
-from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, Mapping
 from datetime import timedelta
-from functools import partial
-from typing import Any, Literal, TypeVar, get_args
+from types import EllipsisType
+from typing import Any, Literal
 
 from .. import _limits as limits
+from .. import _records as records
 from .._client import Client
-from .._errors import ConditionFailed, Error, Refused
-from .._pool import Loan
-from .._streams import Producer, Verdict
+from .._errors import Error, Refused
+from .._pool import loan_deadline
 from ..wire.codes import Code
-from ._outputs import keep_sweeping
-from ._pauses import end_needless_pause
-from ._transcript import (
-    MAX_DEPTH,
-    MAX_RACES,
-    Event,
-    Record,
-    Shared,
-    Transcript,
-    TurnState,
-    encode,
-    output_topic,
-    size_of_turn,
-)
-from ._worker import Handler, Worker
+from ._attempt import Attempt, Handler
+from ._link import Link
+from ._states import Event, History, Listed, Shared, TurnState, with_parts
 
-log = logging.getLogger("runnel")
-
-T = TypeVar("T")
 WhenBusy = Literal["queue", "interrupt", "reject"]
 
 DEFAULT_TOPIC = "turns"
@@ -49,24 +31,26 @@ DEFAULT_MAX_ATTEMPTS = 3
 DEFAULT_MAX_BYTES = 16 << 20
 DEFAULT_CONCURRENCY = 256
 DEFAULT_DEADLINE = 4.0
-OUTPUT_IDLE = timedelta(hours=1)
-# An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
-MAX_NAME_BYTES = 230
-# A send that keeps losing races with other records is refused after this long.
-MAX_RACE_SECONDS = 10.0
+# Kubernetes kills a pod 30 s after it has told it to stop.
+DEFAULT_DRAIN = 25.0
+DEFAULT_FLUSH_INTERVAL = 0.05
+# How long a server that stops waits for its cancelled handlers to clean up.
+CLEANUP_SECONDS = 1.0
 
 
 class Busy(Exception):
     """The message was rejected and not stored, because the conversation has an unfinished turn."""
 
 
+class NotWaiting(Exception):
+    """The reply counts for nothing: its turn has had another, has timed out, or does not wait for it."""
+
+
 class Turns:
     """The conversations of one topic. Make one with `open`. It keeps no state, so any server can have one."""
 
     def __init__(self, client: Client, topic: str, max_bytes: int = DEFAULT_MAX_BYTES) -> None:
-        self._client, self._topic, self._max_bytes = client, topic, max_bytes
-        # A conversation's sends and stops run one at a time. They keep their order, and load one transcript.
-        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._link = Link(client._engine, topic, limits.integer("max_bytes", max_bytes, 1))
         self._watched: weakref.WeakValueDictionary[str, Shared] = weakref.WeakValueDictionary()
 
     @classmethod
@@ -86,39 +70,9 @@ class Turns:
             max_attempts: A new topic parks a conversation once one message has killed more servers than this.
             max_bytes: `send` refuses a message that would make a reader of its conversation need more memory.
         """
-        limits.integer("max_bytes", max_bytes, 1)
-        wanted = {topic: (idle, max_attempts), output_topic(topic): (OUTPUT_IDLE, 0)}
-        topics = (await client.ready()).topics
-        if missing := wanted.keys() - {each.name for each in topics}:
-            for name in missing:
-                span, attempts = wanted[name]
-                try:
-                    await client.admin.create_topic(
-                        name, idle=span, history=math.inf, max_attempts=attempts, holds_turns=True
-                    )
-                except Refused as error:
-                    if error.code != Code.TOPIC_EXISTS:
-                        raise
-            topics = (await client.admin.describe()).topics
-        for each in topics:
-            if each.name in wanted and each.history < limits.NEVER:
-                why = f"the topic {each.name} would drop the start of a transcript; set its history to never"
-                raise Refused(Code.BAD_REQUEST, why)
-            is_limited = each.max_unread_messages or each.max_unread_bytes or each.max_topic_unread_bytes
-            if each.name == output_topic(topic) and is_limited:
-                why = f"the topic {each.name} would stall answers; remove its limits on what is unread"
-                raise Refused(Code.BAD_REQUEST, why)
-        for each in topics:
-            # Only what some group has not committed is safe from expiry.
-            if each.name in wanted and all(group.name != limits.DEFAULT for group in each.groups):
-                try:
-                    await client.admin.set_topic(each.name, add_groups=[limits.DEFAULT])
-                except Refused as error:
-                    why = f"the topic {each.name} needs the group `default`, which was refused: {error}"
-                    raise Refused(error.code, why) from None
-        unmarked = [each.name for each in topics if each.name in wanted and not each.holds_turns]
-        await asyncio.gather(*(_mark(client, name) for name in unmarked))
-        return cls(client, topic, max_bytes)
+        turns = cls(client, topic, max_bytes)
+        await turns._link.ask("open", idle=limits.millis(idle), max_attempts=max_attempts)
+        return turns
 
     async def send(
         self,
@@ -126,6 +80,7 @@ class Turns:
         content: Any,
         *,
         id: str | None = None,
+        parent: str | EllipsisType | None = ...,
         when_busy: WhenBusy = "queue",
         headers: Mapping[str, str] | None = None,
     ) -> str:
@@ -133,256 +88,182 @@ class Turns:
 
         Args:
             id: A message whose id the conversation already has is ignored, so it is safe to send again.
+            parent: The turn that this one follows, if not the latest. To edit or regenerate a turn, give that
+                turn's own `parent`, which is None for a first one.
             when_busy: What happens if an earlier turn is unfinished. "queue" answers this one afterwards,
                 "interrupt" stops all earlier ones, and "reject" raises `Busy`.
             headers: They reach the handler, but not the watchers.
         """
-        transcript = self._transcript(conversation)
-        id = str(uuid.uuid4()) if id is None else id
-        limits.text("a turn's id", id, 1)
-        if when_busy not in get_args(WhenBusy):
-            raise Refused(Code.BAD_REQUEST, '`when_busy` must be "queue", "interrupt" or "reject"')
-        record = {"type": "message", "id": id, "content": content, "interrupt": when_busy == "interrupt"}
-        try:
-            body = encode(record)
-        except (TypeError, ValueError, RecursionError) as error:
-            raise Refused(Code.BAD_REQUEST, f"a message's content must be a JSON value: {error}") from None
-        if (size := size_of_turn(content, len(body))) is None:
-            raise Refused(Code.BAD_REQUEST, f"a message's content may be nested {MAX_DEPTH} deep at most")
-        async with self._locks.setdefault(conversation, asyncio.Lock()):
-            add = partial(self._add_turn, transcript, id, body, headers or {}, size, when_busy)
-            if when_busy == "interrupt":
-                await _follow_up_stop(await _add_making_room(transcript, add))
-            else:
-                await add()
-        return id
-
-    async def _add_turn(
-        self,
-        transcript: Transcript,
-        id: str,
-        body: bytes,
-        headers: Mapping[str, str],
-        size: int,
-        when_busy: WhenBusy,
-    ) -> Transcript:
-        """Returns the transcript that was checked, which is a new one if the conversation was deleted."""
-        interrupts, deadline = when_busy == "interrupt", time.monotonic() + MAX_RACE_SECONDS
-        for races in itertools.count():
-            if races > MAX_RACES and time.monotonic() > deadline:
-                break
-            try:
-                await transcript.catch_up()
-                is_busy = when_busy == "reject" and await transcript.is_busy()
-                if interrupts:
-                    await _prepare_stop(transcript)
-            except Refused as error:
-                if error.code in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
-                    transcript = self._transcript(transcript.conversation)
-                    continue
-                if error.code != Code.FORBIDDEN or when_busy == "reject":
-                    raise
-                # A token that may only send cannot check the size.
-                await transcript.append([(_with_flags(body, tentative=interrupts), headers)])
-                return transcript
-            if id in transcript.turns:
-                return transcript
-            if is_busy:
-                raise Busy(f"the conversation {transcript.conversation!r} has an unfinished turn")
-            if transcript.turns and transcript.size() + size > self._max_bytes:
-                why = f"the conversation would pass its limit of {self._max_bytes} bytes; start a new one"
-                raise Refused(Code.MESSAGE_TOO_LARGE, why)
-            life = transcript.position.life
-            # Senders that have read the same last checked message are one producer in one epoch, so only one
-            # of them gets in. That keeps the limit on the size, but any new turn must refuse a "reject".
-            producer = Producer(f"send-{life}", transcript.last_checked, 0) if life else None
-            conditions: dict[str, Any] = {}
-            if races < MAX_RACES or when_busy == "reject" or not life:
-                conditions = (
-                    transcript.as_it_stands() if interrupts else {"expected_last": transcript.position}
-                )
-            message = _with_flags(body, checked=True, tentative=interrupts and not conditions), headers
-            try:
-                appended = await transcript.append([message], producer=producer, **conditions)
-                if appended.verdict != Verdict.REPEATED:
-                    return transcript
-            except ConditionFailed as error:
-                if error.code not in (Code.WRONG_POSITION, Code.STALE_EPOCH):
-                    raise
-        why = f"other records keep getting into the conversation {transcript.conversation!r} first; try again"
-        raise Refused(Code.OVERLOADED, why)
+        own_id = str(uuid.uuid4()) if id is None else id
+        sending = self._link.ask(
+            "send",
+            conversation=conversation,
+            id=own_id,
+            is_id_new=id is None,
+            content=content,
+            parent=None if parent is ... else [parent],
+            when_busy=when_busy,
+            headers=dict(headers or {}),
+        )
+        await _raising(Busy, sending)
+        return own_id
 
     async def stop(self, conversation: str, id: str | None = None, *, key: str | None = None) -> None:
         """Stops a turn, wherever it runs, or else the oldest that is unfinished and not yet stopped.
 
-        Its text so far is kept.
+        Its answer so far is kept.
 
         Args:
             key: A stop whose key an earlier one had is ignored, so that repeating a stop without an `id` does
                 not end a second turn.
         """
-        if id is not None:
-            limits.text("a turn's id", id, 1)
-        record = {"type": "stop", "id": id}
-        if key is not None:
-            limits.text("a stop's key", key, 1)
-            record["key"] = key
-        transcript = self._transcript(conversation)
-        async with self._locks.setdefault(conversation, asyncio.Lock()):
-            await _add_making_room(transcript, partial(self._add_stop, transcript, record))
-            await _follow_up_stop(transcript)
+        await self._link.ask("stop", conversation=conversation, id=id, key=key)
 
-    async def _add_stop(self, transcript: Transcript, record: Record) -> None:
-        id = record["id"]
-        for _ in range(MAX_RACES):
-            try:
-                await transcript.catch_up()
-                await _prepare_stop(transcript)
-            except Refused:
-                # A stop is stored even if its token may only send.
-                break
-            # A skip changes the status only of a queued turn, and no turn is queued twice.
-            may_be_queued = id not in transcript.turns or transcript.turns[id]["status"] == "queued"
-            # A running turn stays the oldest unfinished one after its stop, until a worker ends it.
-            # Naming the next one needs no `unstopped`, which an earlier release's worker would ignore.
-            turn = transcript.next_to_stop
-            is_passing_over = id is None and turn is not transcript.current
-            aimed = {**record, "id": turn.state["id"]} if turn and is_passing_over else record
-            try:
-                await transcript.append(
-                    [encode(aimed)], **(transcript.as_it_stands() if may_be_queued else {})
-                )
-                return
-            except ConditionFailed as error:
-                if error.code != Code.WRONG_POSITION:
-                    raise
-        # The order of the records gives the stop its turn, which may be one that has just been skipped.
-        await transcript.append([encode({**record, "tentative": True, "unstopped": True})])
+    async def reply(self, conversation: str, id: str, value: Any, *, name: str | None = None) -> None:
+        """Answers a turn's `wait` with any JSON value but None, and has its handler called again.
 
-    async def read(self, conversation: str) -> list[TurnState]:
-        """The conversation's turns as they are now, oldest first."""
-        while True:
-            transcript = self._transcript(conversation)
-            try:
-                await transcript.catch_up()
-                return await transcript.snapshot()
-            except Refused as error:
-                # The conversation has been deleted during the read, and may have begun again.
-                if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
-                    raise
+        It raises `NotWaiting` unless the handler gets this value.
 
-    async def watch(self, conversation: str) -> AsyncGenerator[Event, None]:
-        """Gives a `snapshot` event, and then `turn`, `text` and `heartbeat` events without end.
-
-        It needs only `read`, and works before the first message. If the conversation is deleted, an empty
-        snapshot follows. Do not change a finished turn or any `content`, which other watchers share.
+        Args:
+            name: That of the wait. With it, a repeat is ok, and cannot answer the turn's next question.
         """
-        _check_name(conversation)
+        await _raising(
+            NotWaiting, self._link.ask("reply", conversation=conversation, id=id, name=name, value=value)
+        )
+
+    async def read(
+        self, conversation: str, *, last: int | None = None, before: str | None = None
+    ) -> builtins.list[TurnState]:
+        """The conversation's turns as they are now, oldest first.
+
+        Args:
+            last: Only so many of the latest.
+            before: Only those before the turn that has this `cursor`.
+        """
+        return (await self.page(conversation, last=last, before=before))["turns"]
+
+    async def page(self, conversation: str, *, last: int | None = None, before: str | None = None) -> History:
+        """Like `read`, but also says whether there may be earlier turns."""
+        page = await self._link.ask("read", conversation=conversation, last=last, before=before)
+        return {"turns": [*map(with_parts, page["turns"])], "more": page["more"]}
+
+    async def watch(self, conversation: str, *, last: int | None = None) -> AsyncGenerator[Event, None]:
+        """Gives a `snapshot` event, and then `turn`, `text`, `part` and `heartbeat` events without end.
+
+        It needs only `read`, and works before the first message. If the conversation is deleted or trimmed,
+        a new snapshot follows. Do not change a finished turn or any `content`, which other watchers share.
+
+        Args:
+            last: A snapshot has only so many of the latest turns, and every unfinished one.
+        """
         shared = self._watched.setdefault(conversation, Shared())
-        while True:
-            transcript = Transcript(self._client, self._topic, conversation, shared)
-            try:
-                await transcript.catch_up()
-                async with contextlib.aclosing(transcript.watch()) as events:
-                    async for event in events:
-                        yield event
-            except Refused as error:
-                if error.code not in (Code.NO_SUCH_CHANNEL, Code.NOT_HELD):
-                    raise
+        turns: builtins.list[TurnState] = []
+        async with contextlib.aclosing(
+            self._link.watch(conversation=conversation, last=last, sse=False)
+        ) as pieces:
+            async for piece in pieces:
+                for event in shared.events_in(piece, turns):
+                    yield event
+
+    async def list(self, folder: str, *, limit: int = 50, before: str | None = None) -> builtins.list[Listed]:
+        """The conversations directly in a folder, such as "ada/", with the latest message first.
+
+        Args:
+            before: The `cursor` of the previous page's last conversation.
+        """
+        listed: builtins.list[Listed] = await self._link.ask(
+            "list", folder=folder, limit=limit, before=before
+        )
+        return listed
+
+    async def rename(self, conversation: str, title: str) -> None:
+        """Sets the title that `list` gives, in place of the start of the first message."""
+        await self._link.ask("rename", conversation=conversation, title=title)
+
+    async def reindex(self, prefix: str = "") -> int:
+        """Adds every conversation whose name begins so to the list of its folder, and counts them."""
+        return int(await self._link.ask("reindex", prefix=prefix))
+
+    async def trim(self, conversation: str, older_than: limits.Duration) -> int:
+        """Removes the oldest turns as far as they ended so long ago, and counts them. It needs `admin`."""
+        return int(
+            await self._link.ask("trim", conversation=conversation, older_than=limits.millis(older_than))
+        )
 
     async def delete(self, conversation: str) -> None:
         """Deletes a conversation, if it exists, with all its answers. It needs `admin` on both topics."""
-        _check_name(conversation)
-        # The outputs are listed first, so that those of a new conversation with this name are spared.
-        topic, prefix = output_topic(self._topic), f"{conversation}/"
-        names = [each.name async for each in self._client.channels(prefix, topic=topic)]
-        outputs = [(topic, name) for name in names if re.fullmatch("[0-9]+", name.removeprefix(prefix))]
-        for topic, name in [(self._topic, conversation), *outputs]:
-            try:
-                await self._client.delete(name, topic=topic, force=True)
-            except Refused as error:
-                if error.code != Code.NO_SUCH_CHANNEL:
-                    raise
+        await self._link.ask("delete", conversation=conversation)
+
+    async def delete_all(self, folder: str) -> int:
+        """Deletes every conversation in or below a folder, such as "ada/", and counts them."""
+        return int(await self._link.ask("delete_all", folder=folder))
 
     async def serve(
         self,
         handler: Handler,
         *,
+        stop: asyncio.Event | None = None,
+        drain: limits.Duration = DEFAULT_DRAIN,
         concurrency: int = DEFAULT_CONCURRENCY,
         deadline: limits.Duration = DEFAULT_DEADLINE,
+        # A bound gains that a turn costs the same in a conversation of any length. There is none by default,
+        # since a handler would silently lose context. Set it to what your prompt uses (journal 1761).
+        history: int | None = None,
+        keep: limits.Duration | None = None,
+        flush_interval: limits.Duration = DEFAULT_FLUSH_INTERVAL,
     ) -> None:
-        """Answers turns until it is cancelled. Other servers then take over its running turns at once.
+        """Answers turns until `stop` is set. If it is cancelled, other servers take its turns over at once.
 
         Args:
-            handler: An async generator that yields the text of one answer. It is cancelled if the turn is
+            handler: An async generator that yields the chunks of one answer. It is cancelled if the turn is
                 stopped or taken over. If it raises anything but `Postpone`, the turn ends as failed.
+            stop: Once this is set, the server takes no new turns, and returns after its running ones.
+            drain: After so long, it hands those that still run to other servers.
             concurrency: How many turns this server may run at once.
             deadline: Another server takes over if this one's event loop is stuck for about this long.
+            history: A handler's `history` has at most so many turns.
+            keep: After each turn, those that ended longer ago than this are trimmed. It needs `admin`.
+            flush_interval: Chunks that follow each other closely are stored together, once in this long.
         """
-        seconds = limits.millis(deadline) / 1000
+        link, engine, context = self._link, self._link.engine, contextvars.copy_context()
+        was_open, attempts = not engine.is_closed, set[Attempt]()
+        drain_seconds = limits.seconds(drain)
 
-        async def work(loan: Loan) -> None:
-            await Worker(self._transcript(loan.channel), loan, handler, seconds).run()
+        def begin(number: int, described: str) -> None:
+            attempts.add(attempt := context.copy().run(Attempt, link, number, handler, described))
+            attempt.task.add_done_callback(lambda _: attempts.discard(attempt))
 
-        # A loan must deliver a stop, however many records come before it.
-        unlimited = limits.MAX_UINT32
-        pool = self._client._join(self._topic, None, "", concurrency, seconds, unlimited, keeps_alive=True)
-        sweeping = asyncio.create_task(keep_sweeping(self._client, self._topic))
+        async def drain_when_stopped() -> None:
+            await (stop or asyncio.Event()).wait()
+            engine.queue(records.drain(call, drain_seconds))
+
+        serving = link.ask(
+            "serve",
+            concurrency=limits.integer("concurrency", concurrency, 1, limits.MAX_UINT32),
+            deadline=loan_deadline(deadline),
+            history=None if history is None else limits.integer("history", history),
+            keep=None if keep is None else limits.millis(keep),
+            flush_interval=limits.millis(flush_interval),
+        )
+        engine.servers[call := engine.last_call] = begin
+        draining = asyncio.create_task(drain_when_stopped())
         try:
-            await pool.run(work)
+            await serving
+        except Error as error:
+            if not (was_open and error.code == Code.CLOSED):
+                raise
         finally:
-            sweeping.cancel()
+            draining.cancel()
+            del engine.servers[call]
+            link.call_off(call, serving)
+            for attempt in attempts:
+                attempt.cancel()
+            if attempts:
+                await asyncio.wait([attempt.task for attempt in attempts], timeout=CLEANUP_SECONDS)
 
-    def _transcript(self, conversation: str) -> Transcript:
-        _check_name(conversation)
-        return Transcript(self._client, self._topic, conversation)
 
-
-async def _mark(client: Client, topic: str) -> None:
-    """Has the broker refuse the changes that would destroy conversations. A server works without that."""
+async def _raising(conflict: type[Exception], call: asyncio.Future[None]) -> None:
     try:
-        await client.admin.set_topic(topic, holds_turns=True)
-    except Error as error:
-        # A token that cannot answer turns leaves this to the servers that do.
-        if error.code != Code.FORBIDDEN:
-            log.warning("could not mark the topic %r as one of turns; the next start will: %s", topic, error)
-
-
-def _with_flags(body: bytes, **flags: bool) -> bytes:
-    """Adds those that are true to an encoded record, whose content the caller may have changed since."""
-    return (
-        body[:-1] + b"".join(b',"%b":true' % name.encode() for name, is_set in flags.items() if is_set) + b"}"
-    )
-
-
-async def _prepare_stop(transcript: Transcript) -> None:
-    """Settles earlier stops first. This one may take the last room, and a parking cannot end unsettled."""
-    if transcript.first_needed is not transcript.current:
-        with contextlib.suppress(Error):
-            await transcript.settle()
-    await transcript.end_skipped()
-
-
-async def _add_making_room(transcript: Transcript, add: Callable[[], Awaitable[T]]) -> T:
-    """A conversation may be full only because an earlier stop has left it paused."""
-    try:
-        return await add()
+        await call
     except Refused as error:
-        if error.code not in (Code.LIMIT_REACHED, Code.TOPIC_FULL):
-            raise
-    with contextlib.suppress(Error):
-        await end_needless_pause(transcript)
-    return await add()
-
-
-async def _follow_up_stop(transcript: Transcript) -> None:
-    # The stop is stored, so nothing may refuse it now. A worker settles whatever is left.
-    with contextlib.suppress(Error):
-        await transcript.catch_up()
-        await transcript.settle()
-    await end_needless_pause(transcript)
-
-
-def _check_name(conversation: str) -> None:
-    if len(limits.text("a conversation's name", conversation, 1)) > MAX_NAME_BYTES:
-        raise Refused(Code.BAD_NAME, f"a conversation's name may have {MAX_NAME_BYTES} bytes at most")
+        raise conflict(error.message) if error.code == Code.NOT_AVAILABLE else error from None

@@ -16,7 +16,7 @@ const SLOWEST_BYTES_PER_MS = 16;
 const STOP_WAIT_MS = 1_000;
 /** A hidden tab that has given up its connection loads the conversation this often. */
 const HIDDEN_POLL_MS = 10_000;
-const UNFINISHED = ["queued", "running", "postponed", "parked"];
+const UNFINISHED = ["queued", "running", "postponed", "waiting", "parked"];
 /** The server answered with an error. A message that was rejected because a turn is unfinished gets 409. */
 export class HttpError extends Error {
     status;
@@ -35,7 +35,7 @@ export class HttpError extends Error {
     }
 }
 /**
- * A message or a stop has failed, but one of its attempts got no clear answer, and may have taken effect or may
+ * A message, a stop or a reply has failed, but one of its attempts got no clear answer, and may have taken effect or may
  * still do so. To find out about a message, send it again with this `id`. `cause` is the last attempt's error.
  */
 export class UnknownOutcome extends Error {
@@ -46,17 +46,37 @@ export class UnknownOutcome extends Error {
         this.id = id;
     }
 }
+/** On the wire, an answer that is only plain text has no `parts`. */
+export function withParts(turn) {
+    return turn.parts ? turn : { ...turn, parts: turn.text ? [{ type: "text", text: turn.text }] : [] };
+}
+/** Without an index, the part is plain text, which extends the last part if that is plain too. */
+function addPart(parts, part, index) {
+    const last = parts[parts.length - 1];
+    index ??= parts.length - Number(last?.type === "text" && Object.keys(last).length === 2);
+    const [added, old] = [[...parts], parts[index]];
+    added[index] = old ? { ...old, text: old.text + part.text } : part;
+    return added;
+}
 /** Returns the turns after an event. It changes none of its arguments, and reuses the unchanged turns. */
 export function applyEvent(turns, event) {
     switch (event.type) {
-        case "snapshot":
-            return event.turns;
+        case "snapshot": {
+            const kept = event.resumes ? turns.findIndex(({ cursor }) => cursor === event.turns[0]?.cursor) : 0;
+            return [...turns.slice(0, kept), ...event.turns.map(withParts)];
+        }
         case "turn":
             if (!turns.some(({ id }) => id === event.turn.id))
-                return [...turns, event.turn];
-            return turns.map((turn) => (turn.id === event.turn.id ? event.turn : turn));
+                return [...turns, withParts(event.turn)];
+            return turns.map((turn) => (turn.id === event.turn.id ? withParts(event.turn) : turn));
         case "text":
-            return turns.map((turn) => (turn.id === event.id ? { ...turn, text: turn.text + event.text } : turn));
+        case "part": {
+            const text = event.type === "text" ? event.text : "";
+            const part = event.part ?? { type: "text", text };
+            return turns.map((turn) => turn.id === event.id
+                ? { ...turn, text: turn.text + text, parts: addPart(turn.parts, part, event.index) }
+                : turn);
+        }
         default:
             return turns;
     }
@@ -65,11 +85,14 @@ export function applyEvent(turns, event) {
 export class Conversation {
     /** The turns, oldest first. Each change makes a new array. */
     turns = [];
+    /** Whether `loadEarlier` may find turns before the first of `turns`. */
+    hasEarlier = false;
     /** This page's messages that are not among the turns yet, oldest first. Each change makes a new array. */
     pending = [];
     /** Until it is "connected", `turns` may be incomplete. It is "closed" after `close`, or a final error. */
     connection = "connecting";
     #url;
+    #onChange;
     #options;
     #fetch;
     #stream;
@@ -85,43 +108,79 @@ export class Conversation {
      */
     constructor(url, onChange, options = {}) {
         this.#url = url;
+        this.#onChange = onChange;
         this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
         this.#options = options;
         this.pending = JSON.parse(options.storage?.getItem(`runnel ${url}`) ?? "[]");
-        for (const { id, content, status } of this.pending) {
+        for (const { id, content, status, parent } of this.pending) {
             // An attempt from before the reload may have been stored.
             this.#inDoubt.add(`messages ${id}`);
             // A failure shows in `pending`.
             if (status === "sending")
-                this.send(content, id).catch(() => { });
+                this.send(content, id, parent).catch(() => { });
         }
-        void this.#watch(onChange, options.onError ?? ((error) => console.warn("runnel:", error)));
+        void this.#watch(options.onError ?? ((error) => console.warn("runnel:", error)));
     }
-    /** The oldest turn that is queued, running or postponed. */
+    /** The oldest unfinished turn. */
     get current() {
         return this.turns.find(({ status }) => UNFINISHED.includes(status));
+    }
+    /** A turn, by default the latest, after those of its ancestors that are loaded. Edited turns are not among them. */
+    branch(id = this.turns[this.turns.length - 1]?.id) {
+        let wanted = id;
+        return [...this.turns]
+            .reverse()
+            .filter((turn) => turn.id === wanted && ((wanted = turn.parent), true))
+            .reverse();
+    }
+    /** Puts so many earlier turns, 100 at most, in front of `turns`. */
+    async loadEarlier(count = 50) {
+        const cursor = this.turns[0]?.cursor;
+        if (!this.hasEarlier || !cursor)
+            return;
+        const response = await this.#request(`turns?before=${cursor}&last=${count}`, {
+            signal: AbortSignal.timeout(REPEAT_FOR_MS),
+        });
+        const { turns, more } = (await response.json());
+        // Another call or a new snapshot may have come first.
+        if (this.turns[0]?.cursor !== cursor || this.#isClosed)
+            return;
+        [this.turns, this.hasEarlier] = [[...turns, ...this.turns], more];
+        this.#onChange(this.turns);
+    }
+    /** Sends a message in place of a turn's. Without new content, that regenerates its answer. */
+    edit(turn, content = turn.content) {
+        return this.send(content, undefined, turn.parent);
+    }
+    /** Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. */
+    async reply({ id, wait }, value) {
+        if (!wait)
+            throw new HttpError(409, "the turn is not waiting");
+        const body = JSON.stringify({ id, name: wait.name, value });
+        await this.#post("reply", id, body, (status) => status === 204);
     }
     /**
      * Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. An
      * `HttpError` means that it was not stored, and an `UnknownOutcome` that it may be.
      */
-    async send(content, id = randomId()) {
+    async send(content, id = randomId(), parent) {
         const before = this.#lastSent;
         this.#lastSent = id;
+        const message = parent === undefined ? { id, content } : { id, content, parent };
         try {
-            const body = JSON.stringify({ id, content });
-            this.#setPending(id, { id, content, status: "sending" });
+            const body = JSON.stringify(message);
+            this.#setPending(id, { ...message, status: "sending" });
             await this.#inOrder(Infinity, () => this.#post("messages", id, body, (_, answer) => fieldOf(answer, "id") === id));
         }
         catch (error) {
             if (!(error instanceof UnknownOutcome) && this.#lastSent === id)
                 this.#lastSent = before;
             if (this.#isPending(id))
-                this.#setPending(id, { id, content, status: "failed", error: error.message });
+                this.#setPending(id, { ...message, status: "failed", error: error.message });
             throw error;
         }
         if (this.#isPending(id))
-            this.#setPending(id, { id, content, status: "sent" });
+            this.#setPending(id, { ...message, status: "sent" });
         return id;
     }
     /** Takes a message out of `pending`. That does not call back one which is on its way. */
@@ -188,13 +247,16 @@ export class Conversation {
     #tellStatus() {
         queueMicrotask(() => this.#options.onStatus?.());
     }
-    async #watch(onChange, onError) {
+    async #watch(onError) {
         for (let failures = 0; !this.#isClosed; await pause(failures++)) {
             try {
                 for await (const events of this.#readEvents()) {
                     failures = 0;
                     const before = this.turns;
                     this.turns = events.reduce(applyEvent, before);
+                    for (const event of events)
+                        if (event.type === "snapshot" && !event.resumes)
+                            this.hasEarlier = !!event.more;
                     this.#setConnection("connected");
                     // A message that was sent and is not in a new snapshot is either about to follow, or has been deleted.
                     const isNew = events[0]?.type === "snapshot";
@@ -202,7 +264,7 @@ export class Conversation {
                         if ((isNew && status === "sent") || this.turns.some((turn) => turn.id === id))
                             this.discard(id);
                     if (this.turns !== before)
-                        onChange(this.turns);
+                        this.#onChange(this.turns);
                     if (mustYieldConnection(this.#url))
                         break;
                 }
@@ -228,7 +290,12 @@ export class Conversation {
         const giveUp = () => connection.abort(new Error("the server has been silent for too long"));
         let watchdog = setTimeout(giveUp, SILENCE_MS);
         try {
-            const response = await this.#request("events", { signal: connection.signal });
+            // The turns before this one are finished, so they need not be sent again.
+            const [from, { last }] = [(this.current ?? this.turns[this.turns.length - 1])?.cursor, this.#options];
+            const query = [from && `from=${from}`, last && `last=${last}`].filter(Boolean).join("&");
+            const response = await this.#request(query ? `events?${query}` : "events", {
+                signal: connection.signal,
+            });
             const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
             let [partialLine, hasEvents] = ["", false];
             for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {

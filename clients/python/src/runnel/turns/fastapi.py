@@ -7,6 +7,9 @@ import contextlib
 import inspect
 import json
 import logging
+import re
+import signal
+import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -20,24 +23,27 @@ from .._client import Client
 from .._errors import Error
 from .._limits import MAX_MESSAGE_BYTES, Duration
 from ..wire.codes import Code
-from ._transcript import TurnState, encode
+from ._attempt import Handler
+from ._link import encode
 from ._turns import (
     DEFAULT_CONCURRENCY,
     DEFAULT_DEADLINE,
+    DEFAULT_DRAIN,
+    DEFAULT_FLUSH_INTERVAL,
     DEFAULT_MAX_BYTES,
     DEFAULT_TOPIC,
     Busy,
+    NotWaiting,
     Turns,
     WhenBusy,
 )
-from ._worker import Handler
 
 log = logging.getLogger("runnel")
 
 # The module that a page imports. `router` serves it, and a static file server can do so too.
 BROWSER_JS = Path(__file__).with_name("browser.js")
 _FORWARDED_HEADERS = ("traceparent", "tracestate")
-_PIECE_BYTES = 64 << 10
+_MAX_PAGE_TURNS = 100
 # Any other error is a 503, after which the browser repeats the request with the same id.
 _STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 413}
 
@@ -79,14 +85,20 @@ def router(
     concurrency: int = DEFAULT_CONCURRENCY,
     deadline: Duration = DEFAULT_DEADLINE,
     max_bytes: int = DEFAULT_MAX_BYTES,
+    drain: Duration = DEFAULT_DRAIN,
+    history: int | None = None,
+    keep: Duration | None = None,
+    flush_interval: Duration = DEFAULT_FLUSH_INTERVAL,
 ) -> TurnsRouter:
-    """Routes to send, stop and watch. While the application runs, it also answers turns with the handler.
+    """Routes to send, stop, reply and watch. While the application runs, the handler answers turns.
+
+    Once told to stop, it takes no new turns, and finishes its running ones within `drain`.
 
     Your own routes can use the router's `turns`. It is also `request.state.turns` in this router's requests,
     and in all others unless the application has another router of turns.
 
     Args:
-        handler: See `Turns.serve`. With None, this server leaves the answering to others.
+        handler: See `Turns.serve`, also for its settings. With None, only other servers answer.
         authorize: Is given each request and its conversation's name, after the application's dependencies
             have run. Anything but True gets 403. "everybody" opens every conversation to anybody.
         connect: Makes the client when the application starts. The default one uses `$RUNNEL_SERVERS`.
@@ -102,10 +114,19 @@ def router(
         if (await verdict if inspect.isawaitable(verdict) else verdict) is not True:
             raise HTTPException(403, "you may not use this conversation")
 
-    async def serve(handler: Handler) -> None:
-        while True:
+    async def serve(handler: Handler, stop: asyncio.Event) -> None:
+        while not stop.is_set():
             try:
-                await routes.turns.serve(handler, concurrency=concurrency, deadline=deadline)
+                return await routes.turns.serve(
+                    handler,
+                    stop=stop,
+                    drain=drain,
+                    concurrency=concurrency,
+                    deadline=deadline,
+                    history=history,
+                    keep=keep,
+                    flush_interval=flush_interval,
+                )
             except Error as error:
                 # Nobody awaits this task, so giving up would leave a server that looks well and does nothing.
                 log.error("this server cannot answer turns, and will try again: %s", error)
@@ -117,14 +138,16 @@ def router(
         async with connect() as client:
             routes.turns = await Turns.open(client, topic, max_bytes=max_bytes)
             shared.running.append(entry := (routes.turns, (topic, connect)))
-            serving = asyncio.create_task(serve(handler)) if handler else None
+            stop = asyncio.Event()
+            serving = asyncio.create_task(serve(handler, stop)) if handler else None
             try:
-                yield {"turns": shared}
+                with _set_by_sigterm(stop):
+                    yield {"turns": shared}
             finally:
                 shared.running.remove(entry)
+                stop.set()
                 if serving:
-                    serving.cancel()
-                    await asyncio.wait([serving])
+                    await serving
 
     class Route(APIRoute):
         """Sets `request.state.turns` before any of the application's dependencies run."""
@@ -147,7 +170,19 @@ def router(
     @routes.get("/{conversation:path}/events")
     async def events(conversation: str, request: Request) -> StreamingResponse:
         await check_access(request, conversation)
-        return await event_response(routes.turns, conversation)
+        start = request.query_params.get("from")
+        return await event_response(routes.turns, conversation, last=_last_in(request), start=start)
+
+    @routes.get("/{conversation:path}/turns")
+    async def page(conversation: str, request: Request) -> Response:
+        await check_access(request, conversation)
+        last, before = (
+            min(_last_in(request) or _MAX_PAGE_TURNS, _MAX_PAGE_TURNS),
+            request.query_params.get("before"),
+        )
+        with _http_errors():
+            found = await routes.turns.page(conversation, last=last, before=before)
+        return Response(encode(found), media_type="application/json", headers={"Cache-Control": "no-store"})
 
     @routes.post("/{conversation:path}/messages", status_code=202)
     async def send(conversation: str, request: Request) -> dict[str, str]:
@@ -157,10 +192,10 @@ def router(
             raise HTTPException(400, "the body must have a `content`")
         headers = {name: request.headers[name] for name in _FORWARDED_HEADERS if name in request.headers}
         with _http_errors():
-            content, id = body["content"], body.get("id")
+            content, id, parent = body["content"], body.get("id"), body.get("parent", ...)
             return {
                 "id": await routes.turns.send(
-                    conversation, content, id=id, when_busy=when_busy, headers=headers
+                    conversation, content, id=id, parent=parent, when_busy=when_busy, headers=headers
                 )
             }
 
@@ -171,23 +206,64 @@ def router(
         with _http_errors():
             await routes.turns.stop(conversation, body.get("id"), key=body.get("key"))
 
+    @routes.post("/{conversation:path}/reply", status_code=204)
+    async def reply(conversation: str, request: Request) -> None:
+        await check_access(request, conversation)
+        body = await _json_of(request)
+        with _http_errors():
+            await routes.turns.reply(
+                conversation, body.get("id", ""), body.get("value"), name=body.get("name")
+            )
+
     return routes
 
 
-async def event_response(turns: Turns, conversation: str) -> StreamingResponse:
-    """A conversation's events as server-sent events, for a route of your own."""
-    events = turns.watch(conversation)
+@contextlib.contextmanager
+def _set_by_sigterm(stop: asyncio.Event) -> Iterator[None]:
+    """A web server ends the lifespan only after its connections, and no turn may begin meanwhile."""
+    servers_handler, loop = signal.getsignal(signal.SIGTERM), asyncio.get_running_loop()
+    if not callable(servers_handler) or threading.current_thread() is not threading.main_thread():
+        yield
+        return
+
+    def handle(number: int, frame: Any) -> None:
+        if not loop.is_closed():
+            loop.call_soon_threadsafe(stop.set)
+        servers_handler(number, frame)
+
+    signal.signal(signal.SIGTERM, handle)
+    try:
+        yield
+    finally:
+        if signal.getsignal(signal.SIGTERM) is handle:
+            signal.signal(signal.SIGTERM, servers_handler)
+
+
+def _last_in(request: Request) -> int | None:
+    if (text := request.query_params.get("last")) is None:
+        return None
+    if not re.fullmatch("[1-9][0-9]{0,8}", text):
+        raise HTTPException(400, "`last` must be a whole number from 1")
+    return int(text)
+
+
+async def event_response(
+    turns: Turns, conversation: str, *, last: int | None = None, start: str | None = None
+) -> StreamingResponse:
+    """A conversation's events as server-sent events, for a route of your own.
+
+    `last` and `start` are the query's `last` and `from`.
+    """
+    pieces = turns._link.watch(conversation=conversation, last=last, sse=True, **{"from": start})
     with _http_errors():
-        snapshot = _encode_snapshot((await anext(events))["turns"])
+        unsent = [await anext(pieces)]
 
     async def body() -> AsyncIterator[bytes]:
-        async with contextlib.aclosing(events):
-            for piece in snapshot:
-                yield piece
-                await asyncio.sleep(0)
+        async with contextlib.aclosing(pieces):
+            yield unsent.pop()
             try:
-                async for event in events:
-                    yield b"data: %b\n\n" % encode(event)
+                async for piece in pieces:
+                    yield piece
             except Error as error:
                 # The browser connects again, perhaps to a server that can reach the cluster.
                 log.warning("ending the events of the conversation %r: %s", conversation, error)
@@ -195,17 +271,6 @@ async def event_response(turns: Turns, conversation: str) -> StreamingResponse:
     # The second header stops nginx from holding the events back.
     headers = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
     return StreamingResponse(body(), media_type="text/event-stream", headers=headers)
-
-
-def _encode_snapshot(states: list[TurnState]) -> Iterator[bytes]:
-    """Gives the event in pieces, so that a connection which takes nothing holds one piece and not all."""
-    piece = bytearray(b'data: {"type":"snapshot","turns":[')
-    for number, state in enumerate(states):
-        piece += (b"," if number else b"") + encode(state)
-        if len(piece) >= _PIECE_BYTES:
-            yield bytes(piece)
-            piece.clear()
-    yield bytes(piece + b"]}\n\n")
 
 
 async def _json_of(request: Request) -> dict[str, Any]:
@@ -227,7 +292,7 @@ async def _json_of(request: Request) -> dict[str, Any]:
 def _http_errors() -> Iterator[None]:
     try:
         yield
-    except Busy as error:
+    except (Busy, NotWaiting) as error:
         raise HTTPException(409, str(error)) from None
     except Error as error:
         raise HTTPException(_STATUSES.get(error.code, 503), str(error)) from None

@@ -1,0 +1,279 @@
+"""What agents need of turns: deploys, steps, waiting for a person, and typed answers."""
+
+from __future__ import annotations
+
+import asyncio
+import signal
+from collections.abc import AsyncIterator
+from typing import Any
+
+import pytest
+from cluster import PATIENCE, Cluster, until
+from fastapi import FastAPI
+from turns_kit import SUSPENSION, Device, Gate, Spawn, group_of, server, serving, statuses, writers_of
+
+import runnel
+from runnel.turns import Fail, NotWaiting, Part, Postpone, Turn, Turns
+from runnel.turns.fastapi import router
+
+
+async def test_a_server_that_is_told_to_stop_finishes_its_turns_and_takes_no_more(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    stop, may_finish = asyncio.Event(), asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "begun"
+        await may_finish.wait()
+
+    serving = spawn(turns.serve(answer, stop=stop, drain=10 * PATIENCE, deadline=PATIENCE))
+    await device.sees(await turns.send("c", "?"), text="begun")
+    stop.set()
+    for name in ("c", "other"):
+        await turns.send(name, "?")
+    may_finish.set()
+    await asyncio.wait_for(serving, PATIENCE)
+    assert (await statuses(turns), await statuses(turns, "other")) == (["completed", "queued"], ["queued"])
+
+
+async def test_a_turn_that_outlasts_the_drain_is_handed_over_with_its_steps(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    stop, refunds, keys = asyncio.Event(), [], set()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        async def refund() -> tuple[str, int]:
+            refunds.append(turn.id)
+            return "receipt", len(refunds)
+
+        keys.add(turn.key("refund"))
+        turn.add_usage(tokens=2, dollars=0.25)
+        yield f"{await turn.step('refund', refund)} {turn.failures}"
+        if not stop.is_set():
+            await asyncio.Event().wait()
+
+    spawn(turns.serve(answer, stop=stop, drain=0.05, deadline=PATIENCE))
+    await device.sees(await turns.send("c", "?", id="a"), text="['receipt', 1] 0")
+    stop.set()
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(
+        "a", status="completed", text="['receipt', 1] 0", attempt=2, usage={"tokens": 4, "dollars": 0.5}
+    )
+    await device.sees(await turns.send("c", "?", id="b"), status="completed")
+    assert (refunds, len(keys)) == (["a", "b"], 2)
+
+
+async def test_sigterm_restarts_no_answer(cluster: Cluster, topic: str, turns: Turns, device: Device) -> None:
+    async with server(cluster, "old", topic) as old:
+        await turns.send("c", {"words": 100}, id="running")
+        await old.prints("started")
+        old.process.send_signal(signal.SIGTERM)
+        await turns.send("c", {"words": 1}, id="next")
+        async with server(cluster, "new", topic):
+            await device.sees("next", status="completed")
+        await asyncio.wait_for(old.process.wait(), PATIENCE)
+    assert [(writers_of(turn["text"]), turn["attempt"]) for turn in device.turns.values()] == [
+        (["old"], 1),
+        (["new"], 1),
+    ]
+
+
+async def test_a_step_that_raises_may_be_tried_again_but_no_name_serves_twice(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        for function in (lambda: 1 / 0, object, lambda: "x" * (1 << 20), lambda: "ok", lambda: "again"):
+            try:
+                yield f"{await turn.step('tool', function)} "
+            except Exception as error:
+                yield f"{type(error).__name__} "
+
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(
+        await turns.send("c", "?"),
+        status="completed",
+        text="ZeroDivisionError Refused Refused ok ValueError ",
+    )
+
+
+async def asks(turn: Turn) -> AsyncIterator[str]:
+    yield "asking "
+    yield str(await turn.wait("approval", {"amount": 5}, timeout=turn.content))
+
+
+async def test_a_waiting_turn_has_no_worker_and_takes_one_reply(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def is_at_rest() -> bool:
+        group = await group_of(client, topic)
+        return group.holder is None and group.paused.suspended_until_ms > 0
+
+    first = spawn(turns.serve(asks))
+    await turns.send("c", 3 * 86_400, id="a")
+    waiting = await device.sees("a", status="waiting", wait={"name": "approval", "prompt": {"amount": 5}})
+    await until(is_at_rest)
+    assert await turns.read("c") == [waiting]
+    first.cancel()
+    # A reply gets into a conversation that is full.
+    await client.admin.set_topic(topic, max_unread_messages=1)
+    app = FastAPI()
+    app.include_router(router(asks, authorize="everybody", topic=topic, connect=cluster.client))
+    async with serving(app) as http:
+        replies: list[tuple[dict[str, Any], int]] = [
+            ({"value": None}, 400),
+            ({"name": "other"}, 409),
+            ({"id": "b"}, 409),
+            ({}, 204),
+            ({}, 204),
+            ({"value": "no"}, 409),
+        ]
+        for change, status in replies:
+            async with http.post(
+                "/c/reply", json={"id": "a", "name": "approval", "value": "yes", **change}
+            ) as response:
+                assert response.status == status, change
+        await device.sees("a", status="completed", text="asking yes", wait=None, replies={"approval": "yes"})
+
+
+async def test_a_wait_times_out_or_is_stopped_or_skipped(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    spawn(turns.serve(asks))
+    for id, timeout in {"skipped": 3600, "stopped": 3600, "late": 0.2}.items():
+        await turns.send("c", timeout, id=id)
+    await device.sees("skipped", status="waiting")
+    await client.skip("c", (await client.read("c", topic=topic)).messages[0], topic=topic)
+    await device.sees("stopped", status="waiting")
+    await turns.stop("c", "stopped")
+    await device.sees("late", status="completed", text="asking None", replies={"approval": None})
+    assert await statuses(turns) == ["failed", "stopped", "completed"]
+    for id in device.turns:
+        with pytest.raises(NotWaiting):
+            await turns.reply("c", id, "yes", name="approval")
+
+
+async def test_a_reply_that_comes_just_before_the_suspension_wakes_the_turn(
+    turns: Turns, gate: Gate, spawn: Spawn, device: Device
+) -> None:
+    gate.before(SUSPENSION, lambda: turns.reply("c", "a", "yes"))
+    spawn(gate.turns.serve(asks))
+    await device.sees(await turns.send("c", 3600, id="a"), status="completed", text="asking yes")
+
+
+async def test_of_two_replies_that_race_only_the_one_that_counts_is_ok(
+    turns: Turns, gate: Gate, spawn: Spawn, device: Device
+) -> None:
+    spawn(turns.serve(asks))
+    await device.sees(await turns.send("c", 3600, id="a"), status="waiting")
+    gate.before(b'"type":"reply"', lambda: turns.reply("c", "a", "no"))
+    with pytest.raises(NotWaiting):
+        await gate.turns.reply("c", "a", "yes")
+    await device.sees("a", status="completed", text="asking no")
+
+
+async def test_a_wait_inside_one_step_lets_the_others_finish(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    charges = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        async def charge() -> None:
+            charges.append(turn.attempt)
+            await asyncio.sleep(0.1)
+
+        yield str(
+            await asyncio.gather(turn.step("charge", charge), turn.step("ask", lambda: turn.wait("ok")))
+        )
+
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(await turns.send("c", "?", id="a"), status="waiting")
+    await turns.reply("c", "a", False)
+    await device.sees("a", status="completed", text="[None, False]")
+    assert charges == [1]
+
+
+async def test_typed_parts_are_merged_and_outlast_a_takeover(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    call = {"type": "tool_call", "id": "1", "arguments": {"order": 2**70}}
+
+    async def answer(turn: Turn) -> AsyncIterator[str | Part]:
+        if turn.resume():
+            yield f" {len(turn.parts_so_far)} parts"
+            raise Fail("The shop is closed.", code="closed")
+        for chunk in ({"type": "reasoning", "text": "Let me "}, {"text": "see.", "type": "reasoning"}, call):
+            yield chunk
+        yield "I have"
+        await asyncio.Event().wait()
+
+    first = spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(await turns.send("c", "?", id="a"), text="I have")
+    assert {"type": "part", "id": "a", "index": 1, "part": call} in device.events
+    first.cancel()
+    spawn(turns.serve(answer))
+    turn = await device.sees("a", status="failed", error={"code": "closed", "message": "The shop is closed."})
+    assert turn["parts"] == [
+        {"type": "reasoning", "text": "Let me see."},
+        call,
+        {"type": "text", "text": "I have 3 parts"},
+    ]
+    assert 0 < turn["created_at"] <= turn["started_at"] <= turn["ended_at"]
+    assert await turns.read("c") == [turn]
+
+
+async def test_readers_are_not_shown_an_exception(turns: Turns, spawn: Spawn, device: Device) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield ""
+        raise ValueError("secret")
+
+    spawn(turns.serve(answer))
+    await device.sees(
+        await turns.send("c", "?"), error={"code": "handler_error", "message": "the handler has failed"}
+    )
+
+
+async def test_an_answer_has_100_000_chunks_that_cannot_be_merged(turns: Turns, spawn: Spawn) -> None:
+    chunks = [
+        {"type": "TEXT_MESSAGE_CONTENT", "messageId": "m" * 70, "delta": str(n)} for n in range(100_000)
+    ]
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for chunk in chunks:
+            yield chunk
+        stop.set()
+
+    stop = asyncio.Event()
+    await turns.send("c", "?")
+    await turns.serve(answer, stop=stop, drain=PATIENCE, deadline=PATIENCE)
+    [turn] = await turns.read("c")
+    assert turn["status"] == "completed" and turn["parts"] == chunks
+
+
+async def test_postponements_do_not_repeat_the_answer(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "" if turn.resume() else "x" * 10_000
+        if turn.attempt < 10:
+            raise Postpone(0)
+
+    spawn(turns.serve(answer))
+    await device.sees(await turns.send("c", "?"), status="completed", text="x" * 10_000)
+    assert sum([len(each.body) async for each in client.replay("c", topic=topic)]) < 15_000
+
+
+async def test_the_first_chunk_goes_at_once_and_the_next_ones_together(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield ""
+        await asyncio.sleep(0.01)
+        yield "first"
+        await device.sees(turn.id, text="first")
+        for _ in range(20):
+            yield "."
+            await asyncio.sleep(0.005)
+
+    spawn(turns.serve(answer, flush_interval=10 * PATIENCE, deadline=10 * PATIENCE))
+    await device.sees(await turns.send("c", "?"), status="completed")
+    assert [event["text"] for event in device.events if event["type"] == "text"] == ["first", "." * 20]

@@ -1,0 +1,250 @@
+"""Long conversations and many of them: pages, resuming, parents, lists, deletion and trimming."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+import time
+from collections.abc import AsyncIterator
+from typing import Any
+
+import pytest
+from cluster import Cluster, until
+from fastapi import FastAPI
+from turns_kit import Device, Spawn, echo, serving
+
+import runnel
+from runnel._connection import Connection
+from runnel.turns import Turn, Turns
+from runnel.turns.fastapi import router
+
+
+async def names_history(turn: Turn) -> AsyncIterator[str]:
+    yield " ".join(each["id"] for each in turn.history)
+
+
+async def store_turns(client: runnel.Client, topic: str, ids: range, name: str = "c") -> None:
+    """Stores finished turns as 4c8de10f did, with no checkpoint and no entry in a list."""
+    records: list[dict[str, Any]] = []
+    for id in map(str, ids):
+        records.append({"type": "message", "id": id, "content": f"Question {id}"})
+        records.append({"type": "start", "id": id, "epoch": 0, "text": ""})
+        records.append({"type": "end", "id": id, "status": "completed", "text": "x" * 500})
+    await client.append(name, map(json.dumps, records), topic=topic)
+
+
+async def settle(client: runnel.Client, topic: str, name: str = "c") -> None:
+    async def is_all_read() -> bool:
+        return not (await client.inspect(name, topic=topic)).groups["default"].unread
+
+    await until(is_all_read)
+
+
+async def ids(turns: Turns, name: str = "c", **page: Any) -> list[str]:
+    return [turn["id"] for turn in await turns.read(name, **page)]
+
+
+async def test_a_long_conversation_is_used_without_reading_all_of_it(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def count(connection: Connection, size: int) -> None:
+        received.append(size)
+        take(connection, size)
+
+    spawn(turns.serve(names_history, history=2))
+    # The worker writes a checkpoint after each batch.
+    for batch in (range(700), range(700, 1400), range(1400, 1980), range(1980, 1990), range(1990, 2000)):
+        await store_turns(client, topic, batch)
+        await settle(client, topic)
+    take, received, device = Connection.buffer_updated, list[int](), Device()
+    monkeypatch.setattr(Connection, "buffer_updated", count)
+    spawn(device.watch(turns.watch("c", last=2)))
+    await until(lambda: device.events)
+    for id in ("0", "1000", "new"):
+        await turns.send("c", "?", id=id)
+    await device.sees("new", status="completed", text="1998 1999")
+    assert list(device.turns) == ["1998", "1999", "new"] and device.events[0]["more"]
+    assert sum(received) < 400_000, "the conversation has 1.4 MB"
+    assert await ids(turns) == [*map(str, range(2000)), "new"]
+
+
+@pytest.mark.parametrize("size", [1, 7, 100])
+async def test_pages_add_up_to_the_conversation_although_it_always_had_a_queue(
+    size: int, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        if turn.content < 30:
+            await turns.send("c", turn.content + 2, id=f"after {turn.content}")
+            await turns.stop("c", await turns.send("c", 99, id=f"stopped {turn.content}"))
+        yield str(len(turn.history))
+
+    for number in (0, 1):
+        await turns.send("c", number)
+    spawn(turns.serve(answer))
+    await settle(client, topic)
+    whole, page = await turns.read("c"), await turns.page("c", last=size)
+    assert all(turn["text"] in ("", str(index)) for index, turn in enumerate(whole)) and len(whole) == 62
+    paged = page["turns"]
+    while page["more"]:
+        assert len(page["turns"]) == size
+        page = await turns.page("c", last=size, before=paged[0]["cursor"])
+        paged = page["turns"] + paged
+    assert paged == whole
+
+
+async def test_a_reader_resumes_from_a_cursor_unless_that_is_of_another_past(
+    cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await store_turns(client, topic, range(5))
+    cursor = (await turns.read("c"))[3]["cursor"]
+    app = FastAPI()
+    app.include_router(router(None, authorize="everybody", topic=topic, connect=cluster.client))
+    async with serving(app) as http:
+
+        async def get(path: str) -> Any:
+            async with http.get(f"/c/{path}") as response:
+                found = json.loads((await response.content.readline()).removeprefix(b"data: "))
+                return (
+                    {**found, "turns": "".join(it["id"] for it in found["turns"])}
+                    if response.ok
+                    else response.status
+                )
+
+        assert await get(f"events?from={cursor}") == {"type": "snapshot", "turns": "34", "resumes": True}
+        assert await get(f"events?from=7{cursor}&last=1") == {"type": "snapshot", "turns": "4", "more": True}
+        assert await get(f"turns?before={cursor}&last=2") == {"turns": "12", "more": True}
+        assert [await get(it) for it in ("events?from=x", "events?last=0", "turns?before=1-2")] == [400] * 3
+        await turns.delete("c")
+        await store_turns(client, topic, range(5))
+        assert await get(f"events?from={cursor}") == {"type": "snapshot", "turns": "01234"}
+        assert await get(f"turns?before={cursor}") == {"turns": "", "more": False}
+
+
+async def test_a_handler_s_history_is_its_turn_s_branch(turns: Turns, spawn: Spawn, device: Device) -> None:
+    spawn(turns.serve(names_history))
+    for id in "abc":
+        await turns.send("c", "?", id=id)
+    await turns.send("c", "?", id="b2", parent="a")
+    await turns.send("c", "?", id="d")
+    await turns.send("c", "?", id="a2", parent=None)
+    await turns.send("c", "?", id="e", parent="c")
+    with pytest.raises(runnel.Refused, match="is no turn"):
+        await turns.send("c", "?", parent="unknown")
+    await device.sees("e", status="completed")
+    branches = [(turn["parent"], turn["text"]) for turn in device.turns.values()]
+    assert branches[2:] == [("b", "a b"), ("a", "a"), ("b2", "a b2"), (None, ""), ("c", "a b c")]
+
+
+async def titles(turns: Turns, folder: str = "ada/", **page: Any) -> list[tuple[str, str | None]]:
+    return [(each["name"], each["title"]) for each in await turns.list(folder, **page)]
+
+
+async def test_a_folder_is_listed_newest_first_and_deleted_by_one_call(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    messages = [
+        ("ada/1", "é" * 99),
+        ("ada/2", {}),
+        ("ada/3", "?"),
+        ("ada/gone", "?"),
+        ("ada/1", "more"),
+        ("ada/x/1", "?"),
+    ]
+    for name, content in [*messages, ("ada", "?"), ("adam/1", "his")]:
+        await turns.send(name, content)
+    await turns.rename("ada/3", "Refunds")
+    await client.delete("ada/gone", topic=topic, force=True)
+    assert await titles(turns) == [("ada/1", "é" * 80), ("ada/3", "Refunds"), ("ada/2", None)]
+    [newest] = await turns.list("ada/", limit=1)
+    assert await titles(turns, limit=1, before=newest["cursor"]) == [("ada/3", "Refunds")]
+
+    await turns.delete("ada/3")
+    assert not [it async for it in client.replay("ada/.conversations", topic=topic) if b'"3"' in it.body]
+    await turns.send("ada/3", "anew")
+    assert (await titles(turns))[0] == ("ada/3", "anew")
+    for call in (turns.delete_all("ada"), turns.list(""), turns.send("ada/.conversations", "?")):
+        with pytest.raises(runnel.Refused, match="BAD_NAME"):
+            await call
+    for output in ("ada/1/7", "ada/7"):
+        await client.send(output, "{}", topic=f"{topic}.output")
+    assert await turns.delete_all("ada/") == 4
+    left = [each.name for name in (topic, f"{topic}.output") async for each in client.channels(topic=name)]
+    assert sorted(left) == ["ada", "ada/7", "adam/.conversations", "adam/1"]
+
+
+async def test_an_index_is_compacted_and_keeps_its_order(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    async def is_compacted() -> bool:
+        return len((await client.read("ada/.conversations", topic=topic)).messages) < 20
+
+    await asyncio.gather(*(turns.send(f"ada/{number}", "?") for number in range(250)))
+    # A send waits only so long for its entry, and this one comes after them all.
+    await turns.rename("ada/0", "First")
+    before = await turns.list("ada/", limit=1000)
+    for number in range(10):
+        await turns.send("ada/last", number)
+    await until(is_compacted)
+    assert (await turns.list("ada/", limit=1000))[1:] == before and len(before) == 250
+
+
+async def test_conversations_that_no_library_has_sent_to_are_listed(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def has_both() -> bool:
+        return await titles(turns) == [("ada/posted", "hello"), ("ada/old", "Question 0")]
+
+    await store_turns(client, topic, range(2), "ada/old")
+    assert (await titles(turns), await turns.reindex()) == ([], 1)
+    spawn(turns.serve(echo))
+    await client.send("ada/posted", '{"type": "message", "id": "a", "content": "hello"}', topic=topic)
+    await until(has_both)
+
+
+async def test_old_turns_are_trimmed_and_free_their_room(
+    client: runnel.Client, topic: str, spawn: Spawn
+) -> None:
+    turns, device = await Turns.open(client, topic, max_bytes=60_000), Device()
+    spawn(turns.serve(names_history))
+    spawn(device.watch(turns.watch("ada/c")))
+    await store_turns(client, topic, range(60), "ada/c")
+    await turns.reindex()
+    with pytest.raises(runnel.Refused, match="would pass its limit"):
+        await turns.send("ada/c", "?")
+    assert await turns.trim("ada/c", 3600) == 0
+    ended = (await device.sees("59", status="completed"))["ended_at"]
+    await until(lambda: time.time() * 1000 > ended + 1)
+    assert await turns.trim("ada/c", 0) == 60
+    await until(lambda: not device.turns)
+    for id in "abcdefghijkl":
+        await device.sees(await turns.send("ada/c", "?", id=id), status="completed")
+    assert device.turns["c"]["text"] == "a b" and await turns.read("ada/c") == list(device.turns.values())
+    assert await ids(turns, "ada/c", last=9, before=device.turns["c"]["cursor"]) == ["a", "b"]
+    assert not [it async for it in client.replay("ada/c", topic=topic) if b"xxxxxxxxxx" in it.body]
+    assert await titles(turns) == [("ada/c", "Question 0")]
+
+
+async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await asyncio.sleep(turn.content)
+        yield turn.id
+
+    async def is_trimmed() -> bool:
+        return "a" not in await ids(turns)
+
+    for id, seconds in {"a": 0, "b": 0.6, "c": 3600, "d": 0, "e": 0}.items():
+        await turns.send("c", seconds, id=id)
+    await turns.stop("c", "d")
+    spawn(turns.serve(answer, keep=0.1))
+    await until(is_trimmed)
+    async with contextlib.aclosing(turns.watch("c", last=1)) as events:
+        shown = (await anext(events))["turns"]
+    assert [(it["id"], it["status"] == "stopped") for it in shown] == [
+        ("c", False),
+        ("d", True),
+        ("e", False),
+    ]
+    assert (await client.read("c", topic=topic)).messages[0].position.seq > 1

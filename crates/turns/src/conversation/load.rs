@@ -1,0 +1,203 @@
+//! Loads as little of a conversation as its caller needs.
+//!
+//! It guesses how many records that takes, looks for a checkpoint from there on, and replays from that. If the result
+//! is too short, it begins again four times as far back. So the cost follows what is wanted, and not what is stored.
+
+use futures_util::future::try_join_all;
+use runnel_client_core::{Failure, Outcome};
+use runnel_proto::wire::{ChannelInfo, Followed};
+use runnel_proto::{Code, Position};
+
+use super::view::Cursor;
+use super::{Conversation, GONE, next_after};
+use crate::io::refused;
+use crate::topic::Topic;
+use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Transcript, Trim};
+
+/// A turn's message, start and end, and its share of the checkpoints.
+const RECORDS_PER_TURN: u64 = 4;
+/// So many records nearly always include a checkpoint.
+const TAIL: u64 = CHECKPOINT_EVERY + 2 * RECORDS_PER_TURN;
+/// A read that will stop before the conversation's end asks for this much at a time.
+pub const SHORT_PAGE_BYTES: u32 = 128 << 10;
+/// A conversation may be deleted or trimmed this often while one caller loads it.
+const MAX_RELOADS: usize = 16;
+
+/// Which turns a caller needs. All but `Before` also get every unfinished turn, and the summary.
+#[derive(Clone, Copy)]
+pub enum Want {
+    All,
+    Last(u64),
+    /// So many ancestors of the oldest unfinished turn.
+    Ancestors(u64),
+    /// This turn, if it is there, and the later ones.
+    From(Cursor),
+    Before(Cursor, u64),
+}
+
+impl Want {
+    fn is_met(self, transcript: &Transcript) -> bool {
+        match self {
+            Want::All => false,
+            Want::Last(count) => transcript.turns.len() as u64 >= count,
+            Want::Ancestors(count) => transcript.current().is_none_or(|turn| {
+                let mut line = std::iter::once(turn).chain(transcript.ancestors(turn)).zip(0..);
+                line.any(|(ancestor, distance)| distance >= count || ancestor.parent.is_none())
+            }),
+            Want::From(cursor) => transcript.turns.range(..=cursor.position.seq).next().is_some(),
+            Want::Before(cursor, count) => {
+                transcript.turns.range(..cursor.position.seq).count() as u64 >= count
+            }
+        }
+    }
+}
+
+impl Conversation {
+    pub async fn loaded(topic: &Topic, name: &str, want: Want) -> Outcome<Conversation> {
+        let mut conversation = Conversation::new(topic, name);
+        conversation.load(want).await?;
+        Ok(conversation)
+    }
+
+    pub fn has(&self, want: Want) -> bool {
+        self.transcript.is_whole() || want.is_met(&self.transcript)
+    }
+
+    /// Replaces all that has been read. A conversation that does not exist is empty.
+    pub async fn load(&mut self, want: Want) -> Outcome<()> {
+        let mut reloads = 0;
+        loop {
+            (self.transcript, self.output_read, self.standing) = Default::default();
+            let info = self.topic.io.inspect(self.channel()).await?;
+            self.generation = info.generation;
+            match self.load_as_of(&info, want).await {
+                Err(failure) if GONE.contains(&failure.code()) && reloads < MAX_RELOADS => reloads += 1,
+                outcome => return outcome.map(|()| _ = self.note_standing(&info)),
+            }
+        }
+    }
+
+    async fn load_as_of(&mut self, info: &ChannelInfo, want: Want) -> Outcome<()> {
+        let Some(last) = info.last else { return Ok(()) };
+        let first = info.first.unwrap_or(last.next()).seq;
+        let is_stale = |cursor: Cursor| cursor.position.life != last.life || cursor.position.seq < first;
+        match want {
+            Want::From(cursor) | Want::Before(cursor, _) if is_stale(cursor) => {
+                return self.replay(first, last, Want::Last(0), None).await;
+            }
+            // Only the end says whether the start has been trimmed.
+            Want::Before(..) => self.replay(first, last, Want::Last(0), None).await?,
+            Want::All if first > 1 => self.replay(first, last, Want::Last(0), None).await?,
+            _ => {}
+        }
+        self.replay(first, last, want, self.transcript.summary.trim).await
+    }
+
+    /// `first` and `last` are the records that the channel holds.
+    async fn replay(
+        &mut self,
+        first: u64,
+        last: Position,
+        want: Want,
+        mut trim: Option<Trim>,
+    ) -> Outcome<()> {
+        let (anchor, turns, stop) = match want {
+            Want::All => (0, 0, None),
+            Want::Last(count) | Want::Ancestors(count) => (last.seq, count, None),
+            Want::From(cursor) => (cursor.position.seq, 0, None),
+            Want::Before(cursor, count) => (cursor.position.seq, count, Some(cursor.position.seq)),
+        };
+        let max_bytes = stop.map_or(0, |_| SHORT_PAGE_BYTES);
+        let is_done = |it: &Transcript| {
+            stop.is_some_and(|seq| it.position.seq >= seq && it.current().is_none_or(|turn| turn.seq >= seq))
+        };
+        let mut span = turns.saturating_mul(RECORDS_PER_TURN).saturating_add(TAIL);
+        loop {
+            let start = anchor.min(last.seq).saturating_sub(span).max(first);
+            let is_from_start = start <= trim.map_or(1, |trim| trim.first);
+            let page = if is_from_start {
+                self.rewind(last.life, trim).await?;
+                Some(self.follow(self.transcript.position, 0, max_bytes).await?)
+            } else {
+                self.seek(Position::new(last.life, start - 1), first, max_bytes).await?
+            };
+            if let Some(page) = page {
+                self.read_on(page, max_bytes, is_done).await?;
+                if let Some(trim) = trim {
+                    self.transcript.trim(trim);
+                }
+                trim = self.transcript.summary.trim;
+                if first > self.transcript.first() {
+                    return Err(self.lost_start());
+                } else if is_from_start || self.has(want) {
+                    return Ok(());
+                }
+            } else if start == first {
+                return Err(self.lost_start());
+            }
+            span = span.saturating_mul(4);
+        }
+    }
+
+    /// Goes to before the first record that has not been trimmed.
+    pub(super) async fn rewind(&mut self, life: u64, trim: Option<Trim>) -> Outcome<()> {
+        self.transcript = Transcript::new(life);
+        if let Some(trim) = trim {
+            self.transcript =
+                Transcript::restore(self.checkpoint_at(trim.seq).await?.ok_or_else(|| self.lost_start())?);
+        }
+        Ok(())
+    }
+
+    /// Restores the first usable checkpoint after a position, and gives the page to go on with.
+    async fn seek(
+        &mut self,
+        mut after: Position,
+        first: u64,
+        max_bytes: u32,
+    ) -> Outcome<Option<Box<Followed>>> {
+        let mut end = None;
+        while end.is_none_or(|end| after < end) {
+            let page = self.follow(after, 0, max_bytes).await?;
+            let found = page.messages.iter().filter_map(Checkpoint::find_in).find(|it| it.first() >= first);
+            if let Some(checkpoint) = found {
+                self.transcript = Transcript::restore(checkpoint);
+                let needed = self.transcript.position;
+                return Ok(Some(if needed < after {
+                    self.follow(needed, 0, max_bytes).await?
+                } else {
+                    page
+                }));
+            }
+            after = next_after(&page);
+            end.get_or_insert(page.end.unwrap_or_default());
+        }
+        Ok(None)
+    }
+
+    async fn checkpoint_at(&self, seq: u64) -> Outcome<Option<Checkpoint>> {
+        let page =
+            self.follow(Position::new(self.transcript.position.life, seq.saturating_sub(1)), 0, 1).await?;
+        Ok(page.messages.first().and_then(Checkpoint::find_in))
+    }
+
+    /// Whether any turn has this id. It reads 5 kB for every 400 turns, all at once.
+    pub(super) async fn has_id(&self, id: &str) -> Outcome<bool> {
+        if self.transcript.knows(id) {
+            return Ok(true);
+        }
+        let reads: Vec<_> =
+            self.transcript.summary.archives.iter().map(|&seq| self.checkpoint_at(seq)).collect();
+        Ok(try_join_all(reads).await?.iter().flatten().any(|archive| archive.summary.ids.contains(id)))
+    }
+
+    fn lost_start(&self) -> Failure {
+        let (name, topic) = (&self.name, &self.topic.name);
+        refused(
+            Code::BadRequest,
+            format!(
+                "the conversation {name:?} has lost its start to the history of the topic {topic}; delete it"
+            ),
+        )
+    }
+}

@@ -1,0 +1,192 @@
+//! One conversation as a task has read it, and what applications do with conversations.
+
+pub mod index;
+mod load;
+pub mod removal;
+mod view;
+pub mod watch;
+pub mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use futures_util::future::BoxFuture;
+pub use load::Want;
+use runnel_client_core::{Channel, Outcome};
+use runnel_proto::wire::{Append, Appended, Follow, Followed, follow};
+use runnel_proto::{Code, Position};
+use view::Standing;
+
+use crate::io::unless;
+use crate::json::Fields;
+use crate::topic::Topic;
+use crate::transcript::{Answer, Part, Transcript, Turn};
+use crate::watched::lock;
+
+/// The refusals which say that what was being read has been deleted, has expired, or has been undone by a restore.
+pub const GONE: &[Code] = &[Code::NoSuchChannel, Code::NotHeld];
+
+/// The turns that one conversation's watchers have loaded and not yet passed on, of which they keep one copy.
+/// A turn is shared only if it equals what a watcher has read itself, so nothing here can be stale.
+pub type Shared = Mutex<BTreeMap<u64, Weak<Turn>>>;
+
+pub struct Conversation {
+    pub topic: Topic,
+    pub name: String,
+    pub transcript: Transcript,
+    /// The generation in which the transcript's position was read. A follow from one that is undone is refused.
+    generation: u64,
+    output_read: Option<OutputRead>,
+    standing: Standing,
+    shared: Option<Arc<Shared>>,
+}
+
+#[derive(Clone, Copy)]
+struct OutputRead {
+    epoch: u64,
+    position: Position,
+    generation: u64,
+}
+
+fn next_after(page: &Followed) -> Position {
+    page.messages.last().map_or(page.after, |message| message.position).unwrap_or_default()
+}
+
+/// Whether the channel is closed, and the page reaches its end.
+fn is_finished(page: &Followed) -> bool {
+    page.form.as_ref().is_some_and(|form| form.closed) && Some(next_after(page)) == page.end
+}
+
+fn follow_from(after: Option<(Position, u64)>, wait: u32) -> Follow {
+    let (start, generation) =
+        after.map(|(position, generation)| (follow::Start::After(position), generation)).unzip();
+    Follow { start, generation, wait, goes_on: wait > 0, ..Follow::default() }
+}
+
+impl Conversation {
+    /// Nothing has been read yet.
+    pub fn new(topic: &Topic, name: &str) -> Conversation {
+        let (transcript, generation, output_read, standing, shared) = Default::default();
+        Conversation {
+            topic: topic.clone(),
+            name: name.into(),
+            transcript,
+            generation,
+            output_read,
+            standing,
+            shared,
+        }
+    }
+
+    pub fn channel(&self) -> Channel {
+        self.topic.channel(&self.name)
+    }
+
+    pub async fn append(&self, append: Append) -> Outcome<Appended> {
+        self.topic.io.append(self.channel(), append).await
+    }
+
+    fn follow(
+        &self,
+        after: Position,
+        wait: u32,
+        max_bytes: u32,
+    ) -> BoxFuture<'static, Outcome<Box<Followed>>> {
+        let follow = follow_from((after.life != 0).then_some((after, self.generation)), wait);
+        self.topic.io.follow(self.channel(), Follow { await_creation: wait > 0, max_bytes, ..follow })
+    }
+
+    /// Applies the records that the conversation has now.
+    pub async fn catch_up(&mut self) -> Outcome<()> {
+        let page = self.follow(self.transcript.position, 0, 0).await?;
+        self.read_on(page, 0, |_| false).await
+    }
+
+    /// Applies a page, and further ones until the end that it gives, or until `is_done`.
+    async fn read_on(
+        &mut self,
+        mut page: Box<Followed>,
+        max_bytes: u32,
+        is_done: impl Fn(&Transcript) -> bool,
+    ) -> Outcome<()> {
+        let end = page.end.unwrap_or_default();
+        loop {
+            self.generation = page.generation;
+            for message in std::mem::take(&mut page.messages) {
+                self.transcript.apply(&message).into_iter().for_each(|seq| self.share(seq));
+                if is_done(&self.transcript) {
+                    return Ok(());
+                }
+            }
+            if self.transcript.position >= end {
+                return Ok(());
+            }
+            page = self.follow(self.transcript.position, 0, max_bytes).await?;
+        }
+    }
+
+    fn share(&mut self, seq: u64) {
+        let (Some(shared), Some(turn)) = (&self.shared, self.transcript.turns.get_mut(&seq)) else { return };
+        let mut shared = lock(shared);
+        match shared.get(&seq).and_then(Weak::upgrade) {
+            Some(known) if known == *turn => return *turn = known,
+            Some(known) if known.content == turn.content && turn.ended_at.is_none() => {
+                return Arc::make_mut(turn).content = known.content.clone();
+            }
+            _ => {}
+        }
+        shared.insert(seq, Arc::downgrade(turn));
+    }
+
+    fn follow_output(&self, wait: u32) -> Option<BoxFuture<'static, Outcome<Box<Followed>>>> {
+        let epoch = self.transcript.output?;
+        let after =
+            self.output_read.filter(|read| read.epoch == epoch).map(|read| (read.position, read.generation));
+        Some(self.topic.io.follow(self.topic.output(&self.name, epoch), follow_from(after, wait)))
+    }
+
+    /// Applies all of a page of the output but its parts, which it gives merged. Also says whether the turn has changed.
+    fn open_output(&mut self, page: Outcome<Box<Followed>>) -> Outcome<(Answer, bool)> {
+        let (mut fresh, mut has_changed) = (Answer::default(), false);
+        let (Some(page), Some(epoch)) = (unless(GONE, page)?, self.transcript.output.take()) else {
+            // The output has expired, so a later record has its answer.
+            return Ok((fresh, has_changed));
+        };
+        self.output_read =
+            Some(OutputRead { epoch, position: next_after(&page), generation: page.generation });
+        self.transcript.output = (!is_finished(&page)).then_some(epoch);
+        let Some(turn) = self.transcript.current_mut() else { return Ok((fresh, has_changed)) };
+        for message in &page.messages {
+            let body = String::from_utf8_lossy(&message.body);
+            let record = Fields::of(&body);
+            // Only records without parts can come before one with `resumed`.
+            if let Some(resumed) = record.get("resumed") {
+                turn.resume(resumed);
+                has_changed = true;
+            }
+            if let Some(usage) = record.get("usage") {
+                turn.usage = usage;
+            }
+            for part in Part::all_in(&record) {
+                fresh.push(part);
+            }
+        }
+        Ok((fresh, has_changed))
+    }
+
+    /// Applies what the running attempt has written so far.
+    pub async fn catch_up_output(&mut self) -> Outcome<()> {
+        while let Some(follow) = self.follow_output(0) {
+            let page = follow.await;
+            let is_last = page.as_ref().is_ok_and(|page| Some(next_after(page)) == page.end);
+            let (fresh, _) = self.open_output(page)?;
+            if let Some(turn) = self.transcript.current_mut() {
+                fresh.parts().iter().for_each(|part| _ = turn.answer.push(part.clone()));
+            }
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Turns as readers see them, with what no record says: that a conversation is parked or suspended.
+
+use std::fmt;
+
+use runnel_proto::Position;
+use runnel_proto::name::DEFAULT;
+use runnel_proto::wire::ChannelInfo;
+use serde::Deserialize;
+
+use super::Conversation;
+use super::watch::HEARTBEAT;
+use crate::json::Object;
+use crate::transcript::{Part, Reason, Status, Turn};
+
+/// Names a turn's message for good. A restore gives its position to other messages, but in another generation.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Cursor {
+    generation: u64,
+    pub position: Position,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.generation, self.position.life, self.position.seq)
+    }
+}
+
+impl TryFrom<String> for Cursor {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Cursor, Self::Error> {
+        match text.splitn(3, '-').map(str::parse).collect::<Result<Vec<_>, _>>().as_deref() {
+            Ok(&[generation, life, seq]) => Ok(Cursor { generation, position: Position::new(life, seq) }),
+            _ => Err("that is not the `cursor` of a turn"),
+        }
+    }
+}
+
+/// What the latest inspect has said.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Standing {
+    pub pause: Option<Pause>,
+    /// A worker commits a turn's message only after a record has ended the turn. So a queued turn up to here has been
+    /// committed by somebody else, or skipped before skips left records, and its next worker will fail it.
+    pub committed: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Pause {
+    pub turn: u64,
+    is_parked: bool,
+}
+
+impl Standing {
+    fn of(self, turn: &Turn) -> (Option<Pause>, bool) {
+        (self.pause.filter(|pause| pause.turn == turn.seq), self.has_skipped(turn))
+    }
+
+    pub fn has_skipped(self, turn: &Turn) -> bool {
+        turn.status == Status::Queued && turn.seq <= self.committed
+    }
+}
+
+impl Conversation {
+    pub fn cursor(&self, turn: &Turn) -> Cursor {
+        Cursor {
+            generation: self.generation,
+            position: Position::new(self.transcript.position.life, turn.seq),
+        }
+    }
+
+    pub fn is_all_committed(&self) -> bool {
+        self.standing.committed == self.transcript.position.seq
+    }
+
+    /// The turn that a worker should be running now.
+    pub(super) fn due(&self) -> Option<&Turn> {
+        self.transcript.current().filter(|turn| turn.delay(self.topic.io.time()) == 0)
+    }
+
+    /// Gives the turns that look different because of it.
+    pub(super) fn note_standing(&mut self, info: &ChannelInfo) -> Vec<u64> {
+        let (before, position) = (self.standing, self.transcript.position);
+        let group = info.groups.iter().find(|group| group.name == DEFAULT);
+        let (Some(group), Some(last)) = (group, info.last.filter(|last| last.life == position.life)) else {
+            return Vec::new();
+        };
+        let paused = group.paused.unwrap_or_default();
+        // A shorter suspension may be the end of a postponement, or a worker's pause.
+        let is_suspended = paused.suspended_until > self.topic.io.time() + HEARTBEAT.as_millis() as u64;
+        let stuck = self.due().filter(|_| paused.parked || is_suspended);
+        self.standing.pause = stuck.map(|turn| Pause { turn: turn.seq, is_parked: paused.parked });
+        if last <= position {
+            self.standing.committed = group.committed.unwrap_or_default().seq;
+        }
+        let changed = self.transcript.unfinished().filter(|turn| before.of(turn) != self.standing.of(turn));
+        changed.map(|turn| turn.seq).collect()
+    }
+
+    /// A turn as `docs/turns-reference.md` describes it.
+    pub fn show(&self, turn: &Turn) -> String {
+        self.show_without_content(turn).with_raw("content", &[turn.content.get()]).finish()
+    }
+
+    pub(super) fn show_without_content(&self, turn: &Turn) -> Object {
+        let ((pause, is_skipped), parts) = (self.standing.of(turn), turn.answer.parts());
+        let shown = Object::default().with("id", &turn.id);
+        let shown = match pause {
+            _ if is_skipped => shown.with("status", Status::Failed),
+            Some(Pause { is_parked: true, .. }) => shown.with("status", "parked"),
+            _ => shown.with("status", turn.status).with_flag("suspended", pause.is_some()),
+        };
+        let shown = if parts.iter().all(Part::is_plain) { shown } else { shown.with_parts(parts) };
+        shown
+            .with_text_of(parts)
+            .with("parent", &turn.parent)
+            .with("cursor", self.cursor(turn).to_string())
+            .with("attempt", turn.attempt)
+            .with("resumed", turn.resumed)
+            .with("until", turn.until)
+            .with("stopping", turn.halt.is_some())
+            .with("wait", &turn.wait)
+            .with("replies", &turn.replies)
+            .with("usage", &turn.usage)
+            .with("error", if is_skipped { Some(Reason::skipped()) } else { turn.error.clone() })
+            .with("created_at", turn.created_at)
+            .with("started_at", turn.started_at)
+            .with("ended_at", turn.ended_at)
+    }
+}

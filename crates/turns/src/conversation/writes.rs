@@ -1,0 +1,284 @@
+//! What users add to a conversation: messages, stops, replies and titles.
+//!
+//! No worker is lent a conversation that is parked or suspended. So a record that ends the paused turn wakes the
+//! channel in the same append, and there is no moment at which the record is stored and the pause remains.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use runnel_client_core::{Failure, Outcome};
+use runnel_proto::Code;
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::appended::Verdict;
+use runnel_proto::wire::{Append, Effects, Header, Producer, Send, Wake, effects};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{Conversation, GONE, Want, index};
+use crate::io::{outgoing, refused, unless};
+use crate::json::{Json, Object};
+use crate::topic::{Topic, check_conversation, check_label};
+use crate::transcript::size_of_message;
+use crate::watched::lock;
+
+/// After other records have got in first this often, a writer no longer requires the last position.
+pub const MAX_RACES: u32 = 3;
+/// A send that keeps losing races with other records is refused after this long.
+const MAX_RACING: Duration = Duration::from_secs(10);
+/// A repeated reply is recognised while its turn is among this many of the latest.
+const REPLIED_TURNS: u64 = 8;
+/// For a record that ends the oldest unfinished turn, whichever that is by then.
+const WAKE_ANY: Wake = Wake { through: u64::MAX, also: 0, keeps_failures: false };
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum WhenBusy {
+    Queue,
+    Interrupt,
+    Reject,
+}
+
+#[derive(Deserialize)]
+pub struct Message {
+    conversation: String,
+    id: String,
+    /// Whether the host has just drawn the id, so that no turn can have it.
+    is_id_new: bool,
+    content: Json,
+    when_busy: WhenBusy,
+    headers: BTreeMap<String, String>,
+    /// Absent for the previous turn, and otherwise a list of one id or null.
+    parent: Option<[Option<String>; 1]>,
+}
+
+#[derive(Deserialize)]
+pub struct Stop {
+    conversation: String,
+    id: Option<String>,
+    key: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Reply {
+    conversation: String,
+    id: String,
+    name: Option<String>,
+    value: Json,
+}
+
+/// One client's writes to a conversation run one at a time, and so keep their order. Dropping this lets the next run.
+struct Ticket {
+    topic: Topic,
+    key: (String, String),
+    number: u64,
+    _ended: oneshot::Sender<()>,
+}
+
+impl Ticket {
+    async fn wait(topic: &Topic, conversation: &str) -> Outcome<Ticket> {
+        check_conversation(conversation)?;
+        let (key, number) = ((topic.name.clone(), conversation.to_owned()), topic.io.new_number());
+        let (_ended, end) = oneshot::channel();
+        let earlier = lock(&topic.registry).writes.insert(key.clone(), (number, end));
+        let ticket = Ticket { topic: topic.clone(), key, number, _ended };
+        if let Some((_, end)) = earlier {
+            _ = end.await;
+        }
+        Ok(ticket)
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let writes = &mut lock(&self.topic.registry).writes;
+        if writes.get(&self.key).is_some_and(|(latest, _)| *latest == self.number) {
+            writes.remove(&self.key);
+        }
+    }
+}
+
+impl Conversation {
+    /// Says whether the token may read. One that may only send still gets its record in.
+    async fn load_if_allowed(&mut self) -> Outcome<bool> {
+        Ok(unless(&[Code::Forbidden], self.load(Want::Last(0)).await)?.is_some())
+    }
+
+    /// A turn that readers show as skipped gets its `skip` first, so that the record passes over it.
+    fn waking(&self, record: Option<Send>, wake: Wake) -> Append {
+        let skipped = self.transcript.unfinished().filter(|turn| self.standing.has_skipped(turn));
+        let skips = skipped.map(|turn| outgoing(Object::of_type("skip").with("seq", turn.seq)));
+        let effects = Some(Effects { group: Some(effects::Group::Wake(wake)), trim_through: None });
+        Append { messages: skips.chain(record).collect(), effects, ..Append::default() }
+    }
+}
+
+impl Message {
+    fn to_append(&self, conversation: &Conversation, is_checked: bool) -> Append {
+        let record = (Object::of_type("message").with("id", &self.id).with("content", &self.content))
+            .with("interrupt", self.when_busy == WhenBusy::Interrupt)
+            .with_some("parent", self.parent.as_ref().map(|[parent]| parent))
+            .with_flag("checked", is_checked);
+        let headers = self
+            .headers
+            .iter()
+            .map(|(name, value)| Header { name: name.clone(), value: value.clone().into() });
+        let message = Send { headers: headers.collect(), ..outgoing(record) };
+        match self.when_busy {
+            WhenBusy::Interrupt => conversation.waking(Some(message), WAKE_ANY),
+            _ => Append { messages: vec![message], ..Append::default() },
+        }
+    }
+
+    /// Says whether the message has yet to be stored.
+    async fn check(&self, conversation: &Conversation) -> Outcome<bool> {
+        let Conversation { topic, name, transcript, standing, .. } = conversation;
+        if !self.is_id_new && conversation.has_id(&self.id).await? {
+            return Ok(false);
+        }
+        if self.when_busy == WhenBusy::Reject
+            && transcript.unfinished().any(|turn| turn.seq > standing.committed)
+        {
+            return Err(refused(
+                Code::NotAvailable,
+                format!("the conversation {name:?} has an unfinished turn"),
+            ));
+        }
+        if let Some([Some(parent)]) = &self.parent
+            && !conversation.has_id(parent).await?
+        {
+            return Err(refused(
+                Code::BadRequest,
+                format!("the parent {parent:?} is no turn of the conversation"),
+            ));
+        }
+        let size = transcript.size();
+        if size > 0
+            && size.saturating_add(size_of_message(&self.content, self.content.get().len())) > topic.max_bytes
+        {
+            let why = format!(
+                "the conversation would pass its limit of {} bytes; start a new one",
+                topic.max_bytes
+            );
+            return Err(refused(Code::MessageTooLarge, why));
+        }
+        Ok(true)
+    }
+}
+
+/// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.
+pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
+    check_label("a turn's id", &message.id)?;
+    let ticket = Ticket::wait(&topic, &message.conversation).await?;
+    let mut conversation = Conversation::new(&topic, &message.conversation);
+    let (deadline, mut races) = (topic.io.now() + MAX_RACING, 0);
+    let stored = loop {
+        if races > MAX_RACES && topic.io.now() > deadline {
+            let why = format!(
+                "other records keep getting into the conversation {:?} first; try again",
+                conversation.name
+            );
+            return Err(refused(Code::Overloaded, why));
+        }
+        races += 1;
+        if message.when_busy == WhenBusy::Reject {
+            conversation.load(Want::Last(0)).await?;
+        } else if !conversation.load_if_allowed().await? {
+            return conversation.append(message.to_append(&conversation, false)).await.map(drop);
+        }
+        let position = conversation.transcript.position;
+        match unless(GONE, message.check(&conversation).await)? {
+            None => continue,
+            Some(false) => break position,
+            Some(true) => {}
+        }
+        // Senders that have read the same last checked message are one producer in one epoch, so only one of them
+        // gets in. That keeps the limit on the size, but any new turn must refuse a `reject`.
+        let (id, epoch) =
+            (format!("send-{}", position.life).into(), conversation.transcript.summary.last_checked);
+        let is_strict = races <= MAX_RACES || message.when_busy == WhenBusy::Reject || position.life == 0;
+        let append = Append {
+            producer: (position.life != 0).then_some(Producer { id, epoch, seq: 0 }),
+            expected_last: is_strict.then_some(position),
+            ..message.to_append(&conversation, true)
+        };
+        let appended = unless(&[Code::WrongPosition, Code::StaleEpoch], conversation.append(append).await)?;
+        if let Some(appended) = appended.filter(|it| it.verdict() != Verdict::Repeated) {
+            break appended.end.unwrap_or_default();
+        }
+    };
+    drop(ticket);
+    index::touch(&topic, &conversation.name, conversation.title_position().unwrap_or(stored)).await;
+    Ok(())
+}
+
+/// It requires no position, since the order of the records says which turn a stop ends.
+pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> Outcome<()> {
+    id.iter().try_for_each(|id| check_label("a turn's id", id))?;
+    key.iter().try_for_each(|key| check_label("a stop's key", key))?;
+    let _ticket = Ticket::wait(&topic, &name).await?;
+    let mut conversation = Conversation::new(&topic, &name);
+    let may_read = conversation.load_if_allowed().await?;
+    let transcript = &conversation.transcript;
+    let is_repeat = key.as_ref().is_some_and(|key| transcript.summary.stop_keys.contains(key));
+    let target = transcript.unfinished().find(|turn| !is_repeat && Some(&turn.id) == id.as_ref());
+    let wake = if id.is_none() && !is_repeat {
+        WAKE_ANY
+    } else if !may_read {
+        // A worker suspends the channel again if need be, but a poison message must not get more attempts.
+        Wake { keeps_failures: true, ..WAKE_ANY }
+    } else {
+        // A worker commits all that is before a turn's message, and only then starts the turn.
+        let also = target.map_or(0, |turn| turn.seq);
+        let survivor = transcript.unfinished().find(|turn| turn.halt.is_none() && turn.seq != also);
+        Wake {
+            through: survivor.map_or(transcript.position.seq, |turn| turn.seq - 1),
+            also,
+            keeps_failures: false,
+        }
+    };
+    let is_needed = !is_repeat && (id.is_none() || !may_read || target.is_some());
+    let record =
+        Object::of_type("stop").with("id", &id).with_some("key", key).with_flag("unstopped", id.is_none());
+    let append = Append {
+        mode: Mode::Existing.into(),
+        ..conversation.waking(is_needed.then(|| outgoing(record)), wake)
+    };
+    unless(&[Code::NoSuchChannel], conversation.append(append).await).map(drop)
+}
+
+/// Refused with `NOT_AVAILABLE` unless this reply, or an equal one, is what the handler gets.
+pub async fn reply(topic: Topic, Reply { conversation, id, name, value }: Reply) -> Outcome<()> {
+    if value == Json::null() {
+        return Err(refused(Code::BadRequest, "a reply cannot be null, which stands for a timeout"));
+    }
+    let _ticket = Ticket::wait(&topic, &conversation).await?;
+    let mut conversation = Conversation::loaded(&topic, &conversation, Want::Last(REPLIED_TURNS)).await?;
+    let not_waiting =
+        || refused(Code::NotAvailable, format!("the turn {id:?} is not waiting for this reply"));
+    let turn = conversation.transcript.find(&id).ok_or_else(not_waiting)?;
+    let awaited = turn.wait.as_ref().map(|wait| wait.name.clone());
+    let name = name.or(awaited.clone()).ok_or_else(not_waiting)?;
+    if awaited.as_ref() == Some(&name) {
+        let record = Object::of_type("reply").with("id", &id).with("name", &name).with("value", &value);
+        let append = conversation
+            .waking(Some(outgoing(record)), Wake { through: turn.seq, also: 0, keeps_failures: true });
+        conversation.append(Append { mode: Mode::Existing.into(), ..append }).await?;
+        conversation.catch_up().await.map_err(|failure| Failure::Unknown(failure.error().clone()))?;
+    }
+    let taken = conversation.transcript.find(&id).and_then(|turn| turn.replies.get(&name));
+    let parse = |json: &Json| serde_json::from_str::<Value>(json.get()).map_err(|_| json.clone());
+    taken.filter(|taken| parse(taken) == parse(&value)).map(drop).ok_or_else(not_waiting)
+}
+
+pub async fn rename(topic: Topic, name: String, title: String) -> Outcome<()> {
+    check_label("a title", &title)?;
+    let _ticket = Ticket::wait(&topic, &name).await?;
+    let messages = vec![outgoing(Object::of_type("title").with("title", title))];
+    let append = Append { mode: Mode::Existing.into(), messages, ..Append::default() };
+    let stored = topic.io.append(topic.channel(&name), append).await?.end.unwrap_or_default();
+    // The earliest time leaves the conversation where it is in the list.
+    index::add(&topic, &name, stored, Some(0))
+        .await
+        .map_err(|failure| Failure::Unknown(failure.error().clone()))
+}

@@ -1,0 +1,343 @@
+//! What a task can ask of the world. Each request is queued, and the [`Engine`](crate::Engine) carries it out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Either, select, try_join_all};
+use runnel_client_core::{
+    Channel, Failure, Held, HoldId, HoldOperation, Instant, MemberId, Operation, Outcome, Pool, Reply,
+};
+use runnel_proto::wire::{Append, Appended, ChannelInfo, Cluster, Follow, Followed, Send as Outgoing};
+use runnel_proto::{Code, Error, Position, ShardId};
+
+use crate::json::Object;
+use crate::watched::{Watched, lock};
+
+/// What the engine tells its host.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each event's text describes its fields")]
+pub enum Event {
+    /// A call has ended, with JSON or a failure.
+    Ended { call: u64, outcome: Outcome<String> },
+    /// Answers a pull of a watch.
+    Pulled { call: u64, data: String },
+    /// The call `serve` wants its handler run. `turn` is JSON.
+    AttemptBegun { call: u64, attempt: u64, turn: String },
+    /// All of an attempt's chunks are stored, so its next one should not wait for another batch.
+    AttemptIdle { attempt: u64 },
+    /// The attempt takes no more chunks, and its handler is to be cancelled.
+    AttemptCancelled { attempt: u64 },
+    /// The call `serve` has failed a turn or a loan, for a cause that the handler has not seen.
+    Problem { call: u64, conversation: String, error: Error },
+}
+
+pub type Answerer = oneshot::Sender<Outcome<Reply>>;
+
+pub enum Request {
+    /// The duration is added to the client's timeout.
+    Call(Operation, Duration, Answerer),
+    CallHold(HoldId, HoldOperation, Answerer),
+    Fail(HoldId, String, Answerer),
+    Release(HoldId),
+    Join(MemberId, Pool, Watched<Membership>),
+    Leave(MemberId),
+    Spawn(BoxFuture<'static, ()>),
+}
+
+pub struct Queues {
+    pub now: Instant,
+    /// A moment, and its time in milliseconds since the Unix epoch.
+    pub time_of_day: (Instant, u64),
+    pub requests: Vec<Request>,
+    pub events: VecDeque<Event>,
+    pub timers: BTreeMap<(Instant, u64), Waker>,
+    last_number: u64,
+}
+
+#[derive(Clone)]
+pub struct Io {
+    queues: Arc<Mutex<Queues>>,
+    pub began: Instant,
+    pub timeout: Duration,
+}
+
+pub fn refused(code: Code, why: impl Into<String>) -> Failure {
+    Failure::Refused(Error::new(code, why.into()))
+}
+
+/// Makes a failure with one of these codes into `None`.
+pub fn unless<T>(codes: &[Code], outcome: Outcome<T>) -> Outcome<Option<T>> {
+    match outcome {
+        Err(Failure::Refused(error)) if codes.contains(&error.code()) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+pub fn outgoing(record: Object) -> Outgoing {
+    Outgoing { body: record.finish().into(), headers: Vec::new() }
+}
+
+/// Runs both until one has ended.
+pub async fn race<T>(one: impl Future<Output = T>, other: impl Future<Output = T>) -> T {
+    select(pin!(one), pin!(other)).await.factor_first().0
+}
+
+macro_rules! expecting {
+    ($kind:ident, $call:expr) => {
+        $call.map(|outcome| match outcome? {
+            Reply::$kind(reply) => Ok(reply),
+            _ => Err(Failure::unfitting_answer()),
+        })
+    };
+}
+
+impl Io {
+    /// The ids of the engine's calls and members lie above this, and the host's below.
+    pub const FIRST_NUMBER: u64 = 1 << 52;
+
+    pub fn new(now: Instant, timeout: Duration) -> Io {
+        let (requests, events, timers) = Default::default();
+        let queues =
+            Queues { now, time_of_day: (now, 0), requests, events, timers, last_number: Io::FIRST_NUMBER };
+        Io { queues: Arc::new(Mutex::new(queues)), began: now, timeout }
+    }
+
+    pub fn queues(&self) -> MutexGuard<'_, Queues> {
+        lock(&self.queues)
+    }
+
+    pub fn new_number(&self) -> u64 {
+        let mut queues = self.queues();
+        queues.last_number += 1;
+        queues.last_number
+    }
+
+    pub fn now(&self) -> Instant {
+        self.queues().now
+    }
+
+    /// Milliseconds since the Unix epoch, on the host's clock.
+    pub fn time(&self) -> u64 {
+        let Queues { now, time_of_day: (then, time), .. } = *self.queues();
+        time + now.saturating_duration_since(then).as_millis() as u64
+    }
+
+    pub fn emit(&self, event: Event) {
+        self.queues().events.push_back(event);
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.request(Request::Spawn(task.boxed()));
+    }
+
+    pub fn sleep(&self, span: Duration) -> Sleep {
+        Sleep { key: (self.now() + span, self.new_number()), io: self.clone() }
+    }
+
+    pub async fn within<T>(&self, span: Duration, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), self.sleep(span)).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
+
+    fn request(&self, request: Request) {
+        self.queues().requests.push(request);
+    }
+
+    fn ask(&self, request: impl FnOnce(Answerer) -> Request) -> Pending {
+        let (answerer, answer) = oneshot::channel();
+        self.request(request(answerer));
+        Pending(answer)
+    }
+
+    pub fn call(&self, operation: Operation) -> Pending {
+        self.ask(|answerer| Request::Call(operation, Duration::ZERO, answerer))
+    }
+
+    pub fn follow(&self, channel: Channel, follow: Follow) -> BoxFuture<'static, Outcome<Box<Followed>>> {
+        let wait = Duration::from_millis(follow.wait.into());
+        expecting!(
+            Followed,
+            self.ask(|answerer| Request::Call(Operation::Follow(channel, follow), wait, answerer))
+        )
+        .boxed()
+    }
+
+    pub fn inspect(&self, channel: Channel) -> BoxFuture<'static, Outcome<Box<ChannelInfo>>> {
+        expecting!(Channel, self.call(Operation::Inspect(channel))).boxed()
+    }
+
+    /// The operation is `Ready` or `Describe`.
+    pub async fn cluster(&self, operation: Operation) -> Outcome<Arc<Cluster>> {
+        expecting!(Cluster, self.call(operation)).await
+    }
+
+    /// An unmet condition is a refusal. The engine's appends come from unrelated callers, so they are not pipelined,
+    /// and each waits out an overload by itself.
+    pub async fn append(&self, channel: Channel, append: Append) -> Outcome<Appended> {
+        let (deadline, mut pause) = (self.now() + self.timeout, Duration::from_millis(20));
+        loop {
+            match self.call(Operation::Append(channel.clone(), Box::new(append.clone()))).await {
+                Err(Failure::Refused(error))
+                    if error.code() == Code::Overloaded && self.now() + pause < deadline => {}
+                outcome => match outcome?.check_verdict(!append.messages.is_empty())? {
+                    Reply::Appended(appended) => return Ok(appended),
+                    _ => return Err(Failure::unfitting_answer()),
+                },
+            }
+            self.sleep(pause).await;
+            pause = Duration::from_secs(1).min(2 * pause);
+        }
+    }
+
+    /// Lists all shards at once. With `is_unread`, only the channels that the group `default` has yet to read.
+    pub async fn channels(&self, topic: &str, prefix: &str, is_unread: bool) -> Outcome<Vec<ChannelInfo>> {
+        let cluster = self.cluster(Operation::Ready).await?;
+        let shards =
+            cluster.shards.iter().map(|shard| ShardId(shard.id)).filter(|&id| id != ShardId::CONTROL);
+        let listings: Vec<_> =
+            shards.map(|shard| self.channels_in(shard, topic, prefix, is_unread)).collect();
+        Ok(try_join_all(listings).await?.concat())
+    }
+
+    async fn channels_in(
+        &self,
+        shard: ShardId,
+        topic: &str,
+        prefix: &str,
+        is_unread: bool,
+    ) -> Outcome<Vec<ChannelInfo>> {
+        let (mut found, mut after) = (Vec::new(), bytes::Bytes::new());
+        loop {
+            let (topic, prefix) = (topic.to_owned().into(), prefix.to_owned().into());
+            let list =
+                Operation::List { shard, topic, prefix, after, unread_by: is_unread.then(Default::default) };
+            let Reply::Listing { channels, next, .. } = self.call(list).await? else {
+                return Err(Failure::unfitting_answer());
+            };
+            found.extend(channels);
+            if next.is_empty() {
+                return Ok(found);
+            }
+            after = next;
+        }
+    }
+
+    pub fn join(&self, pool: Pool) -> Member {
+        let member = Member { io: self.clone(), id: MemberId(self.new_number()), state: Watched::default() };
+        self.request(Request::Join(member.id, pool, member.state.clone()));
+        member
+    }
+}
+
+/// A call that has been made. Dropping this does not call it off.
+pub struct Pending(oneshot::Receiver<Outcome<Reply>>);
+
+impl Future for Pending {
+    type Output = Outcome<Reply>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
+        self.0
+            .poll_unpin(context)
+            .map(|answer| answer.unwrap_or_else(|_| Err(Failure::Unknown(Code::Closed.into()))))
+    }
+}
+
+pub struct Sleep {
+    io: Io,
+    key: (Instant, u64),
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        let mut queues = self.io.queues();
+        if self.key.0 <= queues.now {
+            return Poll::Ready(());
+        }
+        queues.timers.insert(self.key, context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        self.io.queues().timers.remove(&self.key);
+    }
+}
+
+#[derive(Default)]
+pub struct Membership {
+    pub loans: VecDeque<Loan>,
+    pub dismissal: Option<Error>,
+}
+
+/// A member of a pool, which leaves when it is dropped.
+pub struct Member {
+    io: Io,
+    id: MemberId,
+    state: Watched<Membership>,
+}
+
+impl Member {
+    pub fn next(&self) -> impl Future<Output = Result<Loan, Error>> + Unpin {
+        self.state.until(|it| it.loans.pop_front().map(Ok).or_else(|| it.dismissal.clone().map(Err)))
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.io.request(Request::Leave(self.id));
+    }
+}
+
+/// A loan's messages only tell that there are new records, so none is kept.
+#[derive(Default)]
+pub struct Deliveries {
+    pub last: Position,
+    pub lost: Option<Error>,
+}
+
+/// A loan, which is given back when it is dropped.
+pub struct Loan {
+    pub io: Io,
+    pub id: HoldId,
+    pub name: String,
+    pub held: Held,
+    pub deliveries: Watched<Deliveries>,
+}
+
+impl Loan {
+    pub fn call(&self, operation: HoldOperation) -> Pending {
+        self.io.ask(|answerer| Request::CallHold(self.id, operation, answerer))
+    }
+
+    pub fn fail(&self, reason: String) -> Pending {
+        self.io.ask(|answerer| Request::Fail(self.id, reason, answerer))
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.deliveries.with(|it| it.lost.is_some())
+    }
+
+    /// Waits for a record beyond `position`, and fails if the loan ends.
+    pub fn news_after(&self, position: Position) -> impl Future<Output = Outcome<()>> + Unpin {
+        self.deliveries.until(move |it| match &it.lost {
+            Some(error) => Some(Err(Failure::Refused(error.clone()))),
+            None => (it.last > position).then_some(Ok(())),
+        })
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.io.request(Request::Release(self.id));
+    }
+}

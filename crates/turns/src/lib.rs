@@ -1,0 +1,26 @@
+//! Turns, written once for every language: the rules of a transcript, and all that a server does with them.
+//!
+//! | Folder | Job |
+//! |---|---|
+//! | `transcript` | What a conversation's records add up to. It is a pure function of those records. |
+//! | `conversation` | Loading, watching, writing, listing and deleting conversations |
+//! | `server` | Answering turns: the pool, one loan's worker, and what a handler has written |
+//!
+//! The last two are `async` code, but there is no runtime and no IO. The [`Engine`] polls their tasks, and turns
+//! their calls into calls of a client's `Machine`. A host keeps only its public API and runs the handlers.
+//! `docs/turns-reference.md` describes the records, and `request.rs` what a host may ask.
+
+#![deny(missing_docs)]
+
+mod conversation;
+mod engine;
+mod io;
+mod json;
+mod request;
+mod server;
+mod topic;
+mod transcript;
+mod watched;
+
+pub use engine::Engine;
+pub use io::Event;

@@ -1,0 +1,98 @@
+//! What a host may ask, as JSON: `{"topic": "turns", "max_bytes": 1000, "op": {"send": {...}}}`. Durations are milliseconds.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, ready};
+use runnel_client_core::Outcome;
+use runnel_proto::Code;
+use serde::{Deserialize, Serialize};
+
+use crate::conversation::{index, removal, watch, writes};
+use crate::io::{Io, refused};
+use crate::json::encode;
+use crate::server::{self, draft, outputs};
+use crate::topic::{Open, Registry, Topic};
+use crate::watched::{Watched, lock};
+
+/// What the host has said about a call since it began.
+#[derive(Default)]
+pub struct Control {
+    pub is_pulled: bool,
+    pub drain: Option<Duration>,
+}
+
+#[derive(Deserialize)]
+struct Request {
+    topic: String,
+    max_bytes: u64,
+    op: Op,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Op {
+    Open(Open),
+    Send(writes::Message),
+    Stop(writes::Stop),
+    Reply(writes::Reply),
+    Rename { conversation: String, title: String },
+    Read(watch::Read),
+    Watch(watch::Watch),
+    List(index::List),
+    Reindex { prefix: String },
+    Trim { conversation: String, older_than: u64 },
+    Delete { conversation: String },
+    DeleteAll { folder: String },
+    Serve(server::Serve),
+    Sweep { quiet: u64 },
+    Attempt { attempt: u64, note: draft::Note },
+}
+
+fn task<T: Serialize>(
+    work: impl Future<Output = Outcome<T>> + Send + 'static,
+) -> BoxFuture<'static, Outcome<String>> {
+    work.map(|outcome| outcome.map(encode)).boxed()
+}
+
+/// What must keep its order among the host's commands happens before this returns.
+pub fn begin(
+    io: &Io,
+    registry: &Arc<Mutex<Registry>>,
+    call: u64,
+    control: Watched<Control>,
+    request: &[u8],
+) -> BoxFuture<'static, Outcome<String>> {
+    let Request { topic, max_bytes, op } = match serde_json::from_slice(request) {
+        Ok(request) => request,
+        Err(error) => {
+            let why = error.to_string();
+            return ready(Err(refused(
+                Code::BadRequest,
+                why.rsplit_once(" at line").map_or(&*why, |it| it.0),
+            )))
+            .boxed();
+        }
+    };
+    let topic = Topic::new(io.clone(), registry.clone(), topic, max_bytes);
+    match op {
+        Op::Open(open) => task(topic.open(open)),
+        Op::Send(message) => task(writes::send(topic, message)),
+        Op::Stop(stop) => task(writes::stop(topic, stop)),
+        Op::Reply(reply) => task(writes::reply(topic, reply)),
+        Op::Rename { conversation, title } => task(writes::rename(topic, conversation, title)),
+        Op::Read(read) => watch::read(topic, read).boxed(),
+        Op::Watch(request) => task(watch::watch(topic, call, control, request)),
+        Op::List(list) => task(index::list(topic, list)),
+        Op::Reindex { prefix } => task(index::rebuild(topic, prefix)),
+        Op::Trim { conversation, older_than } => task(removal::trim(topic, conversation, older_than)),
+        Op::Delete { conversation } => task(removal::delete(topic, conversation)),
+        Op::DeleteAll { folder } => task(removal::delete_all(topic, folder)),
+        Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
+        Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),
+        Op::Attempt { attempt, note } => {
+            task(draft::take_note(lock(registry).drafts.get(&attempt).cloned(), note))
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Runs a handler once: stores its chunks and steps, and has it cancelled if the turn is stopped or taken over.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::try_join;
+use runnel_client_core::{Channel, Outcome};
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::{Append, Form};
+use runnel_proto::{Code, Position};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::Server;
+use super::draft::{Draft, Ending, Step};
+use super::worker::Worker;
+use crate::conversation::{Conversation, Want};
+use crate::io::{Event, outgoing, race, refused, unless};
+use crate::json::{Object, encode};
+use crate::transcript::Turn;
+use crate::watched::{Watched, lock};
+
+/// How long the next turn waits for a cancelled handler to clean up.
+const CLEANUP: Duration = Duration::from_secs(1);
+
+/// A handler that the host is running. Dropping this cancels it.
+pub(super) struct Handler<'a> {
+    server: &'a Server,
+    attempt: u64,
+    draft: Watched<Draft>,
+    is_cancelled: bool,
+}
+
+impl Handler<'_> {
+    fn cancel(&mut self) {
+        let is_done = self.draft.with(|draft| {
+            // If there is no ending yet, the loan is lost, and this one is never recorded.
+            draft.ending.get_or_insert(Ending::halted(crate::transcript::Status::Stopped));
+            draft.steps.clear();
+            draft.is_handler_done
+        });
+        if !std::mem::replace(&mut self.is_cancelled, true) && !is_done {
+            self.server.topic.io.emit(Event::AttemptCancelled { attempt: self.attempt });
+        }
+    }
+
+    pub async fn wind_up(mut self) {
+        self.cancel();
+        self.server
+            .topic
+            .io
+            .within(CLEANUP, self.draft.until(|draft| draft.is_handler_done.then_some(())))
+            .await;
+    }
+}
+
+impl Drop for Handler<'_> {
+    fn drop(&mut self) {
+        self.cancel();
+        lock(&self.server.topic.registry).drafts.remove(&self.attempt);
+    }
+}
+
+enum News {
+    Records,
+    Step(Step),
+    Ending(Ending),
+}
+
+impl Worker<'_> {
+    /// Runs the handler for a turn whose `start` is stored, and records its `end`.
+    pub(super) async fn answer(&mut self, turn: &Turn) -> Outcome<()> {
+        let (server, token) = (self.server, self.token());
+        let (io, name) = (&server.topic.io, self.conversation.name.clone());
+        let described = self.describe(turn).await?;
+        let (attempt, draft) = (io.new_number(), Watched::new(Draft::new(turn, self.max_record_bytes)));
+        lock(&server.topic.registry).drafts.insert(attempt, draft.clone());
+        self.handler = Some(Handler { server, attempt, draft: draft.clone(), is_cancelled: false });
+        io.emit(Event::AttemptBegun { call: server.call, attempt, turn: described });
+
+        let writing = write_output(server, attempt, &draft, server.topic.output(&name, token));
+        let (last, ending) = try_join(writing, self.attend(&draft)).await?;
+        self.outputs.insert(token, last);
+        let (answer, kept, usage, resumed, problem) = draft.with(|it| {
+            (
+                std::mem::take(&mut it.answer),
+                it.kept,
+                std::mem::take(&mut it.usage),
+                it.resumed,
+                it.problem.take(),
+            )
+        });
+        if let Some(error) = problem {
+            io.emit(Event::Problem { call: server.call, conversation: name, error });
+        }
+        self.record_answer(ending.to_record(&turn.id, resumed), (&answer, kept), &usage, Append::default())
+            .await
+    }
+
+    /// What the host makes a handler's argument of.
+    async fn describe(&self, turn: &Turn) -> Outcome<String> {
+        let Conversation { topic, name, transcript, .. } = &self.conversation;
+        let most = self.server.settings.history;
+        let (want, longer) = (most.map_or(Want::All, Want::Ancestors), &mut None);
+        let source = match self.conversation.has(want) {
+            true => &self.conversation,
+            false => longer.insert(Conversation::loaded(topic, name, want).await?),
+        };
+        let ancestors = source.transcript.ancestors(turn).zip(0..most.unwrap_or(u64::MAX));
+        let mut history: Vec<_> = ancestors.map(|(ancestor, _)| source.show(ancestor)).collect();
+        history.reverse();
+        // A commit clears the broker's count, which then belonged to an earlier record.
+        let failures =
+            if self.committed == self.loan.held.committed { self.loan.held.paused.attempts } else { 0 };
+        let identity =
+            encode((&topic.name, name, &turn.id, transcript.position.life, turn.seq, turn.created_at));
+        Ok((Object::default()
+            .with("conversation", name)
+            .with("headers", &turn.headers)
+            .with("failures", failures))
+        .with("key", format!("{:032x}", xxh3_128(identity.as_bytes())))
+        .with("steps", &turn.steps)
+        .with_raw("turn", &[&self.conversation.show(turn)])
+        .with_raw("history", &["[", &history.join(","), "]"])
+        .finish())
+    }
+
+    /// Stores steps and looks out for a stop, until the attempt has its ending.
+    async fn attend(&mut self, draft: &Watched<Draft>) -> Outcome<Ending> {
+        loop {
+            let own = draft.until(|it| {
+                it.steps.pop_front().map(News::Step).or_else(|| it.ending.clone().map(News::Ending))
+            });
+            let records = self.loan.news_after(self.conversation.transcript.position);
+            match race(own.map(Ok), records.map(|news| news.map(|()| News::Records))).await? {
+                News::Records => self.conversation.catch_up().await?,
+                News::Step((record, done)) => {
+                    match record {
+                        Some(record) => self.record(record, Append::default()).await?,
+                        None => self.pulse.confirm().await?,
+                    }
+                    _ = done.send(());
+                }
+                News::Ending(ending) => {
+                    self.handler.iter_mut().for_each(Handler::cancel);
+                    return Ok(ending);
+                }
+            }
+            if let Some(status) = self.conversation.transcript.current().and_then(|turn| turn.halt) {
+                draft.update(|draft| _ = draft.ending.get_or_insert(Ending::halted(status)));
+            }
+        }
+    }
+}
+
+/// Stores the chunks until the attempt's ending, and then closes the output and gives its last position.
+///
+/// A chunk after a silence is stored at once. Those that follow it closely wait for a tick that all of the client's
+/// attempts share, so that they travel in one frame to each node, and wake the readers' server once.
+async fn write_output(
+    server: &Server,
+    attempt: u64,
+    draft: &Watched<Draft>,
+    output: Channel,
+) -> Outcome<Position> {
+    let (io, interval) = (&server.topic.io, u64::from(server.settings.flush_interval) * 1_000);
+    loop {
+        if !draft.with(|draft| draft.has_news()) {
+            // The host passes the next chunk on at once, but that one may be empty.
+            let news = draft.until(|draft| {
+                if !draft.has_news() {
+                    io.emit(Event::AttemptIdle { attempt });
+                }
+                draft.has_news().then_some(())
+            });
+            io.within(Duration::from_millis(server.settings.renewal.into()), news).await;
+        }
+        let (records, is_last) = draft.with(|draft| (draft.take_news(), draft.ending.is_some()));
+        let count = records.len();
+        for (index, record) in records.into_iter().enumerate() {
+            let closed = is_last && index + 1 == count;
+            let (messages, form) =
+                (vec![outgoing(record)], closed.then(|| Form { closed, ..Form::default() }));
+            let append = Append { mode: Mode::Existing.into(), messages, form, ..Append::default() };
+            let appended =
+                unless(&[Code::ChannelClosed, Code::NoSuchChannel], io.append(output.clone(), append).await)?
+                    .ok_or_else(|| refused(Code::Displaced, "another worker has taken the turn over"))?;
+            if closed {
+                return Ok(appended.end.unwrap_or_default());
+            }
+        }
+        if interval > 0 && draft.with(|draft| draft.is_streaming()) {
+            let to_tick = interval - (io.now() - io.began).as_micros() as u64 % interval;
+            io.within(Duration::from_micros(to_tick), draft.until(|draft| draft.ending.as_ref().map(drop)))
+                .await;
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! What a handler has done in one attempt. The host adds to it, and the attempt's worker stores it.
+
+use std::collections::VecDeque;
+
+use futures_channel::oneshot;
+use runnel_client_core::Outcome;
+use runnel_proto::{Code, Error};
+use serde::Deserialize;
+use serde_json::Number;
+use serde_json::value::RawValue;
+
+use crate::io::refused;
+use crate::json::{Json, MAX_DEPTH, Object, encode};
+use crate::topic::check_label;
+use crate::transcript::{Answer, Mark, Part, Reason, Resumed, Status, Turn, Usage, Wait};
+use crate::watched::Watched;
+
+/// A worker and each watcher hold a running answer in memory. This is enough for 100,000 parts of 300 bytes.
+const MAX_ANSWER_BYTES: usize = 32 << 20;
+/// What a record with a piece of an answer needs for its other fields, apart from the usage.
+const PIECE_OVERHEAD: usize = 96;
+const MAX_USAGE_BYTES: usize = 4 << 10;
+const MAX_REASON_BYTES: usize = 1 << 10;
+
+/// What a host says of an attempt, besides its chunks.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    /// The earlier attempts' answer is to be kept.
+    Resume,
+    Usage(Usage),
+    /// Answered once the broker has confirmed that the worker still has its loan.
+    BeginStep(String),
+    /// Answered once the result is stored.
+    EndStep {
+        name: String,
+        result: Json,
+    },
+    /// Ends the attempt, and has its handler cancelled.
+    Wait {
+        wait: Wait,
+        until: u64,
+    },
+    /// The handler has returned or raised. This is always the last note.
+    Done(Ending),
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Ending {
+    pub status: Status,
+    until: Option<u64>,
+    wait: Option<Wait>,
+    error: Option<Reason>,
+}
+
+impl Ending {
+    /// For a turn that has been stopped or skipped.
+    pub fn halted(status: Status) -> Ending {
+        Ending { status, until: None, wait: None, error: (status == Status::Failed).then(Reason::skipped) }
+    }
+
+    pub fn to_record(&self, id: &str, resumed: Option<Resumed>) -> Object {
+        (Object::of_type("end").with("id", id).with("status", self.status).with("resumed", resumed))
+            .with_some("until", self.until)
+            .with_some("wait", self.wait.as_ref())
+            .with_some("error", self.error.as_ref())
+    }
+}
+
+/// The record to store, or none to check the loan.
+pub type Step = (Option<Object>, oneshot::Sender<()>);
+
+pub struct Draft {
+    id: String,
+    max_record_bytes: usize,
+    pub answer: Answer,
+    /// How much of the answer is from earlier attempts, and how much is in them or in the output.
+    pub kept: Mark,
+    sent: Mark,
+    wants_to_resume: bool,
+    has_begun: bool,
+    pub resumed: Option<Resumed>,
+    unsent_resumed: Option<Resumed>,
+    pub usage: Usage,
+    is_usage_unsent: bool,
+    pub steps: VecDeque<Step>,
+    /// How the attempt ends, once that is known. No chunk is accepted afterwards.
+    pub ending: Option<Ending>,
+    /// What was wrong with a chunk.
+    pub problem: Option<Error>,
+    pub is_handler_done: bool,
+}
+
+/// How many bytes of an answer fit in one record.
+pub fn piece_bytes(max_record_bytes: usize) -> usize {
+    max_record_bytes.saturating_sub(PIECE_OVERHEAD + usage_bytes(max_record_bytes))
+}
+
+fn usage_bytes(max_record_bytes: usize) -> usize {
+    MAX_USAGE_BYTES.min(max_record_bytes / 8)
+}
+
+fn check_size(what: &str, bytes: usize, most: usize) -> Outcome<()> {
+    match bytes <= most {
+        true => Ok(()),
+        false => Err(refused(Code::MessageTooLarge, format!("{what} may have {most} bytes at most"))),
+    }
+}
+
+fn attempt_over<T>() -> Outcome<T> {
+    Err(refused(Code::HoldLost, "this attempt at the turn has ended"))
+}
+
+/// Takes effect before it returns, and so in its order among the chunks.
+pub fn take_note(draft: Option<Watched<Draft>>, note: Note) -> impl Future<Output = Outcome<()>> {
+    let taken = draft.map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
+    async move {
+        match taken? {
+            Some(stored) => stored.await.or_else(|_| attempt_over()),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Draft {
+    pub fn new(turn: &Turn, max_record_bytes: usize) -> Draft {
+        Draft {
+            id: turn.id.clone(),
+            max_record_bytes,
+            answer: turn.answer.clone(),
+            kept: turn.recorded,
+            sent: turn.recorded,
+            wants_to_resume: false,
+            has_begun: false,
+            resumed: None,
+            unsent_resumed: None,
+            usage: turn.usage.clone(),
+            is_usage_unsent: false,
+            steps: VecDeque::new(),
+            ending: None,
+            problem: None,
+            is_handler_done: false,
+        }
+    }
+
+    /// A chunk that cannot be stored fails the turn.
+    pub fn add_chunk(&mut self, chunk: &[u8]) {
+        if self.ending.is_none()
+            && let Err(failure) = self.try_chunk(chunk)
+        {
+            self.fail(failure.error());
+        }
+    }
+
+    fn fail(&mut self, problem: &Error) {
+        let code = if problem.code() == Code::MessageTooLarge { "too_large" } else { "bad_chunk" };
+        self.ending = Some(Ending {
+            error: Some(Reason::new(code, &problem.message)),
+            ..Ending::halted(Status::Failed)
+        });
+        self.problem = Some(problem.clone());
+    }
+
+    fn try_chunk(&mut self, chunk: &[u8]) -> Outcome<()> {
+        let part = serde_json::from_slice::<&RawValue>(chunk).ok().and_then(|json| Part::parse(json.get()));
+        let part = part.ok_or_else(|| {
+            let rule = format!("a handler must yield strings, or objects with a `type` that are nested {MAX_DEPTH} deep at most");
+            refused(Code::BadRequest, rule)
+        })?;
+        check_size("a part without its `text`", part.least_bytes(), piece_bytes(self.max_record_bytes))?;
+        self.begin();
+        let before = self.answer.mark();
+        self.answer.push(part);
+        check_size("an answer", self.answer.bytes(), MAX_ANSWER_BYTES)
+            .inspect_err(|_| self.answer.truncate(before))
+    }
+
+    /// Decides what becomes of the earlier attempts' answer.
+    fn begin(&mut self) {
+        if !std::mem::replace(&mut self.has_begun, true) && !self.answer.parts().is_empty() {
+            self.resumed = Some(if self.wants_to_resume { Resumed::Continued } else { Resumed::Restarted });
+            self.unsent_resumed = self.resumed;
+            if !self.wants_to_resume {
+                (self.answer, self.kept, self.sent) = Default::default();
+            }
+        }
+    }
+
+    fn take_note(&mut self, note: Note) -> Outcome<Option<oneshot::Receiver<()>>> {
+        self.is_handler_done |= matches!(note, Note::Done(_));
+        match note {
+            _ if self.ending.is_some() => return attempt_over(),
+            Note::Resume => self.wants_to_resume = true,
+            Note::Usage(more) => self.add_usage(more)?,
+            Note::BeginStep(name) => {
+                return check_label("a step's name", &name).map(|()| Some(self.add_step(None)));
+            }
+            Note::EndStep { name, result } => {
+                let record =
+                    Object::of_type("step").with("id", &self.id).with("name", name).with("result", result);
+                check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
+                return Ok(Some(self.add_step(Some(record))));
+            }
+            Note::Wait { wait, until } => {
+                check_label("a wait's name", &wait.name)?;
+                check_size("a prompt", wait.prompt.get().len(), self.max_record_bytes / 2)?;
+                self.ending =
+                    Some(Ending { until: Some(until), wait: Some(wait), ..Ending::halted(Status::Waiting) });
+            }
+            Note::Done(mut ending) => {
+                if ending.status == Status::Completed {
+                    self.begin();
+                }
+                let most = MAX_REASON_BYTES.min(self.max_record_bytes / 16);
+                for text in ending.error.iter_mut().flat_map(|error| [&mut error.code, &mut error.message]) {
+                    text.truncate(text.floor_char_boundary(most));
+                }
+                self.ending = Some(ending);
+            }
+        }
+        Ok(None)
+    }
+
+    fn add_step(&mut self, record: Option<Object>) -> oneshot::Receiver<()> {
+        let (done, stored) = oneshot::channel();
+        self.steps.push_back((record, done));
+        stored
+    }
+
+    fn add_usage(&mut self, more: Usage) -> Outcome<()> {
+        let mut usage = self.usage.clone();
+        for (name, amount) in more {
+            let total = usage.entry(name).or_insert(0.into());
+            let whole =
+                total.as_i64().zip(amount.as_i64()).and_then(|(total, amount)| total.checked_add(amount));
+            let sum =
+                whole.map(Number::from).or_else(|| Number::from_f64(total.as_f64()? + amount.as_f64()?));
+            *total = sum.unwrap_or(amount);
+        }
+        // The host does not wait for this note, so a refusal would go unseen.
+        check_size("a turn's usage", encode(&usage).len(), usage_bytes(self.max_record_bytes))
+            .inspect_err(|failure| self.fail(failure.error()))?;
+        (self.usage, self.is_usage_unsent) = (usage, true);
+        Ok(())
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.ending.is_some()
+            || self.is_usage_unsent
+            || self.unsent_resumed.is_some()
+            || self.answer.mark() != self.sent
+    }
+
+    /// Whether any of this attempt's own chunks has been stored.
+    pub fn is_streaming(&self) -> bool {
+        self.sent != self.kept
+    }
+
+    /// The output's next records, of which there is at least one.
+    pub fn take_news(&mut self) -> Vec<Object> {
+        let sent = std::mem::replace(&mut self.sent, self.answer.mark());
+        let mut first = (Object::default().with_some("resumed", self.unsent_resumed.take()))
+            .with_some("usage", std::mem::take(&mut self.is_usage_unsent).then_some(&self.usage));
+        let pieces = self.answer.pieces_since(sent, piece_bytes(self.max_record_bytes));
+        pieces.iter().map(|piece| std::mem::take(&mut first).with_answer(piece)).collect()
+    }
+}

@@ -1,0 +1,98 @@
+//! Lets output channels expire, but only once the conversation has their answers.
+//!
+//! Until an attempt's `end` or the next `start` is recorded, its output is the only copy of its answer. The broker
+//! never reclaims what is unread, so nobody commits an output before then, however long its turn stays open.
+//! Afterwards it expires within seconds, so that deleting the conversation leaves no copy of the answer.
+
+use std::time::Duration;
+
+use runnel_client_core::{Channel, HoldOperation, LeaseOperation, Operation, Outcome, Reply};
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::form::Expiry;
+use runnel_proto::wire::{Append, ChannelInfo, Form};
+use runnel_proto::{Position, Token};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::conversation::{Conversation, Want};
+use crate::io::{Io, outgoing};
+use crate::json::Object;
+use crate::topic::Topic;
+
+/// A committed output stays for so many milliseconds, so that a watcher which is behind still gets its last words.
+const TTL: u64 = 5_000;
+/// The lease with which an output is committed lapses after this long.
+const LEASE: Duration = Duration::from_secs(10);
+/// Each server sweeps after so many milliseconds on average.
+const SWEEP_EVERY: u64 = 3_600_000;
+/// A sweep passes over outputs that were written to in the last so many milliseconds, since they have a worker.
+const QUIET: u32 = 1_200_000;
+
+pub fn renewal() -> u32 {
+    QUIET / 2
+}
+
+/// The first record is unread, so the output cannot expire while the handler is silent.
+pub async fn create(topic: &Topic, output: Channel) -> Outcome<Position> {
+    // The broker refuses a `ttl` above the topic's `idle`.
+    let idle =
+        topic.io.cluster(Operation::Ready).await?.topic(topic.outputs.as_bytes()).map_or(TTL, |it| it.idle);
+    let form = Some(Form { expiry: Some(Expiry::Ttl(TTL.min(idle))), ..Form::default() });
+    let append =
+        Append { messages: vec![outgoing(Object::default().with_answer(&[]))], form, ..Append::default() };
+    Ok(topic.io.append(output, append).await?.end.unwrap_or_default())
+}
+
+/// Gives the output's last position, after which nothing can be added.
+pub async fn close(io: &Io, output: Channel, mode: Mode) -> Outcome<Position> {
+    let form = Some(Form { closed: true, ..Form::default() });
+    Ok(io
+        .append(output, Append { mode: mode.into(), form, ..Append::default() })
+        .await?
+        .end
+        .unwrap_or_default())
+}
+
+/// Commits an output that is no longer needed. If that fails, a sweep will do it.
+pub async fn release(io: &Io, output: Channel, last: Position) {
+    if let Ok(Reply::Leased(held)) = io.call(Operation::Lease(output.clone(), LEASE)).await {
+        let commit = LeaseOperation::Hold(HoldOperation::Commit(last));
+        _ = io.call(Operation::Leased(output, Token(held.token), commit)).await;
+    }
+}
+
+/// Releases the outputs of deleted conversations, and those whose worker died before it released them.
+pub async fn sweep(topic: &Topic, quiet: u64) -> Outcome<()> {
+    for output in topic.io.channels(&topic.outputs, "", true).await? {
+        if topic.io.time().saturating_sub(output.active_at) >= quiet {
+            _ = sweep_one(topic, &output).await;
+        }
+    }
+    Ok(())
+}
+
+async fn sweep_one(topic: &Topic, output: &ChannelInfo) -> Outcome<()> {
+    let (Some((name, epoch)), Some(last)) = (Topic::parse_output(&output.name), output.last) else {
+        return Ok(());
+    };
+    // Chunks are written only after their `start`, so a transcript that is read now has that record.
+    let conversation = Conversation::loaded(topic, name, Want::Last(0)).await?;
+    if conversation.transcript.output != Some(epoch) {
+        release(&topic.io, topic.output(name, epoch), last).await;
+    } else if conversation.is_all_committed() {
+        // Somebody has committed a running turn's records, and only something unread brings a worker to end it.
+        let (messages, expected_last) =
+            (vec![outgoing(Object::of_type("wake"))], Some(conversation.transcript.position));
+        conversation.append(Append { messages, expected_last, ..Append::default() }).await?;
+    }
+    Ok(())
+}
+
+pub async fn keep_sweeping<T>(topic: &Topic) -> T {
+    loop {
+        let pause = xxh3_64(&topic.io.time().to_le_bytes()) % (2 * SWEEP_EVERY);
+        topic.io.sleep(Duration::from_millis(pause)).await;
+        if let Err(failure) = sweep(topic, QUIET.into()).await {
+            tracing::warn!("could not sweep the topic {:?}: {failure}", topic.outputs);
+        }
+    }
+}

@@ -1,0 +1,391 @@
+//! What a worker does with the loan of a conversation: one attempt at its oldest unfinished turn.
+//!
+//! An earlier worker may be only frozen, so it is fenced twice. Its output channel is closed before it is read, and
+//! its records are refused, because each worker writes as a producer whose epoch is its loan's token.
+//!
+//! The committed position stays just before the message of the oldest unfinished turn. So the pool lends a
+//! conversation exactly while it has work, and the first unread message is always the one being answered.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Mutex;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use runnel_client_core::{Failure, HoldOperation, Instant, Outcome, Suspension};
+use runnel_proto::limits::LOAN_PRODUCER;
+use runnel_proto::name::TURNS_INDEX;
+use runnel_proto::wire::append::Mode;
+use runnel_proto::wire::{Append, Effects, Message, Producer, effects};
+use runnel_proto::{Code, Position};
+
+use super::attempt::Handler;
+use super::draft::{Ending, piece_bytes};
+use super::{Server, outputs};
+use crate::conversation::writes::MAX_RACES;
+use crate::conversation::{Conversation, Want, index, removal};
+use crate::io::{Event, Loan, outgoing, race, refused, unless};
+use crate::json::Object;
+use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Status, Turn, Usage};
+use crate::watched::lock;
+
+/// These errors mean that the turn has passed to another worker, or that a shard was out of reach. They are not the
+/// message's fault, so the loan is given back without being failed.
+const HANDOVERS: &[Code] = &[
+    Code::Displaced,
+    Code::StaleEpoch,
+    Code::HoldLost,
+    Code::LoanEnded,
+    Code::LoanOverrun,
+    Code::Unavailable,
+    Code::Deadline,
+    Code::Closed,
+];
+/// These errors mean that the cluster is in trouble. Failing the loan for them would park innocent conversations, so
+/// it is suspended for a while instead.
+const SETBACKS: &[Code] = &[
+    Code::Overloaded,
+    Code::DiskFull,
+    Code::TopicFull,
+    Code::LimitReached,
+    Code::TooManyChannels,
+    Code::Damaged,
+    Code::SessionForgotten,
+];
+const SETBACK: Duration = Duration::from_secs(1);
+/// A turn that is older than so many milliseconds at an attempt's end is listed again, so that the index of its folder
+/// does not expire long before it.
+const RELIST_AFTER: u64 = 60_000;
+
+/// Keeps a loan alive.
+pub(super) struct Pulse<'a> {
+    loan: &'a Loan,
+    deadline: Duration,
+    last_beat: Mutex<Instant>,
+}
+
+impl Pulse<'_> {
+    /// A freeze has lost the loan, and the broker would take a late call to show that there was none.
+    fn was_frozen(&self) -> bool {
+        self.loan.io.now() - *lock(&self.last_beat) >= self.deadline
+    }
+
+    /// Waits for no answer. One that is held up would silence this worker, which would pass for frozen.
+    async fn keep_beating(&self) -> Outcome<()> {
+        let mut extensions = FuturesUnordered::new();
+        loop {
+            let mut pause = self.loan.io.sleep(self.deadline / 4);
+            poll_fn(|context| {
+                while let Poll::Ready(Some(outcome)) = extensions.poll_next_unpin(context) {
+                    Outcome::map(outcome, drop)?;
+                }
+                pause.poll_unpin(context).map(Outcome::Ok)
+            })
+            .await?;
+            if !self.was_frozen() {
+                extensions.push(self.loan.call(HoldOperation::Extend(self.deadline)));
+            }
+            *lock(&self.last_beat) = self.loan.io.now();
+        }
+    }
+
+    /// Asks the broker whether the loan is still this worker's.
+    pub async fn confirm(&self) -> Outcome<()> {
+        if self.was_frozen() {
+            // The broker's word that the loan is lost is about to be read.
+            let lost = self.loan.news_after(Position::new(u64::MAX, 0));
+            self.loan.io.within(self.deadline / 4, lost).await.transpose()?;
+        }
+        self.loan.call(HoldOperation::Extend(self.deadline)).await.map(drop)
+    }
+}
+
+pub(super) struct Worker<'a> {
+    pub server: &'a Server,
+    pub loan: &'a Loan,
+    pub pulse: &'a Pulse<'a>,
+    pub conversation: Conversation,
+    pub committed: Position,
+    pub max_record_bytes: usize,
+    /// The outputs that this worker has created or closed, by their epochs, each with its last position.
+    pub outputs: BTreeMap<u64, Position>,
+    pub handler: Option<Handler<'a>>,
+    next_seq: u64,
+    /// Whether this worker has appended a `start` or an `end`, which has the answer of every earlier output.
+    has_recorded_answer: bool,
+}
+
+pub(super) async fn run(server: &Server, loan: Loan) {
+    let (topic, name) = (&server.topic, loan.name.clone());
+    let pulse = Pulse { loan: &loan, deadline: server.deadline(), last_beat: Mutex::new(topic.io.now()) };
+    let mut worker = Worker {
+        server,
+        loan: &loan,
+        pulse: &pulse,
+        conversation: Conversation::new(topic, &name),
+        committed: loan.held.committed,
+        max_record_bytes: 0,
+        outputs: BTreeMap::new(),
+        handler: None,
+        next_seq: 0,
+        has_recorded_answer: false,
+    };
+    let outcome = race(worker.work(), pulse.keep_beating()).await;
+    worker.wind_up().await;
+    if let Err(failure) = outcome {
+        return worker.give_up(failure).await;
+    }
+    let keep = server.settings.keep.filter(|_| worker.has_recorded_answer);
+    drop(worker);
+    drop(loan);
+    if let Some(keep) = keep
+        && let Err(failure) = removal::trim(topic.clone(), name.clone(), keep).await
+    {
+        tracing::warn!("could not trim the conversation {name:?}: {failure}");
+    }
+}
+
+impl Worker<'_> {
+    pub(super) fn token(&self) -> u64 {
+        self.loan.held.token.0
+    }
+
+    async fn work(&mut self) -> Outcome<()> {
+        let (topic, name) = (&self.server.topic, &self.loan.name);
+        if name.ends_with(TURNS_INDEX) {
+            // Somebody has sent to an index as if it were a conversation.
+            let last = topic.io.inspect(topic.channel(name)).await?.last.unwrap_or_default();
+            return self.loan.call(HoldOperation::Commit(last)).await.map(drop);
+        }
+        self.max_record_bytes = topic.max_record_bytes().await?;
+        self.conversation.load(Want::Ancestors(self.server.settings.history.unwrap_or(0))).await?;
+        if self.conversation.transcript.position.life != self.committed.life {
+            return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
+        }
+        if let Some(turn) = self.start().await? {
+            // A sender lists the conversation only after its message, and may have died in between.
+            if !turn.is_checked || turn.seq == self.conversation.transcript.summary.title_seq {
+                self.list();
+            }
+            self.answer(&turn).await?;
+            self.wind_up().await;
+            if topic.io.time() > turn.created_at + RELIST_AFTER {
+                self.list();
+            }
+        }
+        for (&epoch, &last) in &self.outputs {
+            // Without a record of this worker's, its own output has no chunks.
+            if self.has_recorded_answer || epoch == self.token() {
+                outputs::release(&topic.io, topic.output(name, epoch), last).await;
+            }
+        }
+        self.conversation.catch_up().await?;
+        self.checkpoint().await?;
+        self.commit_and_suspend().await
+    }
+
+    async fn wind_up(&mut self) {
+        if let Some(handler) = self.handler.take() {
+            handler.wind_up().await;
+        }
+    }
+
+    fn list(&self) {
+        let (topic, name) = (self.server.topic.clone(), self.loan.name.clone());
+        if let Some(title) = self.conversation.title_position() {
+            self.loan.io.spawn(async move { index::touch(&topic, &name, title).await });
+        }
+    }
+
+    /// Takes the current turn over from any earlier worker. Gives it if the handler is to run.
+    async fn start(&mut self) -> Outcome<Option<Turn>> {
+        let (topic, name, token) = (&self.server.topic, &self.loan.name, self.token());
+        let mut races = 0;
+        loop {
+            let transcript = &self.conversation.transcript;
+            if transcript.current().is_none_or(|turn| turn.delay(topic.io.time()) > 0)
+                || transcript.summary.epoch > token
+            {
+                return Ok(None);
+            }
+            self.commit().await?;
+            if let Some(epoch) = self.conversation.transcript.output {
+                self.outputs
+                    .insert(epoch, outputs::close(&topic.io, topic.output(name, epoch), Mode::Any).await?);
+                self.conversation.catch_up_output().await?;
+            }
+            let position = self.conversation.transcript.position;
+            let Some(turn) = self.conversation.transcript.current().cloned() else { return Ok(None) };
+            // Workers never commit an unfinished turn's message, so somebody has skipped this one.
+            let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
+            let record = match halt {
+                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed),
+                None => {
+                    self.outputs.insert(token, outputs::create(topic, topic.output(name, token)).await?);
+                    Object::of_type("start").with("id", &turn.id).with("epoch", token)
+                }
+            };
+            let conditions = Append {
+                // The earlier worker may have started or ended the turn meanwhile, unless it has been fenced.
+                expected_last: (self.next_seq == 0).then_some(position),
+                expected_unread: halt.is_none().then(|| Position::new(position.life, turn.seq)),
+                ..Append::default()
+            };
+            let recorded =
+                self.record_answer(record, (&turn.answer, turn.recorded), &turn.usage, conditions).await;
+            if unless(&[Code::WrongPosition], recorded)?.is_some() {
+                // A stop may have come first. Readers then ignore the `start`, unless the turn was running.
+                let transcript = &self.conversation.transcript;
+                match transcript.current().filter(|it| it.seq == turn.seq && transcript.output == Some(token))
+                {
+                    Some(started) if started.halt.is_some() => continue,
+                    started => return Ok(started.cloned()),
+                }
+            }
+            if self.next_seq > 0 {
+                // The turn's message has been committed, so the loan has ended.
+                return Ok(None);
+            }
+            races += 1;
+            if races == MAX_RACES {
+                // After any record of this worker's, the broker refuses those of earlier workers.
+                self.record(Object::of_type("wake"), Append::default()).await?;
+            }
+            self.conversation.catch_up().await?;
+            if self.conversation.transcript.position == position {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Appends a `start` or an `end` with what an answer has beyond a mark. A large one goes ahead in pieces.
+    pub(super) async fn record_answer(
+        &mut self,
+        record: Object,
+        (answer, recorded): (&Answer, Mark),
+        usage: &Usage,
+        mut conditions: Append,
+    ) -> Outcome<()> {
+        let record = record.with_flag("keeps", recorded != Mark::default());
+        let record = record.with_some("usage", Some(usage).filter(|usage| !usage.is_empty()));
+        let pieces = answer.pieces_since(recorded, piece_bytes(self.max_record_bytes));
+        let mut last = record.clone().with_answer(&pieces[0]);
+        if pieces.len() > 1 || last.bytes() > self.max_record_bytes {
+            for (index, piece) in pieces.iter().enumerate() {
+                let piece = Object::of_type("piece").with("index", index).with_answer(piece);
+                self.record(piece, std::mem::take(&mut conditions)).await?;
+            }
+            last = record.with("pieces", pieces.len());
+        }
+        self.record(last, conditions).await?;
+        self.has_recorded_answer = true;
+        Ok(())
+    }
+
+    /// Appends under the loan's fence, and brings the transcript up to that record at least.
+    pub(super) async fn record(&mut self, record: Object, conditions: Append) -> Outcome<()> {
+        let message = outgoing(record);
+        let end = self.append(Append { messages: vec![message.clone()], ..conditions }).await?;
+        if end != self.conversation.transcript.position.next() {
+            return self.conversation.catch_up().await;
+        }
+        let (position, time) = (Some(end), self.loan.io.time());
+        self.conversation.transcript.apply(&Message {
+            position,
+            time,
+            body: message.body,
+            headers: Vec::new(),
+        });
+        Ok(())
+    }
+
+    async fn append(&mut self, append: Append) -> Outcome<Position> {
+        let producer = Some(Producer { id: LOAN_PRODUCER.into(), epoch: self.token(), seq: self.next_seq });
+        let appended =
+            self.conversation.append(Append { mode: Mode::Existing.into(), producer, ..append }).await?;
+        self.next_seq += 1;
+        Ok(appended.end.unwrap_or_default())
+    }
+
+    async fn checkpoint(&mut self) -> Outcome<()> {
+        let transcript = &self.conversation.transcript;
+        if transcript.position.seq.saturating_sub(transcript.summary.checkpoint_seq) >= CHECKPOINT_EVERY
+            && let Some(record) = transcript.checkpoint().map(|checkpoint| checkpoint.to_record("checkpoint"))
+            && record.bytes() <= self.max_record_bytes
+        {
+            // Readers can do without it, and the commit that follows may make room.
+            let outcome = unless(&[Code::ChannelClosed], self.record(record, Append::default()).await);
+            unless(SETBACKS, outcome)?;
+        }
+        Ok(())
+    }
+
+    /// Commits everything before the message of the oldest unfinished turn.
+    async fn commit(&mut self) -> Outcome<()> {
+        let transcript = &self.conversation.transcript;
+        let seq = transcript.current().map_or(transcript.position.seq, |turn| turn.seq - 1);
+        let position = Position::new(transcript.position.life, seq);
+        if position > self.committed {
+            self.loan.call(HoldOperation::Commit(position)).await?;
+            self.committed = position;
+        }
+        Ok(())
+    }
+
+    /// A stop or a reply that comes after the suspension ends it, and one that comes before refuses it.
+    async fn commit_and_suspend(&mut self) -> Outcome<()> {
+        for races in 0.. {
+            self.commit().await?;
+            let transcript = &self.conversation.transcript;
+            let (delay, expected_last) =
+                match transcript.current().map_or(0, |turn| turn.delay(self.loan.io.time())) {
+                    0 => break,
+                    delay if races < MAX_RACES => (delay, Some(transcript.position)),
+                    delay => (delay.min(SETBACK.as_millis() as u64), None),
+                };
+            let effects =
+                Some(Effects { group: Some(effects::Group::SuspendFor(delay)), trim_through: None });
+            let suspended = self.append(Append { effects, expected_last, ..Append::default() }).await;
+            if unless(&[Code::WrongPosition], suspended)?.is_some() {
+                break;
+            }
+            self.conversation.catch_up().await?;
+        }
+        Ok(())
+    }
+
+    async fn give_up(&self, failure: Failure) {
+        let (topic, name, code) = (&self.server.topic, &self.loan.name, failure.code());
+        if !self.outputs.is_empty() && (self.loan.is_lost() || code == Code::NoSuchChannel) {
+            self.release_if_deleted().await;
+        }
+        if self.loan.is_lost() || HANDOVERS.contains(&code) {
+            return;
+        }
+        if SETBACKS.contains(&code) {
+            tracing::warn!("putting off the conversation {name:?}: {failure}");
+            _ = self.loan.call(HoldOperation::Suspend(Suspension::For(SETBACK))).await;
+        } else {
+            let error = failure.error().clone();
+            topic.io.emit(Event::Problem { call: self.server.call, conversation: name.clone(), error });
+            _ = self.loan.fail(failure.to_string()).await;
+        }
+    }
+
+    /// No other worker will come for a deleted conversation's outputs.
+    async fn release_if_deleted(&self) {
+        let (topic, life) = (&self.server.topic, self.conversation.transcript.position.life);
+        let info = topic.io.inspect(self.conversation.channel()).await;
+        if info.is_ok_and(|info| info.last.is_none_or(|last| last.life != life)) {
+            for &epoch in self.outputs.keys() {
+                // A close finds the end of an output whose last append may still be on its way.
+                let output = topic.output(&self.loan.name, epoch);
+                if let Ok(last) = outputs::close(&topic.io, output.clone(), Mode::Existing).await {
+                    outputs::release(&topic.io, output, last).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Checkpoints, which let a reader begin near the end of a conversation and still agree with one that read it all.
+//!
+//! A checkpoint has the summary as of one record. Turns that were queued then are only named, because their messages
+//! may be large, so a reader goes back to the oldest of those. None is taken while a turn that has started is unfinished.
+//!
+//! A `trim` record is a checkpoint of a moment long past, which becomes the conversation's start.
+
+use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
+use runnel_proto::Position;
+use runnel_proto::wire::Message;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Reason, Status, Transcript};
+use crate::json::{Fields, Object};
+
+/// A worker writes a checkpoint once so many records have come since the last.
+pub const CHECKPOINT_EVERY: u64 = 24;
+/// A checkpoint with this many ids becomes their archive, and later ones keep only the latest [`RECENT_IDS`] of them.
+const ARCHIVED_IDS: usize = 512;
+const RECENT_IDS: u64 = 128;
+
+/// The hashes of some ids or keys, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Hashes(Vec<[u8; 8]>);
+
+impl Hashes {
+    pub fn contains(&self, text: &str) -> bool {
+        self.0.contains(&xxh3_64(text.as_bytes()).to_le_bytes())
+    }
+
+    pub(super) fn push(&mut self, text: &str) {
+        self.0.push(xxh3_64(text.as_bytes()).to_le_bytes());
+    }
+
+    pub(super) fn keep_latest(&mut self, count: u64) {
+        self.0.drain(..(self.0.len() as u64).saturating_sub(count) as usize);
+    }
+}
+
+impl From<Hashes> for String {
+    fn from(hashes: Hashes) -> String {
+        BASE64.encode(hashes.0.as_flattened())
+    }
+}
+
+impl TryFrom<String> for Hashes {
+    type Error = base64::DecodeError;
+
+    fn try_from(text: String) -> Result<Hashes, Self::Error> {
+        Ok(Hashes(BASE64.decode(text)?.as_chunks().0.to_vec()))
+    }
+}
+
+/// What later records and writers need to know of all earlier records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Summary {
+    /// How many turns there have been, and the size of their messages and finished answers. Both include trimmed turns.
+    pub count: u64,
+    pub size: u64,
+    pub last_id: Option<String>,
+    /// The `seq` of the latest message whose sender had checked the conversation's size.
+    pub last_checked: u64,
+    /// The fencing token of the latest attempt.
+    pub epoch: u64,
+    /// The latest turns' ids, and the `seq` of each checkpoint that archives earlier ones.
+    pub ids: Hashes,
+    pub archives: Vec<u64>,
+    pub stop_keys: Hashes,
+    pub title: Option<String>,
+    /// The record that has decided the title.
+    pub title_seq: u64,
+    pub checkpoint_seq: u64,
+    pub trim: Option<Trim>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trim {
+    /// That of the `trim` record.
+    pub seq: u64,
+    /// The first record that it has kept.
+    pub first: u64,
+    /// The size of all that has been trimmed.
+    pub size: u64,
+}
+
+/// A turn that had not started at a checkpoint, and is no older than the oldest unfinished one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Named {
+    pub seq: u64,
+    pub parent: Option<String>,
+    pub status: Status,
+    pub ended_at: Option<u64>,
+    pub error: Option<Reason>,
+    size: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    life: u64,
+    /// The last record that it covers.
+    pub(super) seq: u64,
+    pub summary: Summary,
+    pub(super) turns: Vec<Named>,
+}
+
+impl Checkpoint {
+    /// Parses no record of another type.
+    pub fn find_in(message: &Message) -> Option<Checkpoint> {
+        let starts: [&[u8]; 2] = [br#"{"type":"checkpoint","#, br#"{"type":"trim","#];
+        starts.iter().find(|start| message.body.starts_with(start))?;
+        let checkpoint: Checkpoint = Fields::of(str::from_utf8(&message.body).ok()?).get("state")?;
+        let Position { life, seq } = message.position?;
+        let is_sound = checkpoint.seq < seq && (1..=checkpoint.seq + 1).contains(&checkpoint.first());
+        (checkpoint.life == life && is_sound).then_some(checkpoint)
+    }
+
+    /// The first record that a reader needs with it.
+    pub fn first(&self) -> u64 {
+        self.turns.first().map_or(self.seq + 1, |turn| turn.seq)
+    }
+
+    /// The type is `checkpoint` or `trim`.
+    pub fn to_record(&self, kind: &str) -> Object {
+        Object::of_type(kind).with("state", self)
+    }
+}
+
+impl Transcript {
+    /// The next record to apply is the checkpoint's [first](Checkpoint::first).
+    pub fn restore(mut checkpoint: Checkpoint) -> Transcript {
+        Transcript {
+            position: Position::new(checkpoint.life, checkpoint.first() - 1),
+            omitted: checkpoint.first() - 1,
+            summary: std::mem::take(&mut checkpoint.summary),
+            restoring: Some(checkpoint),
+            ..Transcript::default()
+        }
+    }
+
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let oldest = self.current().map_or(u64::MAX, |turn| turn.seq);
+        let named = self.turns.range(oldest..).map(|(&seq, turn)| {
+            let (parent, error) = (turn.parent.clone(), turn.error.clone());
+            let named =
+                Named { seq, parent, status: turn.status, ended_at: turn.ended_at, error, size: turn.size };
+            (turn.attempt == 0).then_some(named)
+        });
+        let Position { life, seq } = self.position;
+        Some(Checkpoint { life, seq, turns: named.collect::<Option<_>>()?, summary: self.summary.clone() })
+    }
+
+    pub(super) fn apply_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        let summary = &mut self.summary;
+        summary.checkpoint_seq = self.position.seq;
+        if checkpoint.summary.ids.0.len() >= ARCHIVED_IDS {
+            summary.archives.push(self.position.seq);
+            summary.ids.keep_latest(
+                summary.count.saturating_sub(checkpoint.summary.count).saturating_add(RECENT_IDS),
+            );
+        }
+    }
+
+    pub(super) fn apply_trim(&mut self, start: &Checkpoint) {
+        let size = start.turns.iter().fold(start.summary.size, |size, kept| size.saturating_sub(kept.size));
+        self.trim(Trim { seq: self.position.seq, first: start.first(), size });
+    }
+
+    /// Drops the turns before a trim's first record, unless an earlier trim has gone further.
+    pub fn trim(&mut self, trim: Trim) {
+        if trim.first > self.first() && self.current().is_none_or(|turn| turn.seq >= trim.first) {
+            self.summary.trim = Some(trim);
+            self.summary.archives.retain(|&seq| seq >= trim.first);
+            self.turns = self.turns.split_off(&trim.first);
+        }
+    }
+}

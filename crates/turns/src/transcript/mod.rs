@@ -1,0 +1,312 @@
+//! What a conversation's records add up to. Senders, workers and watchers all read it through this module.
+//!
+//! A conversation's own channel has a few records for each turn. The chunks of a running turn go to a separate output
+//! channel, which expires once an `end` record has repeated them, merged. So loading a conversation costs the same
+//! however many chunks its answers had.
+//!
+//! The order of the records decides everything, an operator's skip included. Anybody who may send can store any
+//! record, so one that makes no sense where it stands is ignored.
+
+mod answer;
+mod checkpoint;
+#[cfg(test)]
+mod tests;
+mod turn;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub use answer::{Answer, Mark, Part};
+pub use checkpoint::{CHECKPOINT_EVERY, Checkpoint, Summary, Trim};
+use runnel_proto::Position;
+use runnel_proto::wire::Message;
+pub use turn::{Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
+
+use crate::json::{Fields, Json};
+
+/// A repeated stop is recognised among this many of the latest that had keys.
+const MAX_STOP_KEYS: u64 = 256;
+/// What an answer that is still to come counts towards its conversation's size.
+const UNFINISHED_BYTES: u64 = 16 << 10;
+/// A first message that is text gives its conversation a title of at most this many characters.
+const TITLE_CHARACTERS: usize = 80;
+
+/// The state of one conversation, as of `position`.
+#[derive(Default)]
+pub struct Transcript {
+    /// The last record that has been applied. It stays 0-0 while the conversation does not exist.
+    pub position: Position,
+    pub summary: Summary,
+    /// By their messages' `seq`. Every unfinished turn is among them.
+    pub turns: BTreeMap<u64, Arc<Turn>>,
+    /// The epoch of the running attempt's output, until that has been read to its end.
+    pub output: Option<u64>,
+    /// The records up to this one have not been read.
+    omitted: u64,
+    unfinished: BTreeSet<u64>,
+    unfinished_ids: BTreeMap<String, u64>,
+    /// The pieces of a large answer, ahead of the record that completes them.
+    pieces: Vec<Vec<Part>>,
+    restoring: Option<Checkpoint>,
+}
+
+/// The title that a record gives, if it is a conversation's first message or a `title`.
+pub fn title_in(record: &Fields) -> Option<String> {
+    match record.kind() {
+        "title" => record.get("title"),
+        _ => record.get::<String>("content").map(|text| text.chars().take(TITLE_CHARACTERS).collect()),
+    }
+}
+
+impl Transcript {
+    /// Before the first record of a channel's life.
+    pub fn new(life: u64) -> Transcript {
+        Transcript { position: Position::new(life, 0), ..Transcript::default() }
+    }
+
+    /// The first record that has not been trimmed.
+    pub fn first(&self) -> u64 {
+        self.summary.trim.map_or(1, |trim| trim.first)
+    }
+
+    /// Whether it was read from the conversation's start.
+    pub fn is_whole(&self) -> bool {
+        self.omitted < self.first()
+    }
+
+    pub fn unfinished(&self) -> impl Iterator<Item = &Turn> {
+        self.unfinished.iter().map(|seq| &*self.turns[seq])
+    }
+
+    /// The oldest unfinished turn, which is the only one that may run.
+    pub fn current(&self) -> Option<&Turn> {
+        self.unfinished().next()
+    }
+
+    pub fn current_mut(&mut self) -> Option<&mut Turn> {
+        self.turns.get_mut(self.unfinished.first()?).map(Arc::make_mut)
+    }
+
+    pub fn find(&self, id: &str) -> Option<&Turn> {
+        self.turns.values().rev().find(|turn| turn.id == id).map(|turn| &**turn)
+    }
+
+    /// A turn's parent, that one's parent and so on, as far as they have been read.
+    pub fn ancestors<'a>(&'a self, turn: &'a Turn) -> impl Iterator<Item = &'a Turn> {
+        let mut earlier = self.turns.range(..turn.seq).rev().map(|(_, turn)| &**turn);
+        let parent_of =
+            move |child: &&Turn| child.parent.as_ref().and_then(|id| earlier.find(|it| it.id == *id));
+        std::iter::successors(Some(turn), parent_of).skip(1)
+    }
+
+    /// About how many bytes of memory a reader of the whole conversation needs.
+    pub fn size(&self) -> u64 {
+        let unfinished = self.unfinished().map(|turn| UNFINISHED_BYTES + turn.answer.bytes() as u64).sum();
+        self.summary
+            .size
+            .saturating_sub(self.summary.trim.map_or(0, |trim| trim.size))
+            .saturating_add(unfinished)
+    }
+
+    /// Frees the turns before the oldest unfinished one, and counts them.
+    pub fn forget_finished(&mut self) -> usize {
+        let kept = self.turns.split_off(self.unfinished.first().unwrap_or(&u64::MAX));
+        std::mem::replace(&mut self.turns, kept).len()
+    }
+
+    /// Applies a record of the conversation's channel, unless it has been applied. Gives the turns that it has changed.
+    pub fn apply(&mut self, message: &Message) -> Vec<u64> {
+        let mut changed = Vec::new();
+        if let Some(position) = message.position.filter(|&position| position > self.position) {
+            self.position = position;
+            let body = String::from_utf8_lossy(&message.body);
+            self.restoring.take_if(|checkpoint| checkpoint.seq < position.seq);
+            match self.restoring {
+                Some(_) => self.restore_turn(message, &body),
+                None => self.apply_record(message, &Fields::of(&body), &mut changed),
+            };
+        }
+        changed
+    }
+
+    fn restore_turn(&mut self, message: &Message, body: &str) -> Option<()> {
+        let all = &self.restoring.as_ref()?.turns;
+        let named = all[all.binary_search_by_key(&self.position.seq, |turn| turn.seq).ok()?].clone();
+        let turn = Turn::of(message, &Fields::of(body), named.parent)?;
+        self.insert(Turn { status: named.status, ended_at: named.ended_at, error: named.error, ..turn });
+        Some(())
+    }
+
+    fn insert(&mut self, turn: Turn) {
+        if turn.ended_at.is_none() {
+            self.unfinished.insert(turn.seq);
+            self.unfinished_ids.insert(turn.id.clone(), turn.seq);
+        }
+        self.turns.insert(turn.seq, Arc::new(turn));
+    }
+
+    fn turn_mut(&mut self, seq: u64) -> &mut Turn {
+        Arc::make_mut(self.turns.get_mut(&seq).expect("the turn has just been found"))
+    }
+
+    /// Gives nothing if the record is ignored.
+    fn apply_record(&mut self, message: &Message, record: &Fields, changed: &mut Vec<u64>) -> Option<()> {
+        let (time, id) = (message.time, record.get::<String>("id"));
+        let named = id.as_ref().and_then(|id| self.unfinished_ids.get(id)).copied();
+        let current = named.filter(|seq| self.unfinished.first() == Some(seq));
+        match record.kind() {
+            "message" => self.add_turn(message, record, changed)?,
+            "stop" => {
+                if let Some(key) = record.get::<String>("key") {
+                    (!self.summary.stop_keys.contains(&key)).then_some(())?;
+                    self.summary.stop_keys.push(&key);
+                    self.summary.stop_keys.keep_latest(MAX_STOP_KEYS);
+                }
+                let seq = match record.raw("id") {
+                    None | Some("null") => {
+                        self.unfinished()
+                            .find(|turn| turn.halt.is_none() || !record.is_true("unstopped"))?
+                            .seq
+                    }
+                    Some(_) => named?,
+                };
+                changed.extend(self.halt(seq, Status::Stopped, time));
+            }
+            "skip" => {
+                let seq = *self.unfinished.get(&record.get::<u64>("seq")?)?;
+                changed.extend(self.halt(seq, Status::Failed, time));
+            }
+            "piece" => {
+                self.pieces.truncate(record.get("index")?);
+                self.pieces.push(Part::all_in(record));
+            }
+            "start" => changed.push(self.start(current?, record, time)?),
+            "end" if record.get::<u64>("life").is_some_and(|life| life != self.position.life) => {}
+            "end" => match current {
+                Some(seq) => changed.push(self.end(seq, record, time)?),
+                // Stored conversations have this where a skip that left no record had come before a tentative stop.
+                None if record.raw("life").is_some() => {
+                    let seq =
+                        self.find(&id?).filter(|turn| turn.attempt == 0 && turn.ended_at.is_some())?.seq;
+                    self.turn_mut(seq).status = Status::Failed;
+                    changed.push(seq);
+                }
+                None => {}
+            },
+            "step" => {
+                let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
+                turn.steps.entry(record.get("name")?).or_insert(record.get("result")?);
+            }
+            "reply" => changed.push(self.reply(current?, record, time)?),
+            "title" => (self.summary.title, self.summary.title_seq) = (title_in(record), self.position.seq),
+            "checkpoint" => self.apply_checkpoint(&Checkpoint::find_in(message)?),
+            "trim" => self.apply_trim(&Checkpoint::find_in(message)?),
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn add_turn(&mut self, message: &Message, record: &Fields, changed: &mut Vec<u64>) -> Option<()> {
+        if record.is_true("checked") {
+            self.summary.last_checked = self.position.seq;
+        }
+        let turn =
+            Turn::of(message, record, self.summary.last_id.clone()).filter(|turn| !self.knows(&turn.id))?;
+        if record.is_true("interrupt") {
+            for seq in self.unfinished.clone() {
+                changed.extend(self.halt(seq, Status::Interrupted, message.time));
+            }
+        }
+        let summary = &mut self.summary;
+        summary.ids.push(&turn.id);
+        (summary.count, summary.size) =
+            (summary.count.saturating_add(1), summary.size.saturating_add(turn.size));
+        summary.last_id = Some(turn.id.clone());
+        if summary.title_seq == 0 {
+            (summary.title, summary.title_seq) = (title_in(record), turn.seq);
+        }
+        changed.push(turn.seq);
+        self.insert(turn);
+        Some(())
+    }
+
+    /// Whether readers would ignore a message with this id. Senders also look in the archives.
+    pub fn knows(&self, id: &str) -> bool {
+        self.unfinished_ids.contains_key(id) || self.summary.ids.contains(id)
+    }
+
+    fn start(&mut self, seq: u64, record: &Fields, time: u64) -> Option<u64> {
+        self.summary.epoch = record.get("epoch")?;
+        self.output = Some(self.summary.epoch);
+        let turn = self.record_answer(seq, record);
+        (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
+        turn.attempt += 1;
+        turn.started_at.get_or_insert(time);
+        if let Some(unanswered) = turn.wait.take() {
+            turn.replies.insert(unanswered.name, Json::null());
+        }
+        Some(seq)
+    }
+
+    fn end(&mut self, seq: u64, record: &Fields, time: u64) -> Option<u64> {
+        let status = record.get("status").filter(|it| !matches!(it, Status::Queued | Status::Running))?;
+        let is_pause = matches!(status, Status::Postponed | Status::Waiting);
+        self.output = None;
+        let turn = self.record_answer(seq, record);
+        (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
+        (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
+        match turn.halt {
+            Some(halt) if is_pause => _ = self.halt(seq, halt, time),
+            None if is_pause => {}
+            _ => self.finish(seq, status, time),
+        }
+        Some(seq)
+    }
+
+    /// Takes the answer and the usage from a `start` or an `end`.
+    fn record_answer(&mut self, seq: u64, record: &Fields) -> &mut Turn {
+        let mut pieces = std::mem::take(&mut self.pieces);
+        pieces.truncate(record.get("pieces").unwrap_or(0));
+        let turn = self.turn_mut(seq);
+        turn.answer.truncate(if record.is_true("keeps") { turn.recorded } else { Mark::default() });
+        for part in pieces.into_iter().flatten().chain(Part::all_in(record)) {
+            turn.answer.push(part);
+        }
+        turn.recorded = turn.answer.mark();
+        turn.usage = record.get("usage").unwrap_or_default();
+        turn
+    }
+
+    /// A reply that comes after the timeout counts as none, even if no server has noticed the timeout yet.
+    fn reply(&mut self, seq: u64, record: &Fields, time: u64) -> Option<u64> {
+        let (name, value): (String, Json) = (record.get("name")?, record.get("value")?);
+        let (size, turn) = (size_of_message(&value, value.get().len()), self.turn_mut(seq));
+        turn.wait.take_if(|wait| wait.name == name)?;
+        turn.replies.insert(name, if turn.delay(time) > 0 { value } else { Json::null() });
+        (turn.status, turn.until) = (Status::Queued, None);
+        self.summary.size = self.summary.size.saturating_add(size);
+        Some(seq)
+    }
+
+    /// A turn that is not running ends at once. A running one ends when a worker records its answer.
+    fn halt(&mut self, seq: u64, status: Status, time: u64) -> Option<u64> {
+        let turn = self.turn_mut(seq);
+        if turn.status == Status::Running {
+            turn.halt.is_none().then(|| turn.halt = Some(status))?;
+        } else {
+            turn.error = (status == Status::Failed).then(Reason::skipped);
+            self.finish(seq, status, time);
+        }
+        Some(seq)
+    }
+
+    fn finish(&mut self, seq: u64, status: Status, time: u64) {
+        let turn = self.turn_mut(seq);
+        (turn.status, turn.ended_at) = (status, Some(time));
+        (turn.halt, turn.until, turn.wait, turn.steps) = Default::default();
+        let turn = &self.turns[&seq];
+        self.summary.size = self.summary.size.saturating_add(turn.answer.bytes() as u64);
+        self.unfinished.remove(&seq);
+        self.unfinished_ids.remove(&turn.id);
+    }
+}

@@ -1,0 +1,151 @@
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+use super::*;
+use crate::json::Object;
+
+fn message(seq: u64, body: impl ToString) -> Message {
+    Message {
+        position: Some(Position::new(1, seq)),
+        time: seq,
+        body: body.to_string().into(),
+        headers: Vec::new(),
+    }
+}
+
+fn add(transcript: &mut Transcript, record: impl ToString) -> Message {
+    let message = message(transcript.position.seq + 1, record);
+    transcript.apply(&message);
+    message
+}
+
+fn replay(records: impl IntoIterator<Item = impl ToString>) -> Transcript {
+    let mut transcript = Transcript::new(1);
+    records.into_iter().for_each(|record| drop(add(&mut transcript, record)));
+    transcript
+}
+
+fn parsed(json: &str) -> Value {
+    serde_json::from_str(json).unwrap()
+}
+
+/// The Python library and the broker of 4c8de10f wrote these records, and that library read these turns from them.
+#[test]
+fn a_conversation_that_4c8de10f_stored_means_the_same() {
+    let transcript = replay(include_str!("stored/4c8de10f.records.jsonl").lines());
+    let shown = transcript.turns.values().map(|turn| {
+        let text = &parsed(&Object::default().with_text_of(turn.answer.parts()).finish())["text"];
+        json!([
+            turn.id,
+            parsed(turn.content.get()),
+            turn.status,
+            text,
+            turn.attempt,
+            turn.resumed,
+            turn.until
+        ])
+    });
+    let fields = ["id", "content", "status", "text", "attempt", "resumed", "until"];
+    let expected = include_str!("stored/4c8de10f.turns.jsonl").lines().map(parsed);
+    assert_eq!(
+        Vec::from_iter(shown),
+        Vec::from_iter(expected.map(|turn| json!(fields.map(|name| &turn[name]))))
+    );
+}
+
+#[test]
+fn the_first_reply_in_time_counts_and_a_start_without_one_is_a_timeout() {
+    let waits = |name: &str, until: u64| {
+        let end = json!({"type": "end", "id": "a", "status": "waiting", "until": until, "wait": {"name": name, "prompt": 0}});
+        [json!({"type": "start", "id": "a", "epoch": 1}), end]
+    };
+    let reply = |name: &str, value: u64| json!({"type": "reply", "id": "a", "name": name, "value": value});
+    let records = [
+        &[json!({"type": "message", "id": "a"}), reply("answered", 1)][..],
+        &waits("answered", 99),
+        &[reply("late", 2), reply("answered", 3), reply("answered", 4)],
+        &waits("late", 10),
+        &[reply("late", 5)],
+        &waits("ignored", 99),
+        &waits("open", 99),
+    ];
+    let replies = json!(replay(records.concat()).current().unwrap().replies);
+    assert_eq!(replies, json!({"answered": 3, "late": null, "ignored": null}));
+}
+
+#[test]
+fn the_pieces_of_a_worker_that_died_are_dropped() {
+    let transcript = replay([
+        json!({"type": "message", "id": "a"}),
+        json!({"type": "start", "id": "a", "epoch": 1, "text": "kept "}),
+        json!({"type": "piece", "index": 0, "text": "dead "}),
+        json!({"type": "piece", "index": 1, "text": "dead "}),
+        json!({"type": "piece", "index": 0, "text": "new"}),
+        json!({"type": "end", "id": "a", "status": "completed", "keeps": true, "pieces": 1}),
+    ]);
+    assert_eq!(transcript.turns[&1].answer.parts(), [Part::parse(r#""kept new""#).unwrap()]);
+}
+
+/// Mostly what real writers would store next, and sometimes nonsense.
+fn next_record(transcript: &Transcript, kind: u8, number: u64) -> String {
+    let (id, count) = (transcript.current().map(|turn| &turn.id), transcript.summary.count);
+    let record = match kind {
+        0..6 => json!({"type": "message", "id": count.to_string(), "content": "?", "interrupt": number < 20}),
+        6 => json!({"type": "message", "id": count.saturating_sub(number).to_string(), "parent": null}),
+        7..9 => json!({"type": "start", "id": id, "epoch": number}),
+        9..15 => {
+            json!({"type": "end", "id": id, "status": if number < 30 { "postponed" } else { "completed" }, "text": "!"})
+        }
+        15 => json!({"type": "stop", "id": null, "unstopped": true, "key": number.to_string()}),
+        16 => json!({"type": "stop", "id": count.saturating_sub(number % 3).to_string()}),
+        17 => json!({"type": "skip", "seq": transcript.position.seq.saturating_sub(number % 4)}),
+        _ => return transcript.checkpoint().map_or("[".into(), |it| it.to_record("checkpoint").finish()),
+    };
+    record.to_string()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_reader_from_any_checkpoint_agrees_with_one_from_the_start(
+        steps in prop::collection::vec((0..19_u8, 0..300_u64), 0..2_500),
+    ) {
+        let (mut whole, mut records) = (Transcript::new(1), Vec::new());
+        for (kind, number) in steps {
+            let record = next_record(&whole, kind, number);
+            records.push(add(&mut whole, record));
+        }
+        for checkpoint in records.iter().filter_map(Checkpoint::find_in).step_by(7) {
+            let first = checkpoint.first();
+            let mut late = Transcript::restore(checkpoint);
+            records.iter().for_each(|record| drop(late.apply(record)));
+            prop_assert_eq!((&late.summary, &late.unfinished), (&whole.summary, &whole.unfinished));
+            prop_assert!(late.turns.iter().eq(whole.turns.range(first..)));
+        }
+    }
+
+    #[test]
+    fn an_answer_s_pieces_fit_and_add_up_to_it(
+        chunks in prop::collection::vec((0..4, "[a\"\\\\é😀\u{1}]{0,60}"), 0..30), marked_at in 0..30_usize, room in 60..200_usize,
+    ) {
+        let (mut answer, mut copy) = (Answer::default(), Answer::default());
+        for (index, (kind, text)) in chunks.into_iter().enumerate() {
+            if index == marked_at {
+                copy = answer.clone();
+            }
+            let chunk = match kind {
+                0 => json!({"type": "tool_call", "id": index}),
+                1 => json!({"type": "reasoning", "text": text}),
+                _ => json!(text),
+            };
+            answer.push(Part::parse(&chunk.to_string()).unwrap());
+        }
+        for piece in answer.pieces_since(copy.mark(), room) {
+            let record = Object::default().with_answer(&piece).finish();
+            prop_assert!(record.len() <= room + 12);
+            Part::all_in(&Fields::of(&record)).into_iter().for_each(|part| _ = copy.push(part));
+        }
+        prop_assert_eq!(copy, answer);
+    }
+}

@@ -1,0 +1,144 @@
+//! One message and its answer.
+
+use std::collections::BTreeMap;
+
+use runnel_proto::wire::Message;
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Mark};
+use crate::json::{Fields, Json};
+
+/// A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for each
+/// parsed JSON value, and for each turn.
+const VALUE_BYTES: usize = 64;
+const TURN_BYTES: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Queued,
+    Running,
+    Postponed,
+    Waiting,
+    Completed,
+    Stopped,
+    Interrupted,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resumed {
+    Continued,
+    Restarted,
+}
+
+/// The question that a waiting turn has put to a person.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    pub name: String,
+    pub prompt: Json,
+}
+
+/// Why a turn has failed, in words that its readers may see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reason {
+    pub code: String,
+    pub message: String,
+}
+
+impl Reason {
+    pub fn new(code: &str, message: impl Into<String>) -> Reason {
+        Reason { code: code.into(), message: message.into() }
+    }
+
+    pub fn skipped() -> Reason {
+        Reason::new("skipped", "an operator has skipped the turn")
+    }
+}
+
+pub type Usage = BTreeMap<String, serde_json::Number>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Turn {
+    /// That of its message.
+    pub seq: u64,
+    pub id: String,
+    pub parent: Option<String>,
+    pub content: Json,
+    pub headers: BTreeMap<String, String>,
+    /// Whether its sender could read the conversation. Such a sender also lists it.
+    pub is_checked: bool,
+    /// What its message has added to the conversation's size.
+    pub size: u64,
+    pub status: Status,
+    /// The status that a running turn is to end with, once it has been stopped or skipped.
+    pub halt: Option<Status>,
+    pub answer: Answer,
+    /// How much of the answer is in the conversation's own records. The rest is only in an output.
+    pub recorded: Mark,
+    pub attempt: u32,
+    pub resumed: Option<Resumed>,
+    pub until: Option<u64>,
+    pub wait: Option<Wait>,
+    /// A wait that has timed out has null.
+    pub replies: BTreeMap<String, Json>,
+    /// Kept only while the turn is unfinished.
+    pub steps: BTreeMap<String, Json>,
+    pub usage: Usage,
+    pub error: Option<Reason>,
+    pub created_at: u64,
+    pub started_at: Option<u64>,
+    pub ended_at: Option<u64>,
+}
+
+pub fn size_of_message(content: &Json, stored_bytes: usize) -> u64 {
+    (stored_bytes + TURN_BYTES + VALUE_BYTES * content.values()) as u64
+}
+
+impl Turn {
+    /// Gives nothing for a message that every reader ignores. `previous` is its parent, unless it names one.
+    pub(super) fn of(message: &Message, record: &Fields, previous: Option<String>) -> Option<Turn> {
+        let content = if record.raw("content").is_some() { record.get("content")? } else { Json::null() };
+        let header_bytes: usize = message.headers.iter().map(|header| header.value.len()).sum();
+        let headers =
+            message.headers.iter().map(|it| (it.name.clone(), String::from_utf8_lossy(&it.value).into()));
+        Some(Turn {
+            seq: message.position?.seq,
+            id: record.get("id")?,
+            parent: record.get("parent").unwrap_or(previous),
+            size: size_of_message(&content, message.body.len() + header_bytes),
+            content,
+            headers: headers.collect(),
+            is_checked: record.is_true("checked"),
+            status: Status::Queued,
+            halt: None,
+            answer: Answer::default(),
+            recorded: Mark::default(),
+            attempt: 0,
+            resumed: None,
+            until: None,
+            wait: None,
+            replies: BTreeMap::new(),
+            steps: BTreeMap::new(),
+            usage: Usage::new(),
+            error: None,
+            created_at: message.time,
+            started_at: None,
+            ended_at: None,
+        })
+    }
+
+    /// Takes an attempt's word on what becomes of the earlier attempts' answer.
+    pub fn resume(&mut self, resumed: Resumed) {
+        self.resumed = Some(resumed);
+        if resumed == Resumed::Restarted {
+            (self.answer, self.recorded) = Default::default();
+        }
+    }
+
+    /// How many milliseconds remain until a postponed or waiting turn is due. It is 0 for any other turn.
+    pub fn delay(&self, now: u64) -> u64 {
+        self.until.map_or(0, |until| until.saturating_sub(now))
+    }
+}

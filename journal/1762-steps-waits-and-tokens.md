@@ -1,0 +1,1 @@
+# Steps, waits, parts and tokens
