@@ -51,7 +51,7 @@ pub fn check_conversation(name: &str) -> Outcome<()> {
     if !(1..=MAX_CONVERSATION_BYTES).contains(&name.len()) {
         return Err(refused(
             Code::BadName,
-            format!("a conversation's name must have 1 to {MAX_CONVERSATION_BYTES} bytes"),
+            format!("a conversation needs a name, of {MAX_CONVERSATION_BYTES} bytes at most"),
         ));
     }
     if name.ends_with(TURNS_INDEX) {
