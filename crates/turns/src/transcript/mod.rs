@@ -251,6 +251,7 @@ impl Transcript {
     fn end(&mut self, seq: u64, record: &Fields, time: u64) -> Option<u64> {
         let status = record.get("status").filter(|it| !matches!(it, Status::Queued | Status::Running))?;
         let is_pause = matches!(status, Status::Postponed | Status::Waiting);
+        (!is_pause || self.turns[&seq].attempt > 0).then_some(())?;
         self.output = None;
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
