@@ -27,9 +27,9 @@ pub fn check_channel(name: &[u8]) -> Result<(), Error> {
             format!("a channel's name must have 1 to {MAX_NAME_BYTES} bytes, and this one has {length}"),
         ));
     }
-    match std::str::from_utf8(name) {
-        Ok(_) => Ok(()),
-        Err(_) => Err(Error::new(Code::BadName, "a channel's name must be UTF-8")),
+    match name.is_ascii() || std::str::from_utf8(name).is_ok() {
+        true => Ok(()),
+        false => Err(Error::new(Code::BadName, "a channel's name must be UTF-8")),
     }
 }
 

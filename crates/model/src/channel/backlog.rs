@@ -19,6 +19,13 @@ struct Part {
     since: LogTime,
 }
 
+impl Part {
+    #[inline]
+    fn joined(self, next: Part) -> Part {
+        Part { count: self.count + next.count, bytes: self.bytes + next.bytes, ..self }
+    }
+}
+
 /// The newest messages of a channel, as far as some group has yet to commit them. Those that a late
 /// group has made unread again have [an age, but no size](Backlog::reach_back).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,13 +51,29 @@ impl Backlog {
 
     #[inline]
     pub(super) fn push(&mut self, bytes: u32, now: LogTime) {
-        self.0.push(Part { count: 1, bytes: bytes.into(), since: now });
+        let new = Part { count: 1, bytes: bytes.into(), since: now };
+        // What the loop below comes to for nearly every message of a stream.
+        if let [a, b, c, d] = &mut self.0[..] {
+            let [ab, bc, cd, de] = [(*a, *b), (*b, *c), (*c, *d), (*d, new)].map(|(x, y)| x.bytes + y.bytes);
+            match ab.min(bc).min(cd).min(de) {
+                least if least == de => *d = d.joined(new),
+                least if least == cd => (*c, *d) = (c.joined(*d), new),
+                least if least == bc => (*b, *c, *d) = (b.joined(*c), *d, new),
+                _ => (*a, *b, *c, *d) = (a.joined(*b), *c, *d, new),
+            }
+            return;
+        }
+        self.push_part(new);
+    }
+
+    /// Joins the neighbours that are smallest together, and of several such pairs the newest, until the parts are few enough.
+    fn push_part(&mut self, part: Part) {
+        self.0.push(part);
         while self.0.len() > MAX_PARTS {
             let together = |at: &usize| self.0[*at].bytes + self.0[*at + 1].bytes;
             let at = (0..self.0.len() - 1).rev().min_by_key(together).expect("there are several");
             let next = self.0.remove(at + 1);
-            self.0[at].count += next.count;
-            self.0[at].bytes += next.bytes;
+            self.0[at] = self.0[at].joined(next);
         }
     }
 
@@ -134,6 +157,18 @@ mod tests {
             assert_eq!(backlog.bytes(), 100 * (now + 1).min(500));
             let age = now - backlog.since().unwrap();
             assert!((now.min(499)..1_500).contains(&age), "{age} at {now}");
+        }
+    }
+
+    #[test]
+    fn the_short_way_to_push_joins_the_same_parts() {
+        for sizes in 0..3_u32.pow(8) {
+            let (mut short, mut long) = (Backlog::default(), Backlog::default());
+            for (now, bytes) in (0..8).map(|at| (at.into(), 1 + sizes / 3_u32.pow(at) % 3)) {
+                short.push(bytes, now);
+                long.push_part(Part { count: 1, bytes: bytes.into(), since: now });
+                assert_eq!(short, long);
+            }
         }
     }
 

@@ -304,6 +304,13 @@ impl Record {
         })
     }
 
+    /// Whether the age of what is unread is known, and no borrower has added any of it. A further message then adds only its
+    /// size to the record's [`Entry`].
+    #[inline]
+    pub fn has_plain_backlog(&self) -> bool {
+        self.backlog.since().is_some() && self.borrowed() == Borrowed::default()
+    }
+
     /// A group's cursor.
     pub fn cursor(&self, group: GroupId) -> Option<&Cursor> {
         self.cursors.iter().find(|cursor| cursor.group == group)

@@ -257,15 +257,17 @@ impl Record {
         }
         self.last += 1;
         let width = stamp_width(history);
-        let mut bytes = u64::from(location.length);
-        if let Some(same) = self.stamps.last().filter(|stamp| stamp.time / width == self.active_at / width) {
-            bytes += same.bytes;
-            self.stamps.pop();
-        } else if self.stamps.len() == MAX_STAMPS {
-            let oldest = self.stamps.remove(0);
-            self.stamps[0].bytes += oldest.bytes;
+        let period_start = self.active_at - self.active_at % width;
+        let stamp = Stamp { seq: self.last, time: self.active_at, bytes: location.length.into() };
+        if let Some(same) = self.stamps.last_mut().filter(|it| it.time.wrapping_sub(period_start) < width) {
+            *same = Stamp { bytes: same.bytes + stamp.bytes, ..stamp };
+        } else {
+            if self.stamps.len() == MAX_STAMPS {
+                let oldest = self.stamps.remove(0);
+                self.stamps[0].bytes += oldest.bytes;
+            }
+            self.stamps.push(stamp);
         }
-        self.stamps.push(Stamp { seq: self.last, time: self.active_at, bytes });
 
         // With no group nothing is unread, and no commit would take it out again.
         if !self.cursors.is_empty() {

@@ -146,6 +146,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// See [`Stats::add_unread_bytes`].
+    pub fn with_more_unread_bytes(self, bytes: u64) -> Entry {
+        Entry { unread_bytes: self.unread_bytes + bytes, ..self }
+    }
+
     /// When a name with nothing unread stops counting towards `max_channels`.
     fn in_use_until(&self) -> LogTime {
         self.time.max(self.leased_until)
@@ -171,7 +176,7 @@ impl Stats {
         if before == after {
             return;
         }
-        // Most sends of a stream change nothing else.
+        // Most appends of a stream change nothing else.
         if let (Some(before), Some(after)) = (before, after)
             && after.kind == EntryKind::Unread
             && after == (Entry { unread_bytes: after.unread_bytes, ..before })
@@ -216,6 +221,12 @@ impl Stats {
         self.unread_bytes += entry.unread_bytes;
         self.borrowed_bytes += entry.borrowed_bytes;
         self.parked += u64::from(entry.is_parked);
+    }
+
+    /// A record has got so many more unread bytes, and its [`Entry`] is otherwise as it was.
+    #[inline]
+    pub fn add_unread_bytes(&mut self, bytes: u64) {
+        self.unread_bytes += bytes;
     }
 
     /// Lets go of what has died or resumed, and says whether there was any.

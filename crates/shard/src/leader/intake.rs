@@ -105,7 +105,7 @@ fn growth(call: &Call, action: Action, cx: &LeaderContext) -> Option<(Stock, u64
         let topic = cx.topic_named(&call.topic)?;
         let table = &cx.state.table;
         let slot = table.peek(Key { topic: TopicId(topic.id), name: &call.channel });
-        let is_stored = slot.is_some_and(|slot| table.is_loaded(slot) && !table.encoded(slot).is_empty());
+        let is_stored = slot.is_some_and(|slot| table.is_loaded(slot) && table.has_record(slot));
         // A send is spared the decoding. If its record had only a hold, the message is still counted.
         let exists = match action {
             Action::Send(_) => is_stored,

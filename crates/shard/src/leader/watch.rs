@@ -30,7 +30,7 @@ impl Observer for Watch<'_> {
     fn expect(&mut self, state: &State, commands: &[Prepared], slots: &[SlotId]) {
         if let Some(leader) = &self.leader {
             leader.parts.holds.warm(&state.table, slots);
-            leader.parts.bindings.warm(commands.iter().map(Prepared::session));
+            leader.parts.bindings.warm(commands.iter().map(|command| command.origin().session));
         }
     }
 

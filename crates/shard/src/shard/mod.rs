@@ -66,8 +66,8 @@ const ENTRIES_PER_KEPT_BLOCK: u64 = 4;
 const GROWING_PAUSE: Duration = Duration::from_millis(1);
 
 /// A follower on a busy node applies its entries when it has this many, or this many bytes, or after a tick.
-const APPLY_BATCH_ENTRIES: usize = 16;
-const APPLY_BATCH_BYTES: u64 = 32 << 10;
+const APPLY_BATCH_ENTRIES: usize = 32;
+const APPLY_BATCH_BYTES: u64 = 128 << 10;
 
 /// This node's replica of one shard. It has no reference to its node or its worker, so any thread can run it.
 pub struct Shard {

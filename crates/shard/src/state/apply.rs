@@ -34,6 +34,29 @@ pub struct Applied<'a> {
     pub entry: &'a Bytes,
 }
 
+impl<'a> Applied<'a> {
+    /// A call that has begun no life, and has had to do with no hold.
+    #[inline]
+    fn plain(
+        origin: Origin,
+        action: Action<'a>,
+        outcome: Outcome,
+        subject: Option<Subject<'a>>,
+        entry: &'a Bytes,
+    ) -> Applied<'a> {
+        Applied {
+            origin,
+            action,
+            outcome,
+            subject,
+            is_birth: false,
+            awaited_parking: false,
+            displaced: None,
+            entry,
+        }
+    }
+}
+
 /// A channel as a call has left it.
 #[derive(Clone, Copy)]
 pub struct Subject<'a> {
@@ -303,19 +326,7 @@ impl State {
                         if let Action::Admin(bytes) = action { self.administer(bytes) } else { Ok(()) };
                     let outcome = result.map_or_else(Outcome::Refused, |()| Outcome::Done);
                     self.sessions.record(origin, outcome);
-                    observer.call_applied(
-                        self,
-                        Applied {
-                            origin,
-                            action,
-                            outcome,
-                            subject: None,
-                            is_birth: false,
-                            awaited_parking: false,
-                            displaced: None,
-                            entry: &entry.data,
-                        },
-                    );
+                    observer.call_applied(self, Applied::plain(origin, action, outcome, None, &entry.data));
                 }
                 Command::Call(origin, action) => {
                     let (at, slot) = slots.next().expect(CHECKED);
@@ -326,12 +337,20 @@ impl State {
                     // Settling changes a record, and a call that is refused must leave the table as it was.
                     let may_lend = |record: &Record| self.summary.is_settled(topic, record);
                     let mut lent = if streams(action) { self.table.lend_if(slot, may_lend) } else { None };
+                    let is_lent = lent.is_some();
                     let record = lent.as_deref_mut().unwrap_or_else(|| {
                         self.table.read(slot, &mut record);
                         self.summary.settle(topic, &mut record);
                         &mut record
                     });
-                    self.apply_call(origin, action, (slot, topic, record), entry, observer);
+                    match action {
+                        Action::Send(message)
+                            if is_lent && self.table.is_streaming(slot) && record.has_plain_backlog() =>
+                        {
+                            self.continue_stream(origin, message, (slot, topic, record), entry, observer)
+                        }
+                        _ => self.apply_call(origin, action, (slot, topic, record), entry, observer),
+                    }
                     if let Some(record) = lent {
                         self.table.give_back(slot, record);
                     }
@@ -345,13 +364,42 @@ impl State {
     fn warm(&self, commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
         let commands = &commands[..commands.len().min(WARM_AT_ONCE)];
         let slots = &slots[..slots.len().min(WARM_AT_ONCE + RECORDS_AHEAD)];
-        self.table.warm(slots);
-        self.sessions.warm(commands.iter().map(Prepared::session));
+        self.table.warm_places(slots);
+        self.sessions.warm(commands.iter().map(Prepared::origin));
         slots.iter().take(RECORDS_AHEAD).for_each(|&slot| self.table.prefetch_record(slot));
         observer.expect(self, commands, slots);
     }
 
-    #[inline]
+    /// What [`State::apply_call`] comes to for a send to the lent record of a slot that [is streaming](super::Table::is_streaming).
+    #[inline(always)]
+    fn continue_stream(
+        &mut self,
+        origin: Origin,
+        message: &[u8],
+        (slot, topic, record): (SlotId, TopicId, &mut Record),
+        entry: &Pending,
+        observer: &mut impl Observer,
+    ) {
+        let before = if cfg!(debug_assertions) { self.counted(topic, record).1 } else { None };
+        let result = match self.sessions.may_follow(origin) {
+            true => self.send(slot, topic, record, entry.locate(message)),
+            false => Err(Code::EarlierSendRefused),
+        };
+        if let (Ok(_), Some(eras)) = (result, self.summary.eras_mut(topic)) {
+            let bytes = message.len() as u64;
+            eras.stats.add_unread_bytes(bytes);
+            debug_assert_eq!(
+                record.stats_entry(eras.topic()),
+                Some(before.expect("it has been counted").with_more_unread_bytes(bytes))
+            );
+        }
+        let outcome = result.unwrap_or_else(Outcome::Refused);
+        self.sessions.record(origin, outcome);
+        let (action, subject) = (Action::Send(message), Some(Subject { slot, record }));
+        observer.call_applied(self, Applied::plain(origin, action, outcome, subject, &entry.data));
+    }
+
+    #[inline(never)]
     fn apply_call(
         &mut self,
         origin: Origin,
@@ -385,9 +433,7 @@ impl State {
         let attached = holder.filter(|cursor| !cursor.is_lent()).map(|cursor| cursor.session());
         let holder = holder.map(|cursor| (cursor.session(), cursor.token()));
         let result = match action {
-            _ if origin.previous != 0 && !self.sessions.has_succeeded(origin.session, origin.previous) => {
-                Err(Code::EarlierSendRefused)
-            }
+            _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
             Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
             Action::Append(append) => {
                 self.apply_append(origin.session, slot, record, append, entry, observer.counters())

@@ -6,6 +6,8 @@
 use runnel_model::channel::Record;
 use slab::Slab;
 
+use crate::prefetch::prefetch;
+
 /// The most that one replica keeps, which take about 3 MiB. Further channels stream at the ordinary cost.
 const MAX_RECORDS: usize = 4_096;
 
@@ -52,6 +54,12 @@ impl<Owner: Copy> DecodedRecords<Owner> {
     #[inline]
     pub fn get(&self, place: Place) -> &Record {
         self.0[place.0.into()].record.as_ref().expect("a record is not read while it is lent")
+    }
+
+    /// Brings a record's address, and a part of it, into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        prefetch(&self.get(place).last);
     }
 
     /// Holds nothing while the record is lent.
@@ -122,25 +130,29 @@ mod tests {
         }
 
         fn call(&mut self, time: LogTime, action: Action) {
+            self.call_after(0, time, action);
+        }
+
+        fn call_after(&mut self, previous: u64, time: LogTime, action: Action) {
             let (number, fingerprint) = (self.state.summary.index, Fingerprint([0; 4]));
-            let origin = Origin { session: SessionId(1), number, awaited: 9, fingerprint, previous: 0 };
+            let origin = Origin { session: SessionId(1), number, awaited: 9, fingerprint, previous };
             self.apply(time, Command::Call(origin, action));
         }
 
         fn send(&mut self, time: LogTime) {
+            self.send_after(0, time);
+        }
+
+        fn send_after(&mut self, previous: u64, time: LogTime) {
             let mut message = Vec::new();
             Stored::encode(&mut message, KEY.topic, KEY.name, time, &Send::default());
-            self.call(time, Action::Send(&message));
+            self.call_after(previous, time, Action::Send(&message));
         }
 
         fn checkpoint(&mut self) -> String {
             let changes = self.state.take_changes();
             self.state.saved();
-            let records = changes.records.iter().map(|(key, bytes)| changes.summary.record(key.topic, bytes));
-            format!(
-                "{:?}",
-                (Vec::from_iter(records), changes.unread, changes.sessions, changes.runs, changes.placed)
-            )
+            format!("{changes:?}")
         }
     }
 
@@ -192,6 +204,8 @@ mod tests {
                         6 => replica.call(time, change(2, commit)),
                         7 => replica.call(time, change(1, Change::SuspendFor(10 * amount))),
                         8 | 9 => return (record, replica.checkpoint()),
+                        // The session remembers only nine calls, so some of these are refused.
+                        10..=13 => replica.send_after(replica.state.summary.index.saturating_sub(amount % 16), time),
                         _ => replica.send(time),
                     }
                     (replica.state.record(replica.slot), String::new())

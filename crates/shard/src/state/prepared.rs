@@ -8,7 +8,6 @@ use std::ops::Range;
 use runnel_model::channel::Key;
 use runnel_model::codec::{Malformed, Reader};
 use runnel_model::command::{self, Action, Command, Membership, Origin};
-use runnel_model::ids::SessionId;
 use runnel_model::message::Stored;
 use runnel_model::storage::EntryHeader;
 
@@ -18,7 +17,6 @@ const MAX_FIRST_ROOM: usize = 256;
 
 /// One command, which is known to be well formed.
 pub struct Prepared {
-    /// All zero unless it is a call.
     origin: Origin,
     /// Where in the entry a send's message lies, or all of any other command.
     bytes: Range<u32>,
@@ -36,10 +34,10 @@ impl Prepared {
         Command::decode(&mut Reader(bytes)).expect("it has been decoded before")
     }
 
-    /// Its caller, or 0 if it is no call.
+    /// All zero unless it is a call.
     #[inline]
-    pub fn session(&self) -> SessionId {
-        self.origin.session
+    pub fn origin(&self) -> &Origin {
+        &self.origin
     }
 }
 

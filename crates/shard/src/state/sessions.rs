@@ -231,8 +231,14 @@ impl Sessions {
         }
     }
 
+    /// Whether a call names no earlier one that must have succeeded, or that one has.
+    #[inline]
+    pub fn may_follow(&self, origin: Origin) -> bool {
+        origin.previous == 0 || self.has_succeeded(origin.session, origin.previous)
+    }
+
     /// Whether a call is known to have succeeded, which may have been earlier in the entry that is being applied.
-    pub fn has_succeeded(&self, id: SessionId, number: u64) -> bool {
+    fn has_succeeded(&self, id: SessionId, number: u64) -> bool {
         match self.by_id.get(&id).and_then(|session| session.find(number)).map(|call| call.outcome) {
             None | Some(Outcome::Refused(_)) => false,
             Some(Outcome::Appended(receipt)) => receipt.is_success(),
@@ -296,9 +302,13 @@ impl Sessions {
     /// Brings sessions into the processor's cache, with the outcomes that their next calls will drop and follow.
     /// An entry's calls are of many sessions, and in a loop as short as this their misses overlap.
     #[inline]
-    pub fn warm(&self, ids: impl Iterator<Item = SessionId>) {
-        for session in ids.filter_map(|id| self.by_id.get(&id)) {
+    pub fn warm<'a>(&self, calls: impl Iterator<Item = &'a Origin>) {
+        for origin in calls {
+            let Some(session) = self.by_id.get(&origin.session) else { continue };
             prefetch(session);
+            if let Some(previous) = session.guess(origin.previous) {
+                prefetch(previous);
+            }
             if let (Some(oldest), Some(newest)) = (session.outcomes.front(), session.outcomes.back()) {
                 prefetch(oldest);
                 prefetch(newest);
@@ -360,12 +370,17 @@ impl Session {
 
 /// `client (16) | subject | last | oldest_awaited | (last - number | fingerprint (4) | kind | fields)*`
 impl Session {
+    /// Few calls take a number and no entry, so a call's place can mostly be guessed.
+    #[inline]
+    fn guess(&self, number: u64) -> Option<&Remembered> {
+        let from_end = usize::try_from(self.last.checked_sub(number)?).ok()?;
+        self.outcomes.get(self.outcomes.len().checked_sub(1)?.checked_sub(from_end)?)
+    }
+
     /// The call that was applied under a number, unless its outcome has been dropped.
     fn find(&self, number: u64) -> Option<Remembered> {
         let number_of = |call: &Remembered| self.last - call.distance_below(self.last);
-        // Few calls take a number and no entry, so the place can mostly be guessed.
-        let guess = self.outcomes.iter().nth_back(usize::try_from(self.last.checked_sub(number)?).ok()?);
-        if let Some(&call) = guess.filter(|call| number_of(call) == number) {
+        if let Some(&call) = self.guess(number).filter(|call| number_of(call) == number) {
             return Some(call);
         }
         self.outcomes.binary_search_by_key(&number, number_of).ok().map(|at| self.outcomes[at])

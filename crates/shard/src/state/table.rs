@@ -215,8 +215,17 @@ impl Table {
     /// As [`Table::warm`], and also for the slots' decoded records.
     #[inline]
     fn warm_records(&self, ids: &[SlotId]) {
-        self.warm(ids);
+        self.warm_places(ids);
         ids.iter().for_each(|&id| self.prefetch_record(id));
+    }
+
+    /// As [`Table::warm`], and also for all that leads to the slots' decoded records.
+    #[inline]
+    pub(super) fn warm_places(&self, ids: &[SlotId]) {
+        self.warm(ids);
+        ids.iter()
+            .filter_map(|id| self.slots[id.0 as usize].place())
+            .for_each(|it| self.decoded.prefetch(it));
     }
 
     /// Brings the decoded record of a slot that is warm into the processor's cache.
@@ -326,6 +335,15 @@ impl Table {
         self.slots[id.0 as usize].key()
     }
 
+    /// Whether the index would have a record for a slot.
+    #[inline]
+    pub fn has_record(&self, id: SlotId) -> bool {
+        match self.decoded(id) {
+            Some(record) => !record.is_vacant(),
+            None => !self.slots[id.0 as usize].encoded().is_empty(),
+        }
+    }
+
     /// A slot's record as the index would have it.
     #[inline]
     pub fn encoded(&self, id: SlotId) -> Cow<'_, [u8]> {
@@ -363,6 +381,13 @@ impl Table {
         may_lend: impl FnOnce(&Record) -> bool,
     ) -> Option<Box<Record>> {
         self.decoded.get_mut(self.slots[id.0 as usize].place()?).take_if(|record| may_lend(record))
+    }
+
+    /// Whether a further message would change nothing about a slot but its record, because that is decoded, unsaved and unread.
+    #[inline]
+    pub(super) fn is_streaming(&self, id: SlotId) -> bool {
+        let slot = &self.slots[id.0 as usize];
+        slot.slack == DECODED && slot.flags & (DIRTY | UNREAD) == DIRTY | UNREAD
     }
 
     #[inline]
