@@ -6,6 +6,8 @@
 //! call     (PREVIOUS | previous)? | tag | session | number | awaited | fingerprint (4, little-endian) | fields
 //! ```
 //!
+//! A send that closely follows its previous one has that distance in its tag instead.
+//!
 //! An entry without any bytes is the one with which Raft begins a term.
 
 use runnel_proto::wire::LeaseCondition;
@@ -162,6 +164,9 @@ mod tag {
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
     pub const PREVIOUS: u8 = 50;
+    /// The tags from this one to [`FARTHEST_SEND`] are sends whose previous call lies 1, 2 and so on below their number.
+    pub const NEAREST_SEND: u8 = 96;
+    pub const FARTHEST_SEND: u8 = 127;
     pub const ABANDON: u8 = 180;
     pub const ACQUIT: u8 = 181;
     pub const ABANDON_IN_DOUBT: u8 = 182;
@@ -173,27 +178,37 @@ impl Origin {
     fn decode(first: u8, reader: &mut Reader) -> Result<(u8, Origin), Malformed> {
         let (previous, tag) =
             if first == tag::PREVIOUS { (reader.number()?, reader.number()?) } else { (0, first) };
-        let origin = Origin {
+        let mut origin = Origin {
             session: SessionId(reader.number()?),
             number: reader.number()?,
             awaited: reader.number()?,
             fingerprint: Fingerprint(reader.array()?),
             previous,
         };
+        if let tag::NEAREST_SEND..=tag::FARTHEST_SEND = first {
+            origin.previous = origin.number.wrapping_sub(1 + u64::from(first - tag::NEAREST_SEND));
+            return Ok((tag::SEND, origin));
+        }
         Ok((tag, origin))
     }
 }
 
 impl<'a> Command<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let mut begin = |tag, origin: Origin| {
+        let mut begin = |mut tag, origin: Origin| {
             if origin.previous != 0 {
-                out.push(tag::PREVIOUS);
-                out.number(origin.previous);
+                let between = origin.number.wrapping_sub(origin.previous).wrapping_sub(1);
+                if tag == tag::SEND && between <= u64::from(tag::FARTHEST_SEND - tag::NEAREST_SEND) {
+                    tag = tag::NEAREST_SEND + between as u8;
+                } else {
+                    out.push(tag::PREVIOUS);
+                    out.number(origin.previous);
+                }
             }
-            [u64::from(tag), origin.session.0, origin.number, origin.awaited.into()]
-                .into_iter()
-                .for_each(|n| out.number(n));
+            out.push(tag);
+            out.number(origin.session.0);
+            out.number(origin.number);
+            out.number(origin.awaited);
             out.extend_from_slice(&origin.fingerprint.0);
         };
         match *self {
@@ -321,7 +336,11 @@ impl<'a> Command<'a> {
     /// Takes the next command if it is a send, and gives its origin and its message.
     #[inline(always)]
     pub fn decode_send(reader: &mut Reader<'a>) -> Option<(Origin, &'a [u8])> {
-        let [first @ (tag::SEND | tag::PREVIOUS), rest @ ..] = reader.0 else { return None };
+        let [first @ (tag::SEND | tag::PREVIOUS | tag::NEAREST_SEND..=tag::FARTHEST_SEND), rest @ ..] =
+            reader.0
+        else {
+            return None;
+        };
         let mut rest = Reader(rest);
         let (tag::SEND, origin) = Origin::decode(*first, &mut rest).ok()? else { return None };
         let message = rest.string().ok()?;
@@ -638,6 +657,7 @@ mod tests {
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),
+                Command::Call(Origin { previous: b.wrapping_sub(a % 40), ..origin }, Action::Send(&bytes)),
                 Command::Call(origin, Action::Append(&bytes)),
                 Command::Call(origin, Action::Admin(&bytes)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(a), change)),

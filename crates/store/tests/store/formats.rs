@@ -4,6 +4,7 @@ use std::fs;
 
 use runnel_model::append::Append;
 use runnel_model::channel::{Eras, Extent, Key, Record};
+use runnel_model::codec::Reader;
 use runnel_model::command::{Action, Change, Command, Membership, Origin};
 use runnel_model::fingerprint::Fingerprint;
 use runnel_model::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
@@ -134,7 +135,7 @@ fn the_commands_of_an_entry() {
         "030174",
         "06020301f1f2f3f40161",
         "04020301f1f2f3f413cb12d3ba010463686174e80701016801766869",
-        "320204020301f1f2f3f413cb12d3ba010463686174e80701016801766869",
+        "60020301f1f2f3f413cb12d3ba010463686174e80701016801766869",
         "05020301f1f2f3f40104636861740204010506",
         "05020301f1f2f3f40104636861740204020000",
         "05020301f1f2f3f40104636861740204030000",
@@ -163,6 +164,12 @@ fn the_commands_of_an_entry() {
         "1905",
     ];
     assert_eq!(encoded, expected);
+
+    // Format 5 named every previous call by its number, as this one does for one that lies far back.
+    let in_full = [&b"\x32\x02\x04\x02\x03\x01\xf1\xf2\xf3\xf4\x13"[..], &message].concat();
+    let follower = Origin { previous: 2, ..origin };
+    assert_eq!(Command::decode(&mut Reader(&in_full)), Ok(Command::Call(follower, Action::Send(&message))));
+    assert_eq!(Command::decode_send(&mut Reader(&in_full)), Some((follower, &message[..])));
 }
 
 #[test]
