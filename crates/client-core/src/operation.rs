@@ -79,6 +79,10 @@ pub enum Operation {
     DrainNode(NodeId),
     /// Lets a node have replicas again.
     UndrainNode(NodeId),
+    /// Has the nodes of a zone hand over the shards that they lead.
+    DrainZone(String),
+    /// Lets them lead again.
+    UndrainZone(String),
     /// Forgets a node that has been drained.
     RemoveNode(NodeId),
     /// Sets how long a node may be away before its replicas are rebuilt elsewhere.
@@ -223,6 +227,8 @@ impl Operation {
             Operation::DeleteTopic(name) => return administer(admin::Kind::DeleteTopic(name)),
             Operation::DrainNode(node) => return administer(admin::Kind::DrainNode(node.0)),
             Operation::UndrainNode(node) => return administer(admin::Kind::UndrainNode(node.0)),
+            Operation::DrainZone(zone) => return administer(admin::Kind::DrainZone(zone)),
+            Operation::UndrainZone(zone) => return administer(admin::Kind::UndrainZone(zone)),
             Operation::RemoveNode(node) => return administer(admin::Kind::RemoveNode(node.0)),
             Operation::SetHealAfter(span) => return administer(admin::Kind::HealAfter(millis(span))),
             Operation::SetEraseWithin(span) => return administer(admin::Kind::EraseWithin(millis(span))),

@@ -102,6 +102,9 @@ pub struct Heartbeat {
     /// The sender needs a lease, and asks for a heartbeat in return at once.
     #[prost(bool, tag = "91")]
     pub is_probe: bool,
+    /// How many millionths of the sender's packets to the receiver have lately been lost.
+    #[prost(uint32, tag = "170")]
+    pub link_loss: u32,
     /// The shortest election timeout that the sender allows since a mistaken election, or 0.
     #[prost(uint32, tag = "200")]
     pub timeout_floor_millis: u32,
@@ -368,6 +371,26 @@ pub struct Health {
     /// Its disk was very slow when it last read messages for clients.
     #[prost(bool, tag = "1350")]
     pub reads_crawl: bool,
+    /// How much it prefers that others lead.
+    #[prost(enumeration = "Reluctance", tag = "170")]
+    pub reluctance: i32,
+    /// For how long its oldest unsynced write has lately waited, on average.
+    #[prost(uint32, tag = "171")]
+    pub write_wait_millis: u32,
+    /// How many millionths of the packets are lost on the best of its links.
+    #[prost(uint32, tag = "172")]
+    pub packet_loss: u32,
+}
+
+/// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub enum Reluctance {
+    /// It is willing.
+    None = 0,
+    /// Its disk or its network is much worse than its peers'.
+    Degraded = 1,
+    /// An operator has drained its zone.
+    Drained = 2,
 }
 
 /// One replica, in a heartbeat.

@@ -87,6 +87,12 @@ const SIZES: &[(&str, &str, &str)] = &[
     ("has_set_aside", "has_set_aside", "1 while its data folder has data that was set aside."),
     ("disk_nearly_full", "disk_nearly_full", "1 while the disk is nearly full."),
     (
+        "disk_slower_than_peers",
+        "disk_slower_than_peers",
+        "1 while others lead because its syncs have been slow.",
+    ),
+    ("losing_packets", "losing_packets", "1 while others lead because it has been losing packets."),
+    (
         "refuses_subjects",
         "refuses_subjects",
         "1 while it refuses a subject that has stored its share of the disks.",

@@ -396,6 +396,7 @@ impl Engine<'_, '_> {
 
     fn keep_house(&mut self, Shared { broker, network, disk, .. }: &mut Shared) -> Result<(), Error> {
         network.sweep(broker);
+        network.report_packet_counts(broker);
         broker.set_longest_read(disk.longest_read());
         let (messages, took) = self.store.read_totals();
         broker.set_read_totals(messages, took);

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes, BytesMut};
 use mio::net::TcpStream;
 use parking_lot::Mutex;
+use runnel_shard::context::PacketCounts;
 use runnel_tls::Credentials;
 use rustls::ClientConnection;
 use socket2::{Domain, Socket, Type};
@@ -230,23 +231,40 @@ struct Unsent {
 }
 
 impl Outlet {
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "no library here reads `TCP_INFO`")]
+    fn tcp_info(&self) -> Option<libc::tcp_info> {
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` has only integers, and the system writes no more than `size` bytes of it.
+        unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (socket, to) = (self.as_raw_fd(), (&raw mut info).cast());
+            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut size) == 0).then_some(info)
+        }
+    }
+
+    /// How many packets with data have been sent and lost. Only Linux tells.
+    #[cfg(target_os = "linux")]
+    pub fn packet_counts(&self) -> Option<PacketCounts> {
+        // A receiver that is short of CPU acknowledges late, and then reports that it has got the packet twice.
+        let lost = |info: &libc::tcp_info| info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+        self.tcp_info().map(|info| PacketCounts { sent: info.tcpi_data_segs_out, lost: lost(&info) })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn packet_counts(&self) -> Option<PacketCounts> {
+        None
+    }
+
     /// Whether the other machine has acknowledged anything within `span`, at whose start something was written to it.
     /// One whose process has long left its buffer full is asked seldom, so it is enough that it owes no answer.
     #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "no library here reads `TCP_INFO`")]
     pub fn is_acknowledged(&self, span: Duration) -> bool {
         /// The age of an acknowledgment is counted in these, so a prompt one can seem older than what it answers.
         const KERNEL_TICK: Duration = Duration::from_millis(10);
-        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: `tcp_info` has only integers, and the system writes no more than `size` bytes of it.
-        let (result, info) = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let (socket, to) = (self.as_raw_fd(), (&raw mut info).cast());
-            (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &mut size), info)
-        };
+        let Some(info) = self.tcp_info() else { return true };
         let owes_nothing = info.tcpi_unacked == 0 && info.tcpi_probes == 0;
-        result != 0
-            || Duration::from_millis(info.tcpi_last_ack_recv.into()) < span + KERNEL_TICK
+        Duration::from_millis(info.tcpi_last_ack_recv.into()) < span + KERNEL_TICK
             || owes_nothing && span >= RETRANSMISSION_TIMEOUT
     }
 

@@ -15,6 +15,11 @@ pub fn parse_cluster_id(text: &str) -> Result<u64, Error> {
 }
 
 impl Cluster {
+    /// Whether an operator has asked that the nodes of this member's zone do not lead.
+    pub fn is_in_drained_zone(&self, node: NodeId) -> bool {
+        self.drained_zones.iter().any(|zone| self.member(node).is_some_and(|member| member.zone == *zone))
+    }
+
     /// The shard that owns a channel. `None` only if the description is malformed.
     pub fn shard_of(&self, topic: &[u8], channel: &[u8]) -> Option<ShardId> {
         let hash = name::hash(topic, channel);

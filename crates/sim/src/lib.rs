@@ -42,9 +42,9 @@ pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
     AIMED_DAMAGE, CHANGING, CROWDED, CROWDED_STORMS, Campaign, DAMAGED_AGAIN, DAMAGING, DRIFTING, ERASING,
-    Failure, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER,
-    OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING, Transcript, UNREACHABLE, simulate,
-    simulate_all, simulate_lasting,
+    Failure, GRAY, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING,
+    ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, STREAMING, Transcript,
+    UNREACHABLE, simulate, simulate_all, simulate_lasting,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;

@@ -21,6 +21,7 @@ export interface Cluster {
   eraseWithin: bigint;
   eraseBefore: bigint;
   backedUpAt: bigint;
+  drainedZones: string[];
 }
 
 export interface Member {
@@ -83,6 +84,8 @@ export interface Admin {
     | { $case: "eraseWithin"; value: bigint }
     | { $case: "erase"; value: boolean }
     | { $case: "backedUpAt"; value: bigint }
+    | { $case: "drainZone"; value: string }
+    | { $case: "undrainZone"; value: string }
     | undefined;
 }
 
@@ -281,6 +284,7 @@ function createBaseCluster(): Cluster {
     eraseWithin: 0n,
     eraseBefore: 0n,
     backedUpAt: 0n,
+    drainedZones: [],
   };
 }
 
@@ -378,6 +382,9 @@ export const Cluster: MessageFns<Cluster> = {
         throw new globalThis.Error("value provided for field message.backedUpAt of type uint64 too large");
       }
       writer.uint32(320).uint64(message.backedUpAt);
+    }
+    for (const v of message.drainedZones) {
+      writer.uint32(1362).string(v!);
     }
     return writer;
   },
@@ -551,6 +558,14 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.backedUpAt = reader.uint64() as bigint;
+            continue;
+          }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.drainedZones.push(reader.string());
             continue;
           }
         }
@@ -1314,6 +1329,12 @@ export const Admin: MessageFns<Admin> = {
         }
         writer.uint32(320).uint64(message.kind.value);
         break;
+      case "drainZone":
+        writer.uint32(1362).string(message.kind.value);
+        break;
+      case "undrainZone":
+        writer.uint32(1370).string(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -1409,6 +1430,22 @@ export const Admin: MessageFns<Admin> = {
             }
 
             message.kind = { $case: "backedUpAt", value: reader.uint64() as bigint };
+            continue;
+          }
+          case 170: {
+            if (tag !== 1362) {
+              break;
+            }
+
+            message.kind = { $case: "drainZone", value: reader.string() };
+            continue;
+          }
+          case 171: {
+            if (tag !== 1370) {
+              break;
+            }
+
+            message.kind = { $case: "undrainZone", value: reader.string() };
             continue;
           }
         }

@@ -136,8 +136,14 @@ fn nft(commands: &str) -> Result<()> {
 }
 
 fn run_batch(program: &str, flag: &str, commands: &str) -> Result<()> {
-    let mut child =
-        Command::new(program).args([flag, "-"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    // Ordinary users don't have `nft` on their path.
+    let path = env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
+    let mut child = Command::new(program)
+        .env("PATH", path)
+        .args([flag, "-"])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()?;
     child.stdin.take().expect("it was piped").write_all(commands.as_bytes())?;
     let output = child.wait_with_output()?;
     ensure!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr).trim());

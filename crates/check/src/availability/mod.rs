@@ -226,7 +226,11 @@ impl Judge {
                 Cause::Partition => conditions.has_cut_link(node),
                 Cause::SlowLinks => conditions.has_slow_link(node),
                 Cause::Clock => conditions.has_cut_link(node) || conditions.has_slow_link(node),
-                Cause::Overload | Cause::ReadsBehind | Cause::Joining | Cause::Unknown => false,
+                Cause::Overload
+                | Cause::ReadsBehind
+                | Cause::PacketLoss
+                | Cause::Joining
+                | Cause::Unknown => false,
             }
         };
         let mut blamed =

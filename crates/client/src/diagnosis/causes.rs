@@ -35,6 +35,8 @@ pub enum Cause {
     Partition,
     /// The round trips between nodes are too long.
     SlowLinks,
+    /// A node loses many more packets than its peers.
+    PacketLoss,
     /// A node does not answer, and no other node hears from it.
     Down,
     /// A leader has more work than it can do.
@@ -62,6 +64,7 @@ impl Cause {
             Cause::CatchingUp => "catching_up",
             Cause::Partition => "partition",
             Cause::SlowLinks => "slow_links",
+            Cause::PacketLoss => "packet_loss",
             Cause::Down => "down",
             Cause::Overload => "overload",
             Cause::ReadsBehind => "reads_behind",
@@ -168,6 +171,8 @@ impl<'a> Nodes<'a> {
                 Some(status) if status.shows("replicas_without_room") => Some(Cause::DiskFull),
                 Some(status) if are_subjects_refused && status.shows("disk_short") => Some(Cause::DiskFull),
                 Some(status) if status.state() == State::CatchingUp => Some(Cause::CatchingUp),
+                Some(status) if status.shows("losing_packets") => Some(Cause::PacketLoss),
+                Some(status) if status.shows("disk_slower_than_peers") => Some(Cause::SlowDisk),
                 Some(status) => status.shows("reads_behind").then_some(Cause::ReadsBehind),
             });
             blame(&mut faults, fault, [node]);

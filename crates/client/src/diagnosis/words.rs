@@ -93,6 +93,7 @@ fn reason(cause: Cause, ids: &BTreeSet<u32>) -> String {
         Cause::CatchingUp => ("is catching up", "are catching up"),
         Cause::Partition => ("is cut off from other nodes", "are cut off from other nodes"),
         Cause::SlowLinks => ("has slow links to other nodes", "have slow links to other nodes"),
+        Cause::PacketLoss => ("has been losing packets", "have been losing packets"),
         Cause::Down => ("is down", "are down"),
         Cause::Overload => ("is overloaded", "are overloaded"),
         Cause::ReadsBehind => {
@@ -132,7 +133,7 @@ fn remedies(cause: Cause, ids: &BTreeSet<u32>, nodes: &Nodes) -> Vec<String> {
             format!("Set the clock of {those}, and check that other nodes can be reached from there.")
         }
         Cause::Partition => format!("Check the network, the firewalls and the addresses of {those}."),
-        Cause::SlowLinks => {
+        Cause::SlowLinks | Cause::PacketLoss => {
             format!(
                 "Check the network of {those}. To replace a node, begin with `runnel node drain {first}`."
             )

@@ -416,6 +416,16 @@ impl Client {
         self.call(Operation::UndrainNode(node), DONE)
     }
 
+    /// Has the nodes of a zone hand over the shards that they lead. They keep their replicas. It ends when that has begun.
+    pub fn drain_zone(&self, zone: impl Into<String>) -> Pending<()> {
+        self.call(Operation::DrainZone(zone.into()), DONE)
+    }
+
+    /// Lets the nodes of a [drained zone](Self::drain_zone) lead again.
+    pub fn undrain_zone(&self, zone: impl Into<String>) -> Pending<()> {
+        self.call(Operation::UndrainZone(zone.into()), DONE)
+    }
+
     /// Forgets a node for good, and has it stop if it runs. Refused with `UNSAFE` until it has been
     /// [drained](Self::drain_node).
     pub fn remove_node(&self, node: NodeId) -> Pending<()> {

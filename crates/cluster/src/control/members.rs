@@ -1,7 +1,7 @@
 //! Admitting, draining and removing nodes.
 
 use runnel_proto::limits::MAX_NAME_BYTES;
-use runnel_proto::wire::{Cluster, Member};
+use runnel_proto::wire::{Cluster, Member, Shard};
 use runnel_proto::{Code, Error, NodeId, name};
 
 use crate::placement::{self, Role, Site};
@@ -60,6 +60,30 @@ pub fn drain(cluster: &mut Cluster, node: NodeId) -> Result<(), Error> {
             .map_err(|why| Error::new(Code::Unsafe, format!("node {node} can't be emptied: {why}")))?;
     }
     find(cluster, node)?.draining = true;
+    Ok(())
+}
+
+pub fn drain_zone(cluster: &mut Cluster, zone: &str) -> Result<(), Error> {
+    undrain_zone(cluster, zone)?;
+    cluster.drained_zones.push(zone.into());
+    match cluster.shards.iter().find(|shard| shard.node_ids().all(|node| cluster.is_in_drained_zone(node))) {
+        Some(Shard { id, .. }) => {
+            let why =
+                format!("zone {zone} can't be drained: all nodes of shard {id} would be in drained zones");
+            Err(Error::new(Code::Unsafe, why))
+        }
+        None => Ok(()),
+    }
+}
+
+pub fn undrain_zone(cluster: &mut Cluster, zone: &str) -> Result<(), Error> {
+    name::check_label("zone", zone.as_bytes())?;
+    let mut known = cluster.members.iter().map(|member| &member.zone).chain(&cluster.drained_zones);
+    if !known.any(|known| known == zone) {
+        let why = format!("no node is in zone {zone}; see `runnel cluster status`");
+        return Err(Error::new(Code::UnknownNode, why));
+    }
+    cluster.drained_zones.retain(|drained| drained != zone);
     Ok(())
 }
 

@@ -102,6 +102,8 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
         admin::Kind::DeleteTopic(name) => topics::delete(&mut cluster, name)?,
         admin::Kind::DrainNode(node) => members::drain(&mut cluster, NodeId(*node))?,
         admin::Kind::UndrainNode(node) => members::find(&mut cluster, NodeId(*node))?.draining = false,
+        admin::Kind::DrainZone(zone) => members::drain_zone(&mut cluster, zone)?,
+        admin::Kind::UndrainZone(zone) => members::undrain_zone(&mut cluster, zone)?,
         admin::Kind::RemoveNode(node) => members::remove(&mut cluster, NodeId(*node))?,
         admin::Kind::HealAfter(millis) => members::set_heal_after(&mut cluster, *millis)?,
         admin::Kind::EraseWithin(millis @ MIN_ERASE_WITHIN..) => cluster.erase_within = *millis,

@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use runnel_cluster::control::MAX_MEMBERS;
-use runnel_cluster::peer::{Heartbeat, Item, Kind, MessageCopies};
+use runnel_cluster::peer::{Heartbeat, Item, Kind, MessageCopies, Reluctance};
 use runnel_cluster::witness::Answer;
 use runnel_model::config::HEARTBEAT;
 use runnel_model::notes::{Note, Witnessed};
@@ -164,6 +164,9 @@ impl Node {
         let is_fit = heartbeat.health.serving && !heartbeat.health.declines_leadership;
         let unbroken = peer.fit_since.filter(|_| is_same_process && peer.heard_within(now, 5 * HEARTBEAT));
         peer.fit_since = is_fit.then(|| unbroken.unwrap_or(now));
+        if heartbeat.health.reluctance() != Reluctance::None {
+            peer.reluctant_at = now;
+        }
         let floor = &mut self.view.timeout_floor;
         if take(&mut peer.is_suspected) && is_same_process {
             floor.learn_from_mistake(now - peer.heard_at.unwrap_or(now), now);
@@ -185,6 +188,7 @@ impl Node {
         peer.topics_in_force = take(&mut heartbeat.topics_in_force);
         peer.topics_with_excess_eras = take(&mut heartbeat.topics_with_excess_eras);
         peer.is_provisional = heartbeat.is_provisional;
+        peer.loss.incoming = heartbeat.link_loss;
         peer.shard_rooms.clone_from(&heartbeat.shard_rooms);
         peer.run = if heartbeat.health.serving { heartbeat.mark.run } else { peer.run };
         let has_newest_time = !peer.has_told_time_of(heartbeat.sent);
@@ -391,6 +395,7 @@ impl Node {
             moved: if has_seat { self.finished_moves() } else { Vec::new() },
             echo_age_micros: (self.now - peer.sent_arrived_at).as_micros() as u64,
             is_probe: peer.must_probe,
+            link_loss: peer.loss.outgoing(),
             timeout_floor_millis: self.view.timeout_floor.timeout(self.now).as_millis() as u32,
             timeout_floor_remaining_seconds: self.view.timeout_floor.remaining_seconds(self.now),
             mark: self.view.peers.mark,

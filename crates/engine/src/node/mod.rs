@@ -13,6 +13,7 @@ mod description;
 mod disk;
 mod erasure;
 mod first_run;
+mod fitness;
 mod guard;
 mod health;
 mod heartbeats;
@@ -23,8 +24,8 @@ mod relayed_marks;
 mod requests;
 mod room;
 mod salvage;
-mod slowness;
 mod stopping;
+mod symptom;
 mod tally;
 mod ticks;
 mod timekeeping;
@@ -50,7 +51,7 @@ use runnel_model::ids::ConnectionId;
 use runnel_model::message::Address;
 use runnel_model::storage::Mark;
 use runnel_model::time::Instant;
-use runnel_shard::context::{Load, NodeView, SyncTimes};
+use runnel_shard::context::{Load, NodeView};
 use runnel_shard::shard::Shard;
 use runnel_shard::state::Eviction;
 
@@ -61,10 +62,10 @@ use checkpoint::Checkpoints;
 use controller::Controller;
 use erasure::Erasure;
 use first_run::FirstRun;
+use fitness::Fitness;
 use health::Joiners;
 use relayed_marks::RelayedMarks;
 use room::RoomKeeper;
-use slowness::Slowness;
 use stopping::Stopping;
 use tally::Tally;
 use ticks::Ticks;
@@ -113,7 +114,6 @@ pub struct Node {
     is_stopping: bool,
     /// A damaged replica on another node is waiting for this node's next checkpoint.
     is_checkpoint_wanted: bool,
-    sync_times: SyncTimes,
     witnessing: Witnessing,
     /// A salvage has gone on from this disk since the start.
     is_salvage_source: bool,
@@ -152,7 +152,7 @@ pub struct Node {
     disk: u64,
     sends_at_tick: u64,
     room_keeper: RoomKeeper,
-    slowness: Slowness,
+    fitness: Fitness,
     stopping: Option<Stopping>,
     clients_checked_at: Instant,
     /// Access tokens for the driver to verify.
@@ -292,7 +292,7 @@ impl Node {
             || self.tally.unsynced_since().is_some()
             || self.workers.count() > 1
             || self.workers.iter().any(Worker::is_syncing)
-            || self.slowness.has_doubts()
+            || self.fitness.has_doubts()
             || self.controller.leads()
             || self.witnessing.others.values().any(|disk_record| disk_record.heard > disk_record.noted)
             || peers.all.values().any(|peer| peer.health.nearly_full)
@@ -313,34 +313,7 @@ impl Node {
             return;
         }
         self.workers.local_mut().counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
-        let unsynced_since = self.tally.unsynced_since().filter(|_| now >= self.view.pause_grace_until);
-        let is_slow = self.slowness.is_slow(now - unsynced_since.unwrap_or(now), now);
-        let synced_at = self.unreleased.back().map_or(Instant::ZERO, |&(_, at)| at);
-        let sync_began_at = unsynced_since.unwrap_or(now).max(synced_at);
-        self.view.hung_sync = self.sync_times.record(now - sync_began_at, now);
-        self.view.health.is_settling =
-            self.workers.iter().any(|it| it.local.background_lane.due_at().is_some())
-                || self.workers.shards().any(|replica| replica.is_lagging(now));
-        // A leader that confirms no writes needs both followers, and may reach only one while they reach each other.
-        // Where slow links explain the wait, the next leader would soon wait too, and hand everything back.
-        // TCP may stall for three round trips on such a link.
-        let witnesses = self.witnessing.witnesses().filter_map(|node| self.view.peers.all.get(&node));
-        let allowance =
-            witnesses.map(|peer| 3 * peer.round_trips.slow_link_allowance()).max().unwrap_or_default();
-        let is_unwitnessed =
-            !self.witnessing.is_current(now.saturating_sub(allowance)) && now >= self.view.pause_grace_until;
-        let doubts_time = self.timekeeping.has_long_doubted(self.view.clock.is_in_doubt(now), now);
-        let has_stalled_read = self.workers.has_stalled_read(now)
-            || self.workers.shards().any(|replica| replica.awaits_stalled_index(now));
-        let reads_hang = has_stalled_read && now >= self.view.pause_grace_until;
-        let cannot_repair = self.workers.shards().any(|replica| replica.has_unfit_disk(now));
-        let is_unfit =
-            self.stopping.is_some() || cannot_repair || reads_hang || self.has_worse_disk() || doubts_time;
-        self.view.health.reads_crawl = self.workers.local().read_pace.crawls();
-        self.view.health.declines_leadership = is_unfit || is_slow || is_unwitnessed;
-        self.view.is_only_slow = self.view.health.declines_leadership && !is_unfit;
-        self.view.health.longest_sync_millis =
-            self.view.is_only_slow.then(|| self.sync_times.longest().as_millis() as u32);
+        self.review_fitness();
         let leaders = self.workers.shards().filter_map(Shard::leader);
         self.view.topics_with_excess_eras =
             leaders.flat_map(|it| it.topics_with_excess_eras()).copied().collect();

@@ -357,7 +357,7 @@ impl Node {
             0 if self.view.cluster.members.len() == 1 => {
                 (node_status::State::Serving, "a single node keeps one copy of the data".into())
             }
-            0 => (node_status::State::Serving, String::new()),
+            0 => (node_status::State::Serving, self.why_reluctant().unwrap_or_default().into()),
             _ => (
                 node_status::State::CatchingUp,
                 format!("{behind} replicas are being rebuilt from other nodes"),
@@ -406,7 +406,9 @@ impl Node {
             ("waiting_reads", sum(|replica| replica.leader().map_or(0, |leader| leader.reads().len()))),
             ("read_wait_millis", read_wait.as_millis() as u64),
             ("reads_behind", (read_wait >= STALL).into()),
-            ("disk_slow", (self.slowness.was_slow(now) || self.have_reads_suffered()).into()),
+            ("disk_slow", (self.has_very_slow_syncs() || self.have_reads_suffered()).into()),
+            ("disk_slower_than_peers", self.has_slower_syncs().into()),
+            ("losing_packets", self.loses_packets().into()),
             ("disk_stalled", self.is_disk_stalled().into()),
             ("clock_error_seconds", self.view.clock.leap_millis().unsigned_abs().div_ceil(1_000)),
             ("lacking_witnesses", lacking.len() as u64),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::connection::Connection;
-use super::{erase, init, json, salvage, status, wait};
+use super::{erase, init, json, salvage, status, wait, zone};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
@@ -27,6 +27,13 @@ pub enum ClusterCommand {
     /// That is when every node serves, no shard is being moved, every replica has caught up, and every node
     /// leads its own shards again. A node that has been declared dead, and emptied, is not waited for.
     Wait(wait::Args),
+    /// Move the leaders out of a zone before work on it, and wait until it has none
+    ///
+    /// Its nodes keep their replicas and their votes, and lead only a shard that no other node can. That lasts through
+    /// restarts, until `cluster undrain`. Interrupting the command does not end it.
+    Drain(zone::DrainArgs),
+    /// Let a drained zone lead its shards again
+    Undrain(zone::Named),
     /// Go on without a majority that is lost for good. This can lose acknowledged data
     ///
     /// Each shard that has no majority goes on from the one copy that is left, and the lost nodes are removed.
@@ -56,6 +63,8 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
         ClusterCommand::Init => init::init(connection).await,
         ClusterCommand::Status { shards } => status::status(shards, connection).await,
         ClusterCommand::Wait(args) => wait::wait(args, connection).await,
+        ClusterCommand::Drain(args) => zone::drain(args, connection).await,
+        ClusterCommand::Undrain(named) => zone::undrain(named, connection).await,
         ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,
         ClusterCommand::Erase(args) => erase::erase(args, connection).await,
         ClusterCommand::Set { heal_after, erase_within } => {

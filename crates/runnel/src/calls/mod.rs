@@ -16,6 +16,7 @@ mod topic;
 mod turns;
 mod wait;
 mod work;
+mod zone;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};

@@ -153,7 +153,7 @@ impl Look {
             .iter()
             .flat_map(|status| status.replicas.iter().map(|replica| ((replica.shard, status.node), replica)))
             .collect();
-        let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(shard, &replicas)?)));
+        let applied = cluster.shards.iter().map(|shard| Ok((shard.id, applied(cluster, shard, &replicas)?)));
         let applied = applied.collect::<Result<_, String>>()?;
         // Evening out pauses whenever a node has just come or gone, or its disk is slow.
         if !statuses.iter().any(|status| status.has_nothing_planned) {
@@ -177,12 +177,14 @@ impl Look {
 
 /// `replicas` is by shard and node.
 fn applied(
+    cluster: &Cluster,
     shard: &Shard,
     replicas: &BTreeMap<(u32, u32), &ReplicaStatus>,
 ) -> Result<(u64, (u64, u32)), String> {
     let id = shard.id;
     let of = |node: u32| replicas.get(&(id, node)).ok_or(format!("node {node} has no replica of shard {id}"));
-    let preferred = shard.nodes.first().copied().unwrap_or_default();
+    let preferred =
+        shard.node_ids().min_by_key(|&node| cluster.is_in_drained_zone(node)).map_or(0, |node| node.0);
     let leader = of(preferred)?;
     if leader.role() != ReplicaRole::Leader {
         return Err(format!("node {preferred} has not been handed shard {id} yet"));

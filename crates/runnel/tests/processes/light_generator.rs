@@ -59,6 +59,16 @@ fn every_message_is_committed_while_a_zone_is_killed_and_a_node_joins() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn every_token_arrives_while_one_zone_loses_packets_and_another_syncs_slowly() {
+    let faults = r#"faults = [
+        { at = "0s", do = "lose_packets", node = { zone = 1 }, on_and_off = "1s", for = "4s" },
+        { at = "0s", do = "slow_syncs", node = { zone = 2 }, for = "4s" },
+    ]"#;
+    assert_all_arrived(&figures_of(&mut small("gray-zone", &["nodes=3", "measure=6s", faults])));
+}
+
+#[test]
 fn the_client_library_can_offer_the_same_scenario() {
     assert_all_arrived(&figures_of(&mut small("tokens-secure", &["measure=2s", "generator=library"])));
 }

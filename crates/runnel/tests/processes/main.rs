@@ -40,6 +40,7 @@ mod full_disk;
 #[cfg(target_os = "linux")]
 mod full_index;
 mod generations;
+mod gray;
 mod growing;
 mod healing;
 mod holds;

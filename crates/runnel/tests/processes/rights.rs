@@ -94,9 +94,8 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
                 (Action::Admin, Reach::Topic)
             }
             BackedUpAt(_) => (Action::Admin, Reach::Cluster),
-            DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_) | EraseWithin(_) | Erase(_) => {
-                (Action::Admin, Reach::Cluster)
-            }
+            DrainNode(_) | UndrainNode(_) | DrainZone(_) | UndrainZone(_) | RemoveNode(_) | HealAfter(_)
+            | EraseWithin(_) | Erase(_) => (Action::Admin, Reach::Cluster),
         },
     })
 }

@@ -11,6 +11,7 @@ use runnel_model::storage::Mark;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
+use super::link_loss::LinkLoss;
 use super::timing::{Lateness, RoundTrips};
 
 /// Heartbeats are late if none that was sent within this long has been echoed. On a quick link an echo takes two heartbeats.
@@ -30,6 +31,7 @@ pub struct Peer {
     /// Whether a replica of this node has given it up as a silent leader since its last heartbeat.
     pub is_suspected: bool,
     pub round_trips: RoundTrips,
+    pub loss: LinkLoss,
     /// The newest of this node's heartbeats that it has echoed.
     echoed: Instant,
     /// This node's next heartbeat must ask for an answer at once.
@@ -55,6 +57,8 @@ pub struct Peer {
     pub wants_heartbeats: bool,
     /// Since when it has been there and willing to lead without a break.
     pub fit_since: Option<Instant>,
+    /// When it last said that it prefers that others lead.
+    pub reluctant_at: Instant,
     /// This node must hear from it now and then, or depends on it.
     pub needed: bool,
     pub close: bool,

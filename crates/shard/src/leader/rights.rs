@@ -72,7 +72,10 @@ fn scope_of(change: Option<&admin::Kind>) -> Scope<'_> {
     match change {
         Some(CreateTopic(topic) | SetTopic(topic)) => Scope::Prefix(topic.name.as_bytes(), b""),
         Some(DeleteTopic(name)) => Scope::Prefix(name.as_bytes(), b""),
-        Some(DrainNode(_) | UndrainNode(_) | RemoveNode(_) | HealAfter(_) | EraseWithin(_) | Erase(_))
+        Some(
+            DrainNode(_) | UndrainNode(_) | DrainZone(_) | UndrainZone(_) | RemoveNode(_) | HealAfter(_)
+            | EraseWithin(_) | Erase(_),
+        )
         | Some(BackedUpAt(_))
         | None => Scope::Cluster,
     }

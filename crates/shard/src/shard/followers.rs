@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_cluster::peer::{Lead, Membership, Report};
-use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE};
+use runnel_cluster::peer::{Lead, Membership, Reluctance, Report};
+use runnel_model::config::{HEARTBEAT, LONGEST_ROUND_TRIP, QUORUM_LOST, SILENCE, TICK};
 use runnel_model::ids::ReplicaId;
 use runnel_model::storage::{Job, Missing};
 use runnel_model::summary::LogEnd;
@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use super::Shard;
 use crate::consensus::{APPEND_BYTES, Follower};
-use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Purpose, ReadContext};
+use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
 /// How many reads for lagging followers a node has under way at once. A shard's entries lie apart, so on a network disk
 /// a few reads could not keep up with the new entries of all shards.
@@ -35,6 +35,9 @@ const UNSETTLED_PROBATION: Duration = Duration::from_secs(60);
 /// Each handover has all of the shard's clients open it again. So handovers are this far apart, unless
 /// the node is stopping or a disk is in trouble.
 const HANDOVER_GAP: Duration = Duration::from_millis(200);
+/// A reluctant node hands its shards over this far apart, or closer if it would otherwise need longer than this for all.
+const LEAVING_GAP: Duration = Duration::from_millis(100);
+const LEAVING_TIME: Duration = Duration::from_secs(2);
 /// A leader makes way for a follower if its own round trip to a majority is twice the follower's and this much more.
 const SLOW_LINK: Duration = Duration::from_millis(200);
 /// From this round trip on, a handover stops a shard for most of the 10 s of promise 11. Even leaders are not worth that.
@@ -467,7 +470,15 @@ impl Shard {
         cx.local.counters.handovers += 1;
         (self.followers.handing_over_until, self.followers.handed_over_at) =
             (Some(cx.now + HANDOVER_TIMEOUT + 2 * self.link_delay(cx.read())), cx.now);
-        cx.quotas.delay_handovers(cx.now + HANDOVER_GAP);
+        let usual_leaders = cx.view.cluster.shards.len().div_ceil(cx.view.cluster.members.len()) as u32;
+        cx.quotas.delay_handovers(match cx.view.health.reluctance() {
+            Reluctance::None => cx.now + HANDOVER_GAP,
+            // Handovers begin only at ticks, and the gap may be shorter than a tick.
+            _ => {
+                cx.quotas.next_handover_at().max(cx.now.saturating_sub(TICK))
+                    + LEAVING_GAP.min(LEAVING_TIME / usual_leaders)
+            }
+        });
         self.track_role(cx);
     }
 
@@ -563,6 +574,7 @@ impl Shard {
             |placed: &wire::Shard| placed.nodes.first() == Some(&cx.view.node.0) && !placed.is_moving();
         if !cx.view.cluster.shard(self.shard).is_some_and(is_preferred)
             || self.next_member_change(cx).is_some()
+            || cx.view.health.reluctance() != Reluctance::None
         {
             return cx.now;
         }
@@ -593,6 +605,12 @@ impl Shard {
         self.consensus.leads() && self.member_nodes().any(waits)
     }
 
+    /// Whether this replica is to remain one of the shard's.
+    fn may_stay(&self, cx: ReadContext) -> bool {
+        cx.view.cluster.shard(self.shard).is_some_and(|placed| placed.nodes.contains(&cx.view.node.0))
+            && !self.is_going()
+    }
+
     /// The voter that should lead instead, if any.
     fn successor(&self, followers: &[Follower], cx: ReadContext) -> Option<ReplicaId> {
         let has_room =
@@ -600,7 +618,7 @@ impl Shard {
         let placed = cx.view.cluster.shard(self.shard)?;
         let is_placed = |node: NodeId| placed.nodes.contains(&node.0);
         let (is_unwell, is_full) = (cx.view.health.declines_leadership, cx.view.health.nearly_full);
-        let may_stay = is_placed(cx.view.node) && !self.is_going();
+        let may_stay = self.may_stay(cx);
         // A successor that needs this node's slow confirmations would be no quicker, and its election would wait for them.
         let is_in_vain = |node| {
             cx.view.is_only_slow
@@ -617,8 +635,8 @@ impl Shard {
         with_room.or_else(|| may_be_full.then(|| first(is_unwell, &|_| true))?)
     }
 
-    /// The first fit and eligible voter in the shard's list. It must come before this one, unless this one `must_go`
-    /// or slow links set it far behind another.
+    /// The first of the least reluctant among the fit and eligible voters in the shard's list. It must come before this one,
+    /// unless this one `must_go`, is more reluctant, or is set far behind by slow links.
     fn first_fit(
         &self,
         followers: &[Follower],
@@ -652,6 +670,16 @@ impl Shard {
             PROBATION
                 + HANDOVER_GAP * earlier.filter(|shard| shard.nodes.first() == Some(&node.0)).count() as u32
         };
+        let own_reluctance = cx.view.health.reluctance();
+        let reluctance = |node: NodeId| {
+            cx.view.peers.all.get(&node).map_or(Reluctance::None, |peer| peer.health.reluctance())
+        };
+        let has_passed_probation = |node: NodeId, peer: &Peer| {
+            let is_urgent = must_go || reluctance(node) < own_reluctance;
+            // A replica that is being moved away needs a successor, however reluctant.
+            let reluctant_at = if self.may_stay(cx) { peer.reluctant_at } else { Instant::ZERO };
+            peer.fit_since.is_some_and(|since| is_urgent || now >= since.max(reluctant_at) + probation(node))
+        };
         let is_fit = |follower: &&Follower| {
             let peer = cx
                 .view
@@ -662,16 +690,15 @@ impl Shard {
             self.state.summary.voters.contains(&follower.id.0)
                 && is_eligible(follower.id.node())
                 && self.followers.keeps_up(follower.id, now)
-                && peer
-                    .and_then(|peer| peer.fit_since)
-                    .is_some_and(|since| must_go || now >= since + probation(follower.id.node()))
+                && peer.is_some_and(|peer| has_passed_probation(follower.id.node(), peer))
         };
         // While the shard moves, its preferred leader may have no vote yet. One handover is enough.
         let placed = cx.view.cluster.shard(self.shard).filter(|placed| {
             must_go || self.is_going() || !placed.is_moving() || self.has_all_voters(placed)
         })?;
         let own_round_trip = self.link_delay(cx);
-        let may_stay = placed.nodes.contains(&cx.view.node.0) && !self.is_going();
+        let may_stay = self.may_stay(cx);
+        let needs_leader = |node| self.followers.heard.get(&node).is_some_and(|heard| heard.needs_leader);
         let is_better = |follower: &&Follower| {
             let node = follower.id.node();
             let is_preferred = placed.node_ids().take_while(|&it| it != cx.view.node).any(|it| it == node);
@@ -680,14 +707,17 @@ impl Shard {
                 // The margin is narrower than the one above, so that a shard does not go back and forth.
                 Some(theirs) if may_stay && theirs > own_round_trip * 3 / 2 + SLOW_LINK / 2 => false,
                 Some(theirs) if may_stay && theirs >= TOO_SLOW_TO_BALANCE => false,
-                _ => is_preferred,
+                // A successor that needs this node's confirmations would be no quicker.
+                _ if own_reluctance == Reluctance::Degraded && may_stay && needs_leader(node) => false,
+                _ => is_preferred || reluctance(node) < own_reluctance,
             }
         };
         let candidates = || followers.iter().filter(is_fit).filter(|follower| must_go || is_better(follower));
         let wanted = if must_go { usize::MAX } else { placed.nodes.len() };
-        let mut nodes = placed.all_node_ids().take(wanted);
+        let nodes = placed.all_node_ids().take(wanted);
         nodes
-            .find_map(|node| candidates().find(|follower| follower.id.node() == node))
+            .filter_map(|node| candidates().find(|follower| follower.id.node() == node))
+            .min_by_key(|follower| reluctance(follower.id.node()))
             .map(|follower| follower.id)
     }
 

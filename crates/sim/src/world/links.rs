@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use runnel_cluster::peer::{Item, Kind, Lane};
 use runnel_proto::NodeId;
+use runnel_shard::context::PacketCounts;
 
 use super::nodes::{Input, items};
 use super::{Event, World};
-use crate::agenda::Moment;
+use crate::agenda::{Moment, millis};
+
+/// How long TCP takes to repair a loss: when later packets reveal it, and when only its timeout does.
+const REPAIR_TIMES: [Duration; 4] = [millis(2), millis(5), millis(10), millis(205)];
 
 /// What happens to packets, in percent of them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +34,10 @@ pub struct Links {
     pub delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// From and to, with how long packets wait behind others in the main lane's connection.
     pub queues: BTreeMap<(NodeId, NodeId), Duration>,
+    /// The percentage of the packets to and from a node that TCP has to send again. What follows such a packet waits for it.
+    pub lossy: BTreeMap<NodeId, u64>,
+    /// From and to, for the main lane.
+    pub packet_counts: BTreeMap<(NodeId, NodeId), PacketCounts>,
     /// Every description that is sent to one of these is lost, and nothing else.
     pub uninformed: BTreeSet<NodeId>,
     /// Of the chunks that each node has been sent for shards that were moving to it. Only those may be throttled.
@@ -87,6 +95,13 @@ impl World {
             self.now + self.latency() + self.links.delays.get(&(from, to)).copied().unwrap_or_default();
         if lane == Lane::Main {
             at += self.links.queues.get(&(from, to)).copied().unwrap_or_default();
+            let loss = self.links.lossy.get(&from).max(self.links.lossy.get(&to));
+            let counts = self.links.packet_counts.entry((from, to)).or_default();
+            counts.sent += 1;
+            if loss.is_some_and(|&percent| self.chance.percent(percent)) {
+                counts.lost += 1;
+                at += self.chance.pick(&REPAIR_TIMES);
+            }
         }
         if is_late {
             let longest = self.links.weather.delay;
@@ -97,6 +112,14 @@ impl World {
             *last = at;
         }
         self.agenda.add(at, Event::Packet { from, to, items });
+    }
+
+    /// Tells a running node what its system has counted on each link.
+    pub(super) fn report_packet_counts(&mut self, id: NodeId) {
+        let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
+        for (&(_, to), &counts) in self.links.packet_counts.range((id, NodeId(0))..=(id, NodeId(u32::MAX))) {
+            process.broker.set_packet_counts(to, counts);
+        }
     }
 
     pub(super) fn packet_arrives(&mut self, from: NodeId, to: NodeId, items: Vec<Item>) {

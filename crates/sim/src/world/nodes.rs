@@ -92,6 +92,8 @@ pub struct Node {
     pub slowness: Option<Duration>,
     /// What each sync of a file takes besides.
     pub sync_delay: Duration,
+    /// If it is short of CPU, its first worker gets a core only once in this time.
+    pub worker_period: Option<Duration>,
     pub trap: Option<Trap>,
     /// Its disk does nothing at all.
     pub is_hung: bool,
@@ -167,6 +169,7 @@ impl Node {
             uptime: Default::default(),
             slowness: None,
             sync_delay: Duration::ZERO,
+            worker_period: None,
             trap: None,
             is_hung: false,
             do_reads_hang: false,
@@ -360,6 +363,7 @@ impl World {
     }
 
     pub(super) fn wake(&mut self, id: NodeId, at: Moment) {
+        let at = self.when_first_worker_runs(id, at);
         if let Some(process) = self.process_mut(id)
             && process.turn_at.is_none_or(|planned| at < planned)
         {
@@ -438,6 +442,7 @@ impl World {
             callers.into_iter().filter_map(|caller| Some((caller, broker.take_relay(caller)?))).collect();
         self.tell_zone(id);
         self.reorganise_workers(id);
+        self.report_packet_counts(id);
         let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
         let broker = &mut process.broker;
         let mut driver = Gatherer {

@@ -152,7 +152,14 @@ impl World {
         }
     }
 
+    /// The first moment from `due` on at which a node's first worker, which also takes its control steps, has a core.
+    pub(super) fn when_first_worker_runs(&self, id: NodeId, due: Moment) -> Moment {
+        let period = self.nodes.get(id.0 as usize - 1).and_then(|node| node.worker_period);
+        period.map_or(due, |period| period * due.as_nanos().div_ceil(period.as_nanos()) as u32)
+    }
+
     fn wake_worker(&mut self, id: NodeId, index: usize, due: Moment) {
+        let due = if index == 0 { self.when_first_worker_runs(id, due.max(self.now)) } else { due };
         let process = self.nodes[id.0 as usize - 1].process.as_deref_mut().expect("it is running");
         let thread = &mut process.threads[index];
         let at = due.max(self.now) + self.scheduling.span(if thread.is_slow { SLOW } else { QUICK });

@@ -10,6 +10,7 @@ mod excuses;
 mod failure_timers;
 mod found_here;
 mod found_in_moves;
+mod gray;
 mod history;
 mod index_room;
 mod invitations;

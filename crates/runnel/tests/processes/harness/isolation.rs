@@ -39,6 +39,13 @@ impl Namespaces {
         system(&format!("nft add rule ip faults input ip saddr {from} ip daddr {to} drop"));
     }
 
+    /// Drops so many percent of all that is sent to an address.
+    pub fn lose_on_the_way_to(&self, to: IpAddr, percent: u32) {
+        system(&format!(
+            "nft add rule ip faults input ip daddr {to} numgen random mod 100 lt {percent} drop"
+        ));
+    }
+
     pub fn heal(&self) {
         system("nft flush chain ip faults input");
     }
