@@ -99,6 +99,11 @@ impl EntryLog {
         (block.term, block.membership)
     }
 
+    /// The size of all entries that this log has had.
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
     /// The size of the remembered entries after `index`. Of an archived block it counts all or nothing.
     pub fn bytes_after(&self, index: u64) -> u64 {
         if let Some(block) = self.archive.block_of(index.max(self.base.index) + 1) {

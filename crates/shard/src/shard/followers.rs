@@ -15,6 +15,7 @@ use runnel_proto::wire;
 use smallvec::SmallVec;
 
 use super::Shard;
+use super::catch_up_pace::CatchUpPace;
 use crate::consensus::{APPEND_BYTES, Follower};
 use crate::context::{Context, Extremes, Fetch, Load, NodeEvent, Peer, Purpose, ReadContext};
 
@@ -73,6 +74,7 @@ struct Heard {
     stuck_since: Option<Instant>,
     members_known_at: u64,
     fetching: bool,
+    pace: CatchUpPace,
     /// As in its last [`Report`].
     last_index: u64,
     takes_no_entries: bool,
@@ -721,6 +723,19 @@ impl Shard {
             .map(|follower| follower.id)
     }
 
+    /// Whether followers that are far behind must leave room for the traffic, because the shard serves without them.
+    pub(super) fn must_catching_up_yield(&self, cx: ReadContext) -> bool {
+        let is_current = |follower: &Follower| {
+            follower.matched + 1 >= self.consensus.log().first_in_memory()
+                && self.followers.replica_on(follower.id.node(), cx.now) == Some(follower.id)
+                && self.followers.stuck_for(follower.id, cx.now).is_zero()
+        };
+        let current = self.consensus.followers().filter(is_current).map(|it| it.id).chain([self.id()]);
+        cx.view.is_busy
+            && !self.followers.needs_all_voters
+            && self.is_majority(&current.collect::<SmallVec<[_; 4]>>(), None)
+    }
+
     /// Reads entries back for followers that have fallen behind what is in memory, an append at a time.
     pub(super) fn fetch_for_followers(&mut self, cx: &mut Context) {
         if !self.consensus.leads() {
@@ -732,11 +747,14 @@ impl Shard {
             .followers()
             .filter(|follower| (log.base() + 1..log.first_in_memory()).contains(&follower.next))
         {
+            let must_yield = follower.waiting && self.must_catching_up_yield(cx.read());
             let is_there = |heard: &&mut Heard| heard.replica == follower.id && cx.now < heard.at + SILENCE;
             let Some(heard) = self.followers.heard.get_mut(&follower.id.node()).filter(is_there) else {
                 continue;
             };
+            let fixed_rate = cx.view.config.move_bytes_per_second / cx.view.leaders.max(1) as u64;
             if follower.waiting
+                && (!must_yield || heard.pace.allows_more(log.total_bytes(), fixed_rate, cx.now))
                 && !heard.fetching
                 && !heard.takes_no_entries
                 && cx.local.jobs.for_followers < MAX_FETCHES
@@ -754,6 +772,8 @@ impl Shard {
                     Some(block) => vec![block],
                     None => log.locate(self.state.space, follower.next, APPEND_BYTES),
                 };
+                let bytes = wanted.iter().map(|(_, location)| u64::from(location.length)).sum();
+                heard.pace = CatchUpPace::after_reading(bytes, log.total_bytes(), cx.now);
                 // An entry may not be durable yet where it now lies, as when it has been carried forward.
                 let newest = wanted.iter().map(|(_, location)| location.address).max();
                 cx.local.jobs.push_after(newest.unwrap_or_default(), Job::Entries(id, wanted));

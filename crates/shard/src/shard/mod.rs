@@ -3,6 +3,7 @@
 //! [`Shard::advance`] is a replica's turn, in the order that safety needs: propose,
 //! write, apply, send. What nobody waits for is left to [`Shard::finish`].
 
+mod catch_up_pace;
 mod cut;
 mod election;
 mod exchange;

@@ -2,6 +2,7 @@
 
 mod availability;
 mod cast;
+mod catching_up;
 mod damage;
 mod disk_space;
 mod drift;

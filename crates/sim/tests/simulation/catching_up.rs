@@ -1,0 +1,53 @@
+//! A node that returns to a busy cluster catches up faster than the traffic, and at full speed only if it is needed.
+
+use std::time::Duration;
+
+use runnel_sim::{ClientId, Setup, Subject, World};
+use runnel_store::Options;
+
+use crate::cast::*;
+
+const ABSENCE: Duration = seconds(6);
+
+/// Sends 2 MB a second until a condition holds, and gives how long that took.
+fn load_until(world: &mut World, client: ClientId, is_done: impl Fn(&World) -> bool) -> Duration {
+    let began = world.now();
+    while !is_done(world) {
+        assert!(world.now() < began + 2 * ABSENCE, "the node does not catch up");
+        for _ in 0..10 {
+            world.send(client, &Subject::new("default", "load"), 2_000);
+        }
+        world.run_for(Duration::from_millis(10));
+    }
+    world.now() - began
+}
+
+/// Lets C miss some traffic. Once it is back and `on_return` has run, `check` gets the time that it took to catch up.
+fn catch_up(on_return: fn(&mut World), check: fn(Duration) -> bool) {
+    let setup = |seed| {
+        let mut setup = Setup { options: Options::default(), ..Setup::plain(3, seed) };
+        setup.config.move_bytes_per_second = 100_000;
+        setup
+    };
+    play_so_often(1, setup, |world, client| {
+        world.isolate(C);
+        let end = world.now() + ABSENCE;
+        load_until(world, client, |world| world.now() >= end);
+        world.rejoin(C);
+        on_return(world);
+        let last_index =
+            |world: &World, node| world.status(node).unwrap().replicas[SHARD.0 as usize].last_index;
+        let took = load_until(world, client, |world| last_index(world, C) + 20 >= last_index(world, A));
+        assert!(check(took), "it took {took:?}");
+    });
+}
+
+#[test]
+fn a_follower_that_is_not_needed_catches_up_at_about_twice_the_traffic() {
+    catch_up(|_| {}, |took| (ABSENCE / 2..ABSENCE).contains(&took));
+}
+
+#[test]
+fn a_follower_that_is_needed_catches_up_at_once() {
+    catch_up(|world| world.kill(B), |took| took < ABSENCE / 4);
+}
