@@ -313,7 +313,7 @@ impl Engine<'_, '_> {
             return Ok(None);
         }
         self.scaling.follow_node(paused);
-        paused.release_workers(had_several);
+        paused.release_workers();
 
         let ended = Instant::now();
         if had_several {

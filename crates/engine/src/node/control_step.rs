@@ -13,7 +13,6 @@
 
 use std::sync::Arc;
 
-use runnel_cluster::peer::{Item, Kind};
 use runnel_model::config::TICK;
 use runnel_proto::ShardId;
 use runnel_shard::context::{MAX_WORKERS, NodeView};
@@ -96,10 +95,6 @@ impl Node {
         // A worker that has no clients left would never take its word back.
         self.view.is_behind = self.workers.iter().filter_map(Worker::behind_at).any(|at| now < at + 2 * TICK);
         self.take_events();
-        // The watermarks come first, because they go ahead of whatever depends on them.
-        for (from, mark) in Vec::from_iter(self.workers.iter_mut().flat_map(Worker::take_heard_marks)) {
-            self.handle_peer(from, Item { kind: Some(Kind::Mark(mark)) });
-        }
         for input in Vec::from_iter(self.workers.iter_mut().flat_map(Worker::take_node_input)) {
             match input {
                 NodeInput::Request(id, request) => self.handle_request(id, request),

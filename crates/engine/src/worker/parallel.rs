@@ -1,6 +1,6 @@
 //! A worker that runs beside others, between two of its node's control steps.
 //!
-//! The driver gives any input to any worker, but all of one client's to the same one. That worker only sorts it:
+//! The driver gives any input to any worker, but all of one socket's to the same one. That worker only sorts it:
 //!
 //! | Input | Goes to |
 //! |---|---|
@@ -11,8 +11,6 @@
 //!
 //! Requests keep their order for each connection and shard. A peer's messages also keep their order with its
 //! heartbeats: those that follow one wait with it, and a control step begins with those that came before it.
-//! Workers may take turns at reading a peer, if each posts all its mail before the next begins and none
-//! [holds that peer back](Worker::holds_back).
 //!
 //! The node leaves a [`Briefing`] with the decisions that it would otherwise make for each input. A worker **halts**
 //! when those no longer hold. It then only sorts its input, until there has been a control step.
@@ -215,11 +213,6 @@ impl Worker {
         self.parallel.behind_at = is_behind.then_some(self.parallel.now);
     }
 
-    /// The mail that it has made for itself. Its next step takes that, unless the driver has.
-    pub fn poll_own_mail(&mut self) -> Option<Mail> {
-        self.parallel.outgoing.get_mut(self.index)?.take()
-    }
-
     /// Mail for another worker, with that worker's index.
     pub fn poll_mail(&mut self) -> Option<(usize, Mail)> {
         let mut others = self.parallel.outgoing.iter_mut().enumerate().filter(|(to, _)| *to != self.index);
@@ -239,7 +232,6 @@ impl Worker {
         }
         // Timers come after the input, or they would judge a silence that has ended.
         self.open_mail(view, now);
-        self.serve_leaders(view, now, driver);
         let may_pause = self.parallel.may_cut_step_short();
         self.open_requests(view, now, || may_pause && driver.is_pause_wanted());
         if !self.parallel.inbox.is_empty() {
@@ -261,28 +253,6 @@ impl Worker {
         }
         let is_cut_short = stepped == Stepped::Interrupted || !self.unfinished.is_empty();
         self.parallel.steps_cut_short = if is_cut_short { self.parallel.steps_cut_short + 1 } else { 0 };
-    }
-
-    /// Has the followers write and confirm their leaders' entries. That is little work, and commits on other nodes would
-    /// otherwise wait twice for the whole of this worker's step.
-    fn serve_leaders(&mut self, view: &NodeView, now: Instant, driver: &mut impl Driver<Worker>) {
-        self.with_log(now, driver, |worker, log| {
-            for shard in worker.shards.touched() {
-                if worker.shards.get(shard).is_some_and(|it| it.leader().is_none()) && !worker.is_halted() {
-                    worker.advance(shard, view, now, log);
-                }
-            }
-        });
-        driver.start_sync();
-        if !self.is_halted() {
-            driver.write_to_nodes(self);
-        }
-    }
-
-    /// Whether something that a peer has said waits here for the control step. No other worker may take that peer's next
-    /// messages meanwhile, since they would overtake it.
-    pub fn holds_back(&self, peer: NodeId) -> bool {
-        self.parallel.waiting_peers.contains(&peer)
     }
 
     /// Frames for a client, and whether its connection is to be closed after them.
@@ -348,19 +318,18 @@ impl Worker {
         self.parallel.behind_at
     }
 
-    pub(crate) fn take_heard_marks(&mut self) -> BTreeMap<NodeId, Mark> {
-        take(&mut self.parallel.heard_marks)
-    }
-
-    pub(crate) fn take_node_input(&mut self) -> Vec<NodeInput> {
+    /// The watermarks come first, because they go ahead of whatever depends on them.
+    pub(crate) fn take_node_input(&mut self) -> impl Iterator<Item = NodeInput> + use<> {
         self.parallel.waiting_peers.clear();
-        take(&mut self.parallel.for_node)
+        let marks = take(&mut self.parallel.heard_marks).into_iter();
+        let marks = marks.map(|(from, mark)| NodeInput::Peer(from, Item { kind: Some(Kind::Mark(mark)) }));
+        marks.chain(take(&mut self.parallel.for_node))
     }
 
     /// Passes to the shards all mail but the requests.
     pub(crate) fn open_mail(&mut self, view: &NodeView, now: Instant) {
         let mut inbox = take(&mut self.parallel.inbox);
-        inbox.extend(self.poll_own_mail());
+        inbox.extend(self.parallel.outgoing.get_mut(self.index).and_then(Option::take));
         for mail in &mut inbox {
             mail.from_peers.drain(..).for_each(|(from, kind)| self.handle_peer(from, kind, view, now));
             mail.results.drain(..).for_each(|done| self.handle_done(done, view, now));

@@ -53,18 +53,10 @@ impl Network {
     }
 
     /// Ends a control step: gives each new connection a worker, and has the workers write what has been staged.
-    pub fn hand_out(&mut self, pollers: &mut [&mut Poller], had_several: bool) {
+    pub fn hand_out(&mut self, pollers: &mut [&mut Poller]) {
         while let Some(key) = self.unassigned.pop() {
             deregister(&self.registry, self.connections.at(key).link.outlet.as_ref());
             self.adopt(key, pollers[key % pollers.len()]);
-        }
-        for key in
-            self.peers.values().flat_map(|peer| &peer.links).map(|link| link.key).filter(|_| had_several)
-        {
-            let (worker, connection) = (self.connections.worker(key), self.connections.at(key));
-            if let Some(worker) = worker.filter(|_| std::mem::take(&mut connection.awaits_control_step)) {
-                pollers[worker].queue(key, connection);
-            }
         }
         while let Some(key) = self.left_staged.pop() {
             if let Some(worker) = self.connections.worker(key) {

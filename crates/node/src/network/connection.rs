@@ -105,8 +105,6 @@ pub(super) struct Connection {
     /// The socket may have bytes, and whether it is in its reader's queue of those.
     pub readable: bool,
     pub queued: bool,
-    /// A peer has said something that only the node can act on, and no worker may read what follows until it has.
-    pub awaits_control_step: bool,
     /// Frames may have come behind its greeting. They must be parsed before a read can find that it has closed.
     pub has_early_frames: bool,
     /// What its reads and writes have cost since the load was last reviewed, in bytes.
@@ -136,7 +134,6 @@ impl Connection {
             progress_told_at: now,
             rest: None,
             queued: false,
-            awaits_control_step: false,
             has_early_frames: false,
             cost: 0,
         }
@@ -231,7 +228,7 @@ pub(super) fn key_of(id: ConnectionId) -> usize {
     (id.0 & ((1 << KEY_BITS) - 1)) as usize
 }
 
-/// Outside the control step only a client's own worker locks it. Any worker may lock a link to another node.
+/// Outside the control step only a connection's own worker locks it, so nobody ever waits for these mutexes.
 #[derive(Default)]
 pub(super) struct Connections {
     all: Slab<Mutex<Connection>>,
@@ -269,10 +266,6 @@ impl Connections {
 
     pub fn lock(&self, key: usize) -> Option<MutexGuard<'_, Connection>> {
         self.all.get(key).map(Mutex::lock)
-    }
-
-    pub fn try_lock(&self, key: usize) -> Option<MutexGuard<'_, Connection>> {
-        self.all.get(key)?.try_lock()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut Connection)> {

@@ -16,12 +16,12 @@ use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use runnel_cluster::peer::Lane;
-use runnel_engine::{Node, Worker};
+use runnel_engine::Node;
 use runnel_proto::{Error, NodeId, frame};
 
 use super::connection::{Connection, Ending, Party};
 use super::frames::Postponed;
-use super::{Broker, Lent, Network, READ_BYTES};
+use super::{Broker, Network, READ_BYTES};
 use crate::limits::Share;
 use crate::overload::{Overload, Senders};
 use crate::time_slice::TimeSlice;
@@ -218,7 +218,7 @@ impl Poller {
 
     pub(super) fn queue(&mut self, key: usize, connection: &mut Connection) {
         match connection.party {
-            _ if !connection.readable || connection.queued || connection.awaits_control_step => return,
+            _ if !connection.readable || connection.queued => return,
             Party::Client(_) if connection.unsent > CLIENT_BACKLOG_BYTES || connection.rest.is_some() => {
                 return;
             }
@@ -229,41 +229,9 @@ impl Poller {
     }
 
     /// Passes to the broker what other nodes have sent.
-    fn read_nodes(&mut self, network: &Network, broker: &mut impl Broker) {
+    pub fn read_nodes(&mut self, network: &Network, broker: &mut impl Broker) {
         for key in std::mem::take(&mut self.nodes_to_read) {
             self.read_from(key, STEP_NODE_BYTES, network, broker);
-        }
-    }
-
-    /// The same for one of several workers, which also reads the links of the others. What is there for its own shards then
-    /// waits for no other worker's step. `post` must pass on all that was read, which keeps it in order.
-    pub fn read_all_nodes(
-        &mut self,
-        network: &Network,
-        broker: &mut Lent,
-        mut post: impl FnMut(&mut Worker),
-    ) {
-        let own = std::mem::take(&mut self.nodes_to_read);
-        for (node, lane, link) in network.links() {
-            let connection = match network.connections.worker(link.key) {
-                _ if own.contains(&link.key) => network.connections.lock(link.key),
-                Some(_) if lane == Lane::Main => network.connections.try_lock(link.key),
-                _ => None,
-            };
-            let Some(mut connection) = connection else { continue };
-            let is_own = network.connections.worker(link.key) == Some(self.index);
-            connection.queued &= !is_own;
-            if connection.awaits_control_step {
-                continue;
-            }
-            connection.readable = true;
-            let read = self.read_within(link.key, &mut connection, STEP_NODE_BYTES, &mut 0, network, broker);
-            post(broker.worker);
-            connection.awaits_control_step = read.is_err() || broker.worker.holds_back(node);
-            self.for_control.endings.extend(read.err().map(|ending| (link.key, ending)));
-            if is_own {
-                self.queue(link.key, &mut connection);
-            }
         }
     }
 
@@ -312,46 +280,32 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
-            poller.read_within(key, connection, budget, &mut total, network, broker)?;
+            while connection.readable && total < budget && connection.rest.is_none() {
+                if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
+                    connection.link.received = std::mem::take(&mut poller.spare_for_nodes);
+                }
+                let count = match std::mem::take(&mut connection.has_early_frames) {
+                    true => 0,
+                    false => connection.read(&mut poller.scratch).map_err(|_| Ending::Broken)?,
+                };
+                total += count;
+                let (unparsed, now) = (connection.link.received.len(), poller.clock.keep_up(broker));
+                if matches!(connection.party, Party::Node(_)) {
+                    connection.heard_at = now;
+                }
+                if let Party::Client(id) = connection.party {
+                    poller.senders.count(id, connection.share.as_ref().map(Share::subject), count);
+                }
+                poller.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
+                connection.count_half_sent(unparsed, now, &network.totals);
+                if count > 0 {
+                    tell_progress(connection, now, broker);
+                }
+            }
             poller.queue(key, connection);
             Ok(())
         });
         total
-    }
-
-    /// Reads until the socket is empty or the `total` of bytes has reached the `budget`.
-    fn read_within(
-        &mut self,
-        key: usize,
-        connection: &mut Connection,
-        budget: usize,
-        total: &mut usize,
-        network: &Network,
-        broker: &mut impl Broker,
-    ) -> Result<(), Ending> {
-        while connection.readable && *total < budget && connection.rest.is_none() {
-            if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
-                connection.link.received = std::mem::take(&mut self.spare_for_nodes);
-            }
-            let count = match std::mem::take(&mut connection.has_early_frames) {
-                true => 0,
-                false => connection.read(&mut self.scratch).map_err(|_| Ending::Broken)?,
-            };
-            *total += count;
-            let (unparsed, now) = (connection.link.received.len(), self.clock.keep_up(broker));
-            if count > 0 && matches!(connection.party, Party::Node(_)) {
-                connection.heard_at = now;
-            }
-            if let Party::Client(id) = connection.party {
-                self.senders.count(id, connection.share.as_ref().map(Share::subject), count);
-            }
-            self.parse(key, connection, network, broker).map_err(Ending::Rejected)?;
-            connection.count_half_sent(unparsed, now, &network.totals);
-            if count > 0 {
-                tell_progress(connection, now, broker);
-            }
-        }
-        Ok(())
     }
 
     pub(super) fn parse(

@@ -67,11 +67,10 @@ impl Paused {
     }
 
     /// Ends a control step: lends each thread its worker, and wakes those that now have something to do.
-    pub fn release_workers(&mut self, had_several: bool) {
-        self.shared.network.hand_out(
-            &mut Vec::from_iter(self.workers.iter_mut().map(|thread| &mut thread.poller)),
-            had_several,
-        );
+    pub fn release_workers(&mut self) {
+        self.shared
+            .network
+            .hand_out(&mut Vec::from_iter(self.workers.iter_mut().map(|thread| &mut thread.poller)));
         if self.workers.len() > 1 {
             for (thread, worker) in self.workers.iter_mut().zip(self.shared.broker.lend_workers()) {
                 thread.lend(worker, &self.shared);

@@ -110,13 +110,8 @@ impl WorkerThread {
         let broker = &mut Lent { worker: self.worker.as_mut().expect(LENT), view };
         self.poller.clock.tell(broker);
         self.poller.handle_events(events, network, broker);
-        self.poller.read_all_nodes(network, broker, |worker| {
-            post_mail(worker, shared);
-            // Whoever reads that link next must find this mail ahead of its own.
-            if let Some(mail) = worker.poll_own_mail() {
-                shared.mailboxes[self.index].post(Letter::ForShards(mail), 0);
-            }
-        });
+        self.poller.read_nodes(network, broker);
+        post_mail(broker.worker, shared);
         self.poller.begin_client_pass(network, broker);
         if has_room(shared) {
             self.poller.read_clients(network, broker, || shared.control_requests.is_pause_wanted(self.index));
