@@ -4,11 +4,15 @@
 //! waits for a worker to notice that a sync has ended, and every append that was made during one sync
 //! shares the next one (group commit). Only one batch is ever being written, which recovery relies on.
 
-use parking_lot::{Condvar, Mutex};
+use std::sync::{Condvar, Mutex, MutexGuard};
+
 use runnel_model::storage::Mark;
 use runnel_store::{Batch, LogBuffer};
 
+const POISONED: &str = "a panic in an append ends the node";
+
 pub struct LogQueue {
+    /// Not `parking_lot`'s, which now and then hands the lock to a sleeping thread. All workers then wait until that has a core.
     state: Mutex<State>,
     has_appends: Condvar,
 }
@@ -26,12 +30,16 @@ impl LogQueue {
         LogQueue { state: Mutex::new(state), has_appends: Condvar::new() }
     }
 
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(POISONED)
+    }
+
     /// Lets `append` add to the open batch. All that it adds is sealed together, with at least the watermark that it
     /// returns. If it returns an error, nothing more is written, not even what it has added.
     ///
     /// Other appends and the next sync wait for `append`, so it should only copy. Call [`LogQueue::wake`] afterwards.
     pub fn append<E>(&self, append: impl FnOnce(&mut LogBuffer) -> Result<Mark, E>) -> Result<(), E> {
-        let mut state = self.state.lock();
+        let mut state = self.lock();
         match append(&mut state.buffer) {
             Ok(mark) => state.mark = state.mark.max(mark),
             Err(error) => {
@@ -44,7 +52,7 @@ impl LogQueue {
 
     /// Starts a sync if there are appends and the log thread is asleep. One call after many appends lets them share it.
     pub fn wake(&self) {
-        let has_appends = !self.state.lock().buffer.is_empty();
+        let has_appends = !self.lock().buffer.is_empty();
         if has_appends {
             self.has_appends.notify_one();
         }
@@ -53,11 +61,12 @@ impl LogQueue {
     /// Waits until there are appends, and seals them. Returns `None` once the queue is closed.
     /// `written` is the previous batch, whose memory is used again.
     pub fn next_batch(&self, written: Option<Batch>) -> Option<Batch> {
-        let mut state = self.state.lock();
+        let mut state = self.lock();
         if let Some(written) = written {
             state.buffer.recycle(written);
         }
-        self.has_appends.wait_while(&mut state, |state| state.buffer.is_empty() && !state.is_closed);
+        let is_idle = |state: &mut State| state.buffer.is_empty() && !state.is_closed;
+        let mut state = self.has_appends.wait_while(state, is_idle).expect(POISONED);
         if state.is_closed {
             return None;
         }
@@ -67,7 +76,7 @@ impl LogQueue {
 
     /// Ends the log thread after the batch that it is writing. Appends that were not sealed are dropped.
     pub fn close(&self) {
-        self.state.lock().is_closed = true;
+        self.lock().is_closed = true;
         self.has_appends.notify_one();
     }
 }
