@@ -4,6 +4,7 @@
 //! cost does no harm, and the engine never sleeps. When the kernel reports that the engine spends much of its
 //! time waiting to run, the engine sleeps between iterations, so that fewer of them do the same work.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crate::scheduling::Scheduling;
@@ -13,6 +14,11 @@ const ADJUSTMENT_PERIOD: Duration = Duration::from_millis(100);
 const ADJUSTMENT_STEP: Duration = Duration::from_micros(250);
 /// The interval grows while the engine waits for a core for more than this share of the time.
 const TOLERATED_WAIT_SHARE: f64 = 0.25;
+/// A lone worker does not gather its input otherwise, so its interval grows this far for much shorter waits. A longer one
+/// would add more to a message's wait than it saves (journal 1642).
+const LONE_INTERVAL: Duration = Duration::from_millis(2);
+/// That interval grows above this range of shares, and shrinks below it. Merely waking on an idle core counts as about 1%.
+const LONE_WAIT_SHARES: Range<f64> = 0.02..0.06;
 
 pub struct Pace {
     iteration_began: Instant,
@@ -33,18 +39,14 @@ impl Pace {
         }
     }
 
-    pub fn turn_begins(&mut self, now: Instant) {
+    pub fn turn_begins(&mut self, now: Instant, is_alone: bool) {
         self.iteration_began = now;
         let period = now - self.adjusted_at;
         if period >= ADJUSTMENT_PERIOD
             && let Some(Scheduling { waited, .. }) = Scheduling::of_this_thread()
         {
             self.wait_share = (waited - self.waited_at_adjustment).as_secs_f64() / period.as_secs_f64();
-            self.interval = if self.wait_share > TOLERATED_WAIT_SHARE {
-                (self.interval + ADJUSTMENT_STEP).min(LONGEST_INTERVAL)
-            } else {
-                self.interval.saturating_sub(ADJUSTMENT_STEP)
-            };
+            self.interval = next_interval(self.interval, self.wait_share, is_alone);
             self.adjusted_at = now;
             self.waited_at_adjustment = waited;
         }
@@ -61,5 +63,33 @@ impl Pace {
         if let Some(rest) = until.checked_duration_since(Instant::now()) {
             std::thread::sleep(rest);
         }
+    }
+}
+
+fn next_interval(interval: Duration, wait_share: f64, is_alone: bool) -> Duration {
+    let aim = match wait_share {
+        TOLERATED_WAIT_SHARE.. => LONGEST_INTERVAL,
+        _ if !is_alone || wait_share < LONE_WAIT_SHARES.start => Duration::ZERO,
+        _ if LONE_WAIT_SHARES.contains(&wait_share) => interval.min(LONE_INTERVAL),
+        _ => LONE_INTERVAL,
+    };
+    aim.clamp(interval.saturating_sub(ADJUSTMENT_STEP), interval + ADJUSTMENT_STEP)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_worker_gathers_for_short_waits_and_any_worker_for_long_ones() {
+        let settles_at = |is_alone| {
+            let mut interval = Duration::ZERO;
+            [0.04, 0.1, 0.04, 0.3, 0.1, 0.01].map(|share| {
+                interval = (0..20).fold(interval, |interval, _| next_interval(interval, share, is_alone));
+                interval.as_millis()
+            })
+        };
+        assert_eq!(settles_at(true), [0, 2, 2, 4, 2, 0]);
+        assert_eq!(settles_at(false), [0, 0, 0, 4, 0, 0]);
     }
 }

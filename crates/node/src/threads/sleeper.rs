@@ -17,7 +17,7 @@ pub struct Alarm {
     pub at: Instant,
     /// Otherwise it may be a millisecond late, which saves a system call.
     pub is_exact: bool,
-    /// Input that comes within this time of the last step's beginning is gathered for one step.
+    /// Input that comes within this time of the last step's beginning is gathered for one step. It is zero for a lone worker.
     pub spacing: Duration,
 }
 
@@ -59,7 +59,7 @@ impl Sleeper {
             _ = rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], exact.as_ref());
         }
         poll(&mut self.poll, &mut self.events, timeout);
-        pace.turn_begins(Instant::now());
+        pace.turn_begins(Instant::now(), alarm.spacing.is_zero());
         self.mailbox.begin_step()
     }
 }
