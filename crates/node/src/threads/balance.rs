@@ -9,6 +9,15 @@ pub struct Item {
     pub worker: usize,
     /// An estimate, in any unit.
     pub cost: f64,
+    pub is_client: bool,
+}
+
+impl Item {
+    /// Of two workers, the first should have the shards and the links, and the second the clients. Entries and confirmations
+    /// then cross no threads, and share their packets. With more workers such roles gained nothing (journal 1642).
+    fn best_of_two(&self) -> usize {
+        usize::from(self.is_client)
+    }
 }
 
 /// Scales the costs of each worker's items so that they add up to how `busy` it has been. A wrong estimate then only
@@ -20,9 +29,13 @@ pub fn calibrate(items: &mut [Item], busy: &[f64]) {
     }
 }
 
-/// Deals the items out to a new number of workers, the largest first. Each worker thus gets both shards and sockets.
+/// Deals the items out to a new number of workers, the largest first. Each of three or more thus gets both shards and sockets.
 /// Idle items stay where they are if they can.
 pub fn deal(items: &mut [Item], workers: usize) {
+    if workers == 2 {
+        items.iter_mut().for_each(|item| item.worker = item.best_of_two());
+        return even_out(items, workers);
+    }
     let mut loads = vec![0.0; workers];
     for (number, item) in largest_first(items).enumerate() {
         if item.cost > 0.0 {
@@ -41,7 +54,9 @@ pub fn even_out(items: &mut [Item], workers: usize) {
     if loads.iter().all(|&load| load <= mean * (1.0 + TOLERANCE)) {
         return;
     }
-    for item in largest_first(items).take_while(|item| item.cost > 0.0) {
+    let mut movable = Vec::from_iter(largest_first(items).take_while(|item| item.cost > 0.0));
+    movable.sort_by_key(|item| workers == 2 && item.worker == item.best_of_two());
+    for item in movable {
         let (from, to) = (item.worker, lightest(&loads));
         if loads[from] > mean * (1.0 + TOLERANCE / 2.0) && loads[to] + 1.5 * item.cost < loads[from] {
             loads[from] -= item.cost;
@@ -72,7 +87,7 @@ mod tests {
     use super::*;
 
     fn items(worker: usize, costs: impl IntoIterator<Item = f64>) -> Vec<Item> {
-        costs.into_iter().map(|cost| Item { worker, cost }).collect()
+        costs.into_iter().map(|cost| Item { worker, cost, is_client: false }).collect()
     }
 
     #[test]
@@ -90,9 +105,21 @@ mod tests {
 
     #[test]
     fn a_removed_worker_keeps_nothing_and_other_idle_items_stay() {
-        let mut all = [items(1, [0.0; 4]), items(2, [0.0, 0.0, 5.0, 5.0])].concat();
-        deal(&mut all, 2);
+        let mut all = [items(1, [0.0; 4]), items(3, [0.0, 0.0, 5.0, 5.0])].concat();
+        deal(&mut all, 3);
         assert_eq!(Vec::from_iter(all.iter().map(|item| item.worker)), [1, 1, 1, 1, 0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn two_workers_keep_shards_and_clients_apart_as_far_as_their_loads_allow() {
+        let clients = items(0, [1.5; 12]).into_iter().map(|item| Item { is_client: true, ..item });
+        let mut all = Vec::from_iter(items(0, [3.0; 4]).into_iter().chain(clients));
+        let strays = |all: &[Item]| all.iter().filter(|item| item.worker != item.best_of_two()).count();
+        deal(&mut all, 2);
+        assert_eq!((loads(&all, 2), strays(&all)), (vec![15.0; 2], 2));
+        all[..4].iter_mut().for_each(|shard| shard.cost = 4.5);
+        even_out(&mut all, 2);
+        assert_eq!((loads(&all, 2), strays(&all)), (vec![18.0; 2], 0));
     }
 
     #[test]

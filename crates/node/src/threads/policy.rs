@@ -3,16 +3,24 @@
 //! A hand-over between threads costs about as much as ten messages, so a node has no more workers than its load needs. A
 //! busy worker first serves its clients less often, which makes each message cheaper. Workers that wait for cores would only
 //! wait longer if there were more of them, and would make the others wait for them at each pause.
+//!
+//! Being busy does not show that workers are too few, since those with time to spare make smaller batches. So busy workers
+//! get another only while many cores are idle, or when their steps grow long.
 
 use std::time::Duration;
 
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Workers this busy no longer show how much more is asked of them, so their number is doubled.
+/// Workers this busy no longer show how much more is asked of them, so their number is doubled if most cores are idle.
 const SATURATED: f64 = 0.95;
-/// None is added while workers wait for a core for more than this share of their time.
-const CROWDED: f64 = 0.15;
-/// Beyond this share one is removed.
+const MOSTLY_IDLE: f64 = 0.6;
+/// Busy workers get another while this share of the cores is idle. The disk's threads and other nodes need some of that.
+const SPARE: f64 = 1.0 / 3.0;
+/// Workers whose steps take this long on average are falling behind. A message waits for about nine steps.
+const LONG_STEP: Duration = Duration::from_millis(3);
+/// Beyond this share of time in which workers wait for a core, none is added, and one is removed unless they are behind.
+const CROWDED: f64 = 0.12;
+/// Beyond this share one is removed in any case. Only that removes one of two, since a lone worker has much longer steps.
 const OVERCROWDED: f64 = 0.35;
 /// In how many reviews in a row there must be too few workers, or too many. One burst, or one lull, changes nothing.
 const REVIEWS_TO_GROW: u32 = 2;
@@ -22,8 +30,12 @@ const REVIEWS_TO_SHRINK: u32 = 10;
 const INTERVAL_PER_CORE: Duration = Duration::from_millis(1);
 /// The most for each active client. That is about what a read and a write cost, so a few clients are not kept waiting for nothing.
 const INTERVAL_PER_CLIENT: Duration = Duration::from_micros(15);
+/// Workers that are busier than this on average lengthen the interval, by `LONGEST_RELIEF` if they never rest.
+const STRAINED: f64 = 0.85;
+const LONGEST_RELIEF: Duration = Duration::from_millis(1);
 const SHORTEST_INTERVAL: Duration = Duration::from_micros(250);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
+const STEPS_PER_INTERVAL: u32 = 3;
 const LONGEST_SPACING: Duration = Duration::from_micros(700);
 
 /// How things have been since the last review.
@@ -34,6 +46,10 @@ pub struct Load {
     pub busy: f64,
     /// The mean share of their time for which they waited for a core.
     pub waiting: f64,
+    /// The mean length of their steps.
+    pub step: Duration,
+    /// The share of the cores that nobody has used, or 1 if that is not known.
+    pub idle: f64,
 }
 
 #[derive(Default)]
@@ -50,17 +66,38 @@ impl Load {
         self.workers == 1 && self.busy <= grow_above(1)
     }
 
+    fn mean(&self) -> f64 {
+        self.busy / self.workers as f64
+    }
+
+    fn is_behind(&self) -> bool {
+        self.step >= LONG_STEP
+    }
+
+    /// A second worker always pays, because it takes the clients' sockets off the shards' thread.
+    fn wants_another(&self) -> bool {
+        let would_help = self.workers == 1 || self.idle >= SPARE || self.is_behind();
+        self.mean() > grow_above(self.workers) && self.waiting <= CROWDED && would_help
+    }
+
+    fn lacks_cores(&self) -> bool {
+        self.waiting > if self.workers <= 2 || self.is_behind() { OVERCROWDED } else { CROWDED }
+    }
+
     /// Several workers always have an interval, since they do not wake each other for clients' output.
     pub fn client_interval(&self, active_clients: usize) -> Duration {
         let for_many = INTERVAL_PER_CORE.mul_f64((self.busy - 0.5).max(0.0));
-        for_many.min(INTERVAL_PER_CLIENT * active_clients as u32).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
+        let strain = (self.mean() - STRAINED).max(0.0) / (1.0 - STRAINED);
+        (for_many + LONGEST_RELIEF.mul_f64(strain))
+            .min(INTERVAL_PER_CLIENT * active_clients as u32)
+            .clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
     }
 }
 
 /// The least time between two steps of one of several workers. Without it, each batch from each other worker, and each packet
 /// from each worker of each peer, would cost a step of its own, and those steps would use up any number of cores.
 pub fn step_spacing(client_interval: Duration) -> Duration {
-    client_interval.min(LONGEST_SPACING)
+    (client_interval / STEPS_PER_INTERVAL).clamp(SHORTEST_INTERVAL, LONGEST_SPACING)
 }
 
 /// How busy so many workers may be on average before another is added. Two may be busier, because a third costs a seventh more
@@ -81,19 +118,18 @@ pub fn most_workers(cores: usize) -> usize {
 
 impl Policy {
     /// How many workers there should be from now on.
-    pub fn review(&mut self, Load { workers, busy, waiting }: Load, most: usize) -> usize {
-        let mean = busy / workers as f64;
+    pub fn review(&mut self, load: Load, most: usize) -> usize {
+        let Load { workers, busy, .. } = load;
         let mut needed =
             (1..workers).find(|&fewer| busy / fewer as f64 <= shrink_to(fewer)).unwrap_or(workers);
-        if waiting > OVERCROWDED {
+        if load.lacks_cores() {
             needed = needed.min(workers - 1);
         }
-        self.too_few_for =
-            if mean > grow_above(workers) && waiting <= CROWDED { self.too_few_for + 1 } else { 0 };
+        self.too_few_for = if load.wants_another() { self.too_few_for + 1 } else { 0 };
         self.too_many_for = if needed < workers { self.too_many_for + 1 } else { 0 };
         self.needed = if self.too_many_for > 1 { self.needed.max(needed) } else { needed };
         let wanted = if self.too_few_for >= REVIEWS_TO_GROW {
-            if mean > SATURATED {
+            if load.mean() > SATURATED && load.idle >= MOSTLY_IDLE {
                 2 * workers
             } else {
                 self.too_few_for = 0;
@@ -113,11 +149,26 @@ impl Policy {
 mod tests {
     use super::*;
 
+    fn load(workers: usize, busy: f64) -> Load {
+        Load { workers, busy, waiting: 0.0, step: Duration::ZERO, idle: 1.0 }
+    }
+
+    #[test]
+    fn without_spare_cores_only_long_steps_add_a_worker_or_keep_a_crowded_one() {
+        let after_a_second = |workers: usize, waiting, step| {
+            let (mut policy, full) = (Policy::default(), load(workers, workers as f64));
+            [Load { idle: 0.2, waiting, step, ..full }; 10].map(|load| policy.review(load, 16))[9]
+        };
+        assert_eq!([after_a_second(4, 0.0, LONG_STEP / 2), after_a_second(4, 0.0, LONG_STEP)], [4, 5]);
+        assert_eq!([after_a_second(4, 0.2, LONG_STEP / 2), after_a_second(4, 0.2, LONG_STEP)], [3, 4]);
+        assert_eq!([after_a_second(1, 0.0, LONG_STEP / 2), after_a_second(2, 0.2, LONG_STEP / 2)], [2, 2]);
+    }
+
     /// The number of workers after each review. Each has the cores that the load asks for, and the share of waiting.
     fn course(mut workers: usize, most: usize, reviews: &[(f64, f64)]) -> Vec<usize> {
         let mut policy = Policy::default();
         let review = |&(demand, waiting): &(f64, f64)| {
-            workers = policy.review(Load { workers, busy: demand.min(workers as f64), waiting }, most);
+            workers = policy.review(Load { waiting, ..load(workers, demand.min(workers as f64)) }, most);
             workers
         };
         reviews.iter().map(review).collect()
@@ -149,20 +200,18 @@ mod tests {
     fn a_node_that_is_short_of_cores_adds_no_worker() {
         assert_eq!([1, 2, 4, 22].map(most_workers), [1, 2, 3, 17]);
         assert_eq!(course(1, most_workers(1), &[(9.0, 0.0); 20]), [1; 20]);
-        assert_eq!(course(3, 16, &[(9.0, 0.2); 20]), [3; 20]);
+        assert_eq!(course(2, 16, &[(9.0, 0.2); 20]), [2; 20]);
         assert_eq!(course(3, 16, &[(9.0, 0.5); 40]).last(), Some(&1));
         assert_eq!(course(8, 2, &[(9.0, 0.0)]), [2]);
     }
 
     #[test]
     fn the_interval_grows_with_the_load_and_spares_a_few_clients() {
-        let micros = |workers, busy, clients| {
-            Load { workers, busy, waiting: 0.0 }.client_interval(clients).as_micros()
-        };
+        let micros = |workers, busy, clients| load(workers, busy).client_interval(clients).as_micros();
         assert_eq!(
             [micros(2, 0.3, 300), micros(2, 1.0, 300), micros(3, 2.0, 300), micros(9, 7.0, 300)],
             [250, 500, 1_500, 4_000]
         );
-        assert_eq!(micros(9, 7.0, 4), 250);
+        assert_eq!([micros(9, 7.0, 4), micros(2, 2.0, 300)], [250, 2_500]);
     }
 }

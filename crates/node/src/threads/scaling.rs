@@ -12,6 +12,7 @@ use super::policy::{self, Load, Policy, REVIEW_INTERVAL};
 use super::{Mailbox, Pausable, Paused, Sleeper, WorkerThread, worker};
 use crate::Config;
 use crate::network::Poller;
+use crate::scheduling::CoreTimes;
 use crate::versions::Complaints;
 
 /// A unit of a shard's work costs about as much as this many bytes through a socket.
@@ -36,6 +37,8 @@ pub struct Scaling<'scope, 'env> {
     busy_since_balancing: Vec<f64>,
     balanced_at: Instant,
     active_clients: usize,
+    /// As of the last review that found the node busy.
+    core_times: CoreTimes,
     cores: usize,
     cores_due_at: Instant,
     complaints: Complaints,
@@ -54,6 +57,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             busy_since_balancing: Vec::new(),
             balanced_at: Instant::now(),
             active_clients: 0,
+            core_times: CoreTimes::default(),
             cores: 1,
             cores_due_at: Instant::now(),
             complaints: Complaints::default(),
@@ -69,13 +73,18 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         if now < self.reviewed_at + REVIEW_INTERVAL {
             return;
         }
+        let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
+        let step = paused.workers.iter_mut().map(mean_step).sum::<Duration>() / paused.workers.len() as u32;
         let busy = self.measure(paused, now);
         let waiting =
             paused.workers.iter_mut().map(|thread| thread.wait_share).sum::<f64>() / busy.len() as f64;
-        let load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting };
+        let mut load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting, step, idle: 1.0 };
         if load.is_light() && !self.config.shuffles_workers {
             self.policy = Policy::default();
             return;
+        }
+        if let Some(times) = CoreTimes::read() {
+            load.idle = times.idle_since(std::mem::replace(&mut self.core_times, times)).unwrap_or(load.idle);
         }
         let most = self.most_workers(now).min(paused.shared.broker.max_workers());
         let wanted = match self.config.shuffles_workers {
@@ -196,9 +205,16 @@ fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item]
     let (shards, connections) =
         (broker.shard_loads(), Vec::from_iter(paused.shared.network.connection_loads()));
     // Even an idle shard has ticks.
-    let of_shards =
-        shards.iter().map(|it| Item { worker: it.worker, cost: (it.work + 1) as f64 * BYTES_PER_WORK });
-    let of_connections = connections.iter().map(|it| Item { worker: it.worker, cost: it.cost as f64 });
+    let of_shards = shards.iter().map(|it| Item {
+        worker: it.worker,
+        cost: (it.work + 1) as f64 * BYTES_PER_WORK,
+        is_client: false,
+    });
+    let of_connections = connections.iter().map(|it| Item {
+        worker: it.worker,
+        cost: it.cost as f64,
+        is_client: it.is_client,
+    });
     let mut items = Vec::from_iter(of_shards.chain(of_connections));
     place(&mut items);
 

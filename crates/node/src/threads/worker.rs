@@ -36,6 +36,7 @@ pub struct WorkerThread {
     told_alive_at: Instant,
     /// The time that its steps have taken.
     pub busy: Duration,
+    pub steps: u32,
     /// The share of its recent time for which it has waited for a core.
     pub wait_share: f64,
 }
@@ -64,6 +65,7 @@ impl WorkerThread {
             alarm_at,
             told_alive_at: alarm_at,
             busy: Duration::ZERO,
+            steps: 0,
             wait_share: 0.0,
         }
     }
@@ -94,6 +96,7 @@ impl WorkerThread {
 
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
         self.busy += took;
+        self.steps += 1;
         self.wait_share = pace.wait_share();
     }
 
