@@ -21,6 +21,9 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::ids::{GroupId, LogTime, TopicId};
 use crate::message::Stored;
 
+/// A message without headers seldom takes more beside its body and its name.
+const USUAL_ENVELOPE_BYTES: usize = 32;
+
 const HAS_PRODUCER: u8 = 1;
 const HAS_EXPECTED_LAST: u8 = 2;
 const HAS_EXPECTED_UNREAD: u8 = 4;
@@ -78,6 +81,7 @@ impl<'a> Append<'a> {
         let mut message = Vec::new();
         for send in &append.messages {
             message.clear();
+            message.reserve(send.body.len() + key.name.len() + USUAL_ENVELOPE_BYTES);
             Stored::encode(&mut message, key.topic, key.name, time, send);
             out.string(&message);
         }

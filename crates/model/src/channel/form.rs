@@ -43,6 +43,12 @@ impl Record {
         self.extras.as_ref().map(|extras| &extras.form).filter(|&form| *form != Form::default())
     }
 
+    /// What its order and its producers take.
+    #[inline]
+    pub fn producer_bytes(&self) -> usize {
+        self.extras.as_ref().map_or(0, |extras| extras.order.len() + extras.producers.bytes())
+    }
+
     /// Whether the present life takes no more messages.
     #[inline]
     pub fn is_closed(&self) -> bool {

@@ -5,7 +5,7 @@
 //! place     seq in bits 0 to 52 | part in bits 53 to 62 | bit 63 if more parts follow
 //! ```
 //!
-//! Every call on a channel decodes and encodes its record. Producers have a fixed size and are kept as they are
+//! Most calls on a channel decode and encode its record. Producers have a fixed size and are kept as they are
 //! stored, so that a thousand of them cost such a call one copy.
 
 use runnel_proto::Code;
@@ -88,6 +88,10 @@ impl Producers {
     pub fn last_of(&self, id: [u8; 16]) -> Option<Producer> {
         let [epoch, place, _] = numbers(&self.0[self.place_of(id)?]);
         Some(Producer::at(id, epoch, place))
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
     }
 
     fn place_of(&self, id: [u8; 16]) -> Option<usize> {

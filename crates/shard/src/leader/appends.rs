@@ -72,7 +72,7 @@ pub fn encode_append(
         check_intake(cx)?;
     }
     pace_append(from, call, append, cx)?;
-    let mut bytes = Vec::new();
+    let mut bytes = cx.local.clients.spare_buffers.take();
     Append::encode(&mut bytes, key, group, cx.time(), append);
     if bytes.len() > MAX_COMMAND_BYTES {
         let why = format!(

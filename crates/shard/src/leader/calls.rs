@@ -188,7 +188,9 @@ impl Leading<'_> {
             call::Kind::Send(send) => return self.send(reply_to, call, send),
             call::Kind::Append(append) => {
                 let bytes = encode_append(reply_to.connection, call, append, &mut self.cx)?;
-                return self.log(reply_to, call, Action::Append(&bytes));
+                let result = self.log(reply_to, call, Action::Append(&bytes));
+                self.cx.local.clients.spare_buffers.give_back(bytes);
+                return result;
             }
             call::Kind::Commit(position) => Change::Commit(*position),
             call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,

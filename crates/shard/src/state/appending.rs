@@ -49,11 +49,10 @@ impl State {
         session: SessionId,
         slot: SlotId,
         record: &mut Record,
-        bytes: &[u8],
+        mut append: Append,
         entry: &Pending,
         counters: &mut Counters,
     ) -> Result<Outcome, Code> {
-        let mut append = Append::decode(bytes).expect("an entry is checked when it is prepared");
         if let (Some(last), Some(generation)) = (&mut append.terms.expected_last, append.expected_generation)
             && !self.summary.has_kept(record, *last, generation)
         {

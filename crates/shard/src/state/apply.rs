@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
 use runnel_cluster::control::salvage::GENERATION_LEAP;
+use runnel_model::append::Append;
 use runnel_model::channel::{Cursor, Eras, Evidence, NO_SESSION, RUN_LENGTH, Record, Requester};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use runnel_model::counters::Counters;
@@ -95,6 +96,9 @@ const ERASURE_MARGIN: LogTime = 1_000;
 
 /// A channel whose calls come fewer milliseconds apart than this is streaming.
 const STREAMING_GAP: u64 = 250;
+
+/// Appends leave a record encoded if its order and producers take more, since the table does not count their decoded copy.
+const MAX_DECODED_PRODUCER_BYTES: usize = 256;
 
 /// A decoded record is fetched from memory while so many calls before its own are applied.
 const RECORDS_AHEAD: usize = 3;
@@ -432,11 +436,20 @@ impl State {
         let holder = cursor.filter(|it| it.is_held_by_session());
         let attached = holder.filter(|cursor| !cursor.is_lent()).map(|cursor| cursor.session());
         let holder = holder.map(|cursor| (cursor.session(), cursor.token()));
+        let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
             Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
             Action::Append(append) => {
-                self.apply_append(origin.session, slot, record, append, entry, observer.counters())
+                let append = Append::decode(append).expect(CHECKED);
+                let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());
+                let result =
+                    self.apply_append(origin.session, slot, record, append, entry, observer.counters());
+                // The table knows a decoded record's size only as of when it was last encoded.
+                only_adds_messages = !has_effects
+                    && record.producer_bytes() == bytes_before
+                    && bytes_before <= MAX_DECODED_PRODUCER_BYTES;
+                result
             }
             Action::Change(key, group, token, change) => {
                 // Any session may act for a lease.
@@ -463,10 +476,12 @@ impl State {
         };
         let outcome = result.unwrap_or_else(Outcome::Refused);
         if outcome.is_effective() {
+            // Not at every message, or a channel that gets a few at once would be taken for a stream.
+            let ends_run = record.last / RUN_LENGTH > last_before / RUN_LENGTH;
             let form = match action {
-                // Not at every send, or a channel that gets a few messages at once would be taken for a stream.
-                Action::Send(_) if was_just_active && record.last.is_multiple_of(RUN_LENGTH) => Keep::Decoded,
-                Action::Send(_) | Action::Change(.., Change::Commit(_)) => Keep::AsItWas,
+                _ if only_adds_messages && was_just_active && ends_run => Keep::Decoded,
+                _ if only_adds_messages => Keep::AsItWas,
+                Action::Change(.., Change::Commit(_)) => Keep::AsItWas,
                 _ => Keep::Encoded,
             };
             self.put_as(form, slot, record, before);
@@ -682,7 +697,7 @@ impl State {
 /// Whether it is one of the calls that a stream consists of, which change a decoded record in place.
 #[inline]
 fn streams(action: Action) -> bool {
-    matches!(action, Action::Send(_) | Action::Change(.., Change::Commit(_)))
+    matches!(action, Action::Send(_) | Action::Append(_) | Action::Change(.., Change::Commit(_)))
 }
 
 /// The end of a suspension that lasts for `duration`. The entry's time is rounded down, so one millisecond is

@@ -76,6 +76,7 @@ impl<Owner: Copy> DecodedRecords<Owner> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use runnel_model::append::Append;
     use runnel_model::channel::{Eras, Key, Record};
     use runnel_model::command::{Action, Change, Command, Origin};
     use runnel_model::counters::Counters;
@@ -84,7 +85,7 @@ mod tests {
     use runnel_model::message::{Address, Stored};
     use runnel_model::storage::EntryHeader;
     use runnel_model::summary::Summary;
-    use runnel_proto::wire::{Group, Send, Topic};
+    use runnel_proto::wire::{self, Group, Send, Topic};
     use runnel_proto::{Position, Token};
 
     use crate::state::table::Keep;
@@ -149,6 +150,12 @@ mod tests {
             self.call_after(previous, time, Action::Send(&message));
         }
 
+        fn append(&mut self, time: LogTime, append: wire::Append) {
+            let mut bytes = Vec::new();
+            Append::encode(&mut bytes, KEY, GroupId(1), time, &append);
+            self.call(time, Action::Append(&bytes));
+        }
+
         fn checkpoint(&mut self) -> String {
             let changes = self.state.take_changes();
             self.state.saved();
@@ -168,6 +175,24 @@ mod tests {
         replica.state.table.age();
         assert!(replica.state.table.decoded(replica.slot).is_none());
         assert_eq!((before.last, replica.state.record(replica.slot)), (19, before));
+    }
+
+    /// Each has a new epoch, so it is its producer's next if its `epoch` is the highest so far.
+    fn append_of(producer: u64, epoch: u64, count: u64) -> wire::Append {
+        let producer = Some(wire::Producer { id: producer.to_string().into(), epoch, seq: 0 });
+        wire::Append { producer, messages: vec![Send::default(); count as usize], ..Default::default() }
+    }
+
+    #[test]
+    fn appends_keep_a_record_decoded_until_its_producers_grow() {
+        let mut replica = Replica::new(true);
+        let mut is_decoded_after = |time, producer| {
+            replica.append(time, append_of(producer, time, 3));
+            replica.state.table.decoded(replica.slot).is_some()
+        };
+        let decoded =
+            [(1, 1), (2, 1), (3, 1), (4, 1), (5, 2), (6, 2)].map(|(time, by)| is_decoded_after(time, by));
+        assert_eq!(decoded, [false, false, true, true, false, true]);
     }
 
     #[test]
@@ -206,6 +231,12 @@ mod tests {
                         8 | 9 => return (record, replica.checkpoint()),
                         // The session remembers only nine calls, so some of these are refused.
                         10..=13 => replica.send_after(replica.state.summary.index.saturating_sub(amount % 16), time),
+                        14..=22 => replica.append(time, append_of(amount / 25, time / 50, amount % 4)),
+                        23 => {
+                            let trim_through = Some(record.position(record.last.saturating_sub(amount % 4)));
+                            let effects = Some(wire::Effects { trim_through, ..Default::default() });
+                            replica.append(time, wire::Append { effects, ..append_of(0, time / 50, 1) })
+                        }
                         _ => replica.send(time),
                     }
                     (replica.state.record(replica.slot), String::new())
