@@ -233,7 +233,8 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
         yield turn.id
 
     async def is_trimmed() -> bool:
-        return "a" not in await ids(turns)
+        left = {turn["id"]: turn["status"] for turn in await turns.read("c")}
+        return "a" not in left and left["c"] == "running"
 
     for id, seconds in {"a": 0, "b": 0.6, "c": 3600, "d": 0, "e": 0}.items():
         await turns.send("c", seconds, id=id)
