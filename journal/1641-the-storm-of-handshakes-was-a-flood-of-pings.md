@@ -26,3 +26,6 @@ The machine's load average rose from 140 to 215 over these runs. The last change
 
 The first guess can still happen, so a node now tells its peers that it lives while its control step is late. They treat that as they do any Raft message, and so wait 800 ms instead of 280.
 Real heartbeats without the missing worker were not built. They would have to leave out its shards, and every rule that reads a heartbeat takes a missing shard for a lost one.
+
+A debugger stopped one worker in mid-step for 550 ms, three times with each build. `a771935f` had 23, 23 and 27 elections, and the new build none.
+**That has a price.** The longest wait for a message rose from 328, 317 and 383 ms to 594, 655 and 598, since messages now wait for the worker instead of for new leaders.
