@@ -509,7 +509,8 @@ pub struct Changes {
     pub sessions: Vec<(SessionId, Bytes)>,
     /// New runs, each by the position of its last message, in no order.
     pub runs: Arc<Vec<(Position, Run)>>,
-    /// New messages, in the order of the shard's log.
+    /// New messages, in the order of the shard's log. One counts as read, and goes when its history ends, unless
+    /// `unread` has its life's record.
     pub placed: Vec<Placed>,
 }
 
@@ -530,11 +531,11 @@ pub struct Placed {
     /// Its position, which is unique in the shard.
     pub position: Position,
     /// Where it lies.
-    pub location: Location,
+    pub address: Address,
+    /// In bytes. A [`Location`] would add eight bytes of padding to each of these.
+    pub length: u32,
     /// When it was applied.
     pub time: LogTime,
-    /// Whether it was unread at the checkpoint.
-    pub unread: bool,
 }
 
 /// Names with their encoded records, packed into one allocation.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_model::channel::decode_run;
 use runnel_model::codec::{Put, Reader};
 use runnel_model::ids::{LogTime, SessionId, SpaceId};
 use runnel_model::message::Address;
@@ -23,7 +22,7 @@ use crate::index::{Snapshot, Verdict};
 use crate::keys::{self, IndexKey, Writes};
 use crate::scrub::ScrubPlace;
 use crate::segments::SegmentId;
-use crate::summaries;
+use crate::{runs, summaries};
 
 /// What is true of the node as a whole.
 #[derive(Clone, PartialEq, Message)]
@@ -149,7 +148,7 @@ impl Catalog {
                 if record.is_some_and(|record| record.is_vacant()) { Verdict::Remove } else { Verdict::Keep }
             }
             IndexKey::Run(..) | IndexKey::Moved(..)
-                if decode_run(value)
+                if runs::decode(value)
                     .is_ok_and(|run| run.iter().all(|location| is_gone(location.address))) =>
             {
                 Verdict::Forget

@@ -1,13 +1,13 @@
 //! Stores a checkpoint: one ingestion, so that a crash leaves all of it or none.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use prost::Message;
-use runnel_model::channel::{Record, encode_run};
-use runnel_model::ids::{GroupId, SpaceId};
+use runnel_model::channel::Record;
+use runnel_model::ids::{GroupId, Map, SpaceId};
+use runnel_model::message::Location;
 use runnel_model::storage::{Changes, Checkpoint, Placed, Unread};
-use runnel_model::summary::Summary;
 
 use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};
@@ -15,16 +15,29 @@ use crate::erasure::CheckpointEffects;
 use crate::error::Error;
 use crate::keys::{IndexKey, LISTED, Writes};
 use crate::parts::Parts;
+use crate::runs;
 use crate::segments::SegmentId;
 
+/// Some of the unread keys that each space's last checkpoint has left in the index, by their channels' lives. A stream
+/// has something unread at nearly every checkpoint, and its keys need not be written each time.
+#[derive(Default)]
+pub struct KnownUnreadKeys(BTreeMap<SpaceId, UnreadKeys>);
+
+type UnreadKeys = std::collections::HashSet<(u64, GroupId), foldhash::fast::FixedState>;
+
 /// Also records how far the log is durable, so that recovery knows what cannot be a torn tail.
-pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
+pub fn store(parts: &Parts, checkpoint: Checkpoint, known: &mut KnownUnreadKeys) -> Result<(), Error> {
     let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes, erasure, .. } = checkpoint;
     let mut writes = room_for(&changes);
     let earlier = parts.ledger.view().catalog;
     let effects = CheckpointEffects::of(&changes, &spaces, &earlier);
-    let summaries: Vec<_> = changes.into_iter().map(|changes| add(changes, &earlier, &mut writes)).collect();
+    let (mut summaries, mut unread_keys) = (Vec::new(), std::mem::take(&mut known.0));
+    for changes in changes {
+        add(&changes, &earlier, unread_keys.entry(changes.space).or_default(), &mut writes);
+        summaries.push((changes.space, Arc::new(changes.summary)));
+    }
     spaces.sort_unstable();
+    unread_keys.retain(|space, _| spaces.binary_search(space).is_ok());
 
     parts.ledger.commit(writes, |catalog| {
         // Earlier segments are complete and listed, or else have been reclaimed.
@@ -50,6 +63,7 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
         catalog.summaries = all;
         effects.apply(catalog, erasure, log_reaches);
     })?;
+    known.0 = unread_keys;
     parts.counters.checkpoints.add(1);
     Ok(())
 }
@@ -59,7 +73,7 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
 fn room_for(all: &[Changes]) -> Writes {
     const KEY_BYTES: usize = 8;
     const ITEM_BYTES: usize = 12;
-    const RUN_BYTES: usize = 96;
+    const RUN_BYTES: usize = 64;
     /// For a shard's pieces and its share of the catalog.
     const OTHER_WRITES: usize = 64;
     let (mut count, mut bytes) = (0, 0);
@@ -74,8 +88,8 @@ fn room_for(all: &[Changes]) -> Writes {
     Writes::with_room(count, bytes)
 }
 
-/// Gives what is left for the catalog.
-fn add(changes: Changes, earlier: &Catalog, writes: &mut Writes) -> (SpaceId, Arc<Summary>) {
+/// Adds all of a space's changes but its summary.
+fn add(changes: &Changes, earlier: &Catalog, unread_keys: &mut UnreadKeys, writes: &mut Writes) {
     let space = changes.space;
     // A group that is new has no unread keys to remove, and the broker has set no room aside for removing them.
     let earlier_groups: BTreeSet<GroupId> =
@@ -83,6 +97,9 @@ fn add(changes: Changes, earlier: &Catalog, writes: &mut Writes) -> (SpaceId, Ar
     for (session, outcomes) in &changes.sessions {
         writes.put_or_remove(IndexKey::Session(space, *session), outcomes);
     }
+    let earlier_keys = std::mem::take(unread_keys);
+    // For each life that has unread messages, the last that every group has committed.
+    let mut read_through: Map<u64, u64> = Map::default();
     let mut unread = changes.unread.iter().peekable();
     for (place, (key, record)) in (0..).zip(changes.records.iter()) {
         writes.put_or_remove(IndexKey::Record(space, key), record);
@@ -90,9 +107,18 @@ fn add(changes: Changes, earlier: &Catalog, writes: &mut Writes) -> (SpaceId, Ar
             continue;
         };
         let record = Record::decode(record).expect("the broker has just encoded it");
+        if record.read_by_all() < record.last {
+            read_through.insert(record.life, record.read_by_all());
+        }
         let groups = changes.summary.eras(key.topic).into_iter().flat_map(|eras| &eras.topic().groups);
         for group in groups.map(|group| GroupId(group.id)) {
             let is_unread = record.unread_groups().any(|unread| unread == group);
+            if is_unread && was_listed {
+                unread_keys.insert((record.life, group));
+                if earlier_keys.contains(&(record.life, group)) {
+                    continue;
+                }
+            }
             if is_unread || was_listed && earlier_groups.contains(&group) {
                 writes.put_or_remove(
                     IndexKey::Unread(space, group, key.name),
@@ -101,14 +127,13 @@ fn add(changes: Changes, earlier: &Catalog, writes: &mut Writes) -> (SpaceId, Ar
             }
         }
     }
-    for (last, run) in changes.runs.iter() {
-        writes.put_with(IndexKey::Run(space, *last), |out| encode_run(out, run));
-    }
+    runs::write(space, &changes.runs, writes);
     let mut packer = Packer::default();
-    for &Placed { topic, position, location, time, unread } in &changes.placed {
+    for &Placed { topic, position, address, length, time } in &changes.placed {
+        let unread = read_through.get(&position.life).is_some_and(|&read| position.seq > read);
+        let location = Location { address, length };
         let label = Label { space, topic, unread, earliest: time, latest: time };
         packer.add(label, Item { position, location }, writes);
     }
     packer.finish(writes);
-    (space, Arc::new(changes.summary))
 }

@@ -3,16 +3,20 @@
 //! It comes in pieces, each of messages that a summary can judge together. So a segment whose
 //! messages have all been read and have aged is dropped without being read.
 //!
+//! Within a piece, consecutive messages of one life form a *stretch*. So a stream's position is stored and judged once,
+//! and not for each message. An item's `stretch` is 0 for the first of the next stretch, and otherwise counts from 1.
+//!
 //! ```text
-//! piece  space | topic | unread | earliest | latest | item*
-//! item   offset - previous offset | length | life | seq
+//! piece    space | topic | 2 + unread | earliest | latest | messages | bytes | count, stretch* | item*
+//! stretch  life | last seq | messages
+//! item     stretch | offset - end of the previous item | change of length
+//!
+//! in format 5:  space | topic | unread | earliest | latest | (offset - previous offset | length | life | seq)*
 //! ```
 
-use std::collections::BTreeMap;
-
-use runnel_model::channel::Record;
+use runnel_model::channel::{Extent, Record};
 use runnel_model::codec::{Malformed, Put, Reader};
-use runnel_model::ids::{LogTime, SpaceId, TopicId};
+use runnel_model::ids::{LogTime, Map, SpaceId, TopicId};
 use runnel_model::message::{Address, Location};
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
@@ -20,12 +24,16 @@ use runnel_proto::Position;
 use crate::error::Error;
 use crate::index::{Snapshot, Value};
 use crate::keys::{self, IndexKey, Writes};
+use crate::runs::{change_of_length, changed_length};
 use crate::segments::{SegmentId, offset_of};
 
 /// A piece ends at about this size, to keep the index's blocks small.
-const PIECE_BYTES: usize = 16 << 10;
-/// Few items take less.
-const USUAL_ITEM_BYTES: usize = 7;
+const PIECE_BYTES: usize = 24 << 10;
+/// Few stretches take more.
+const USUAL_STRETCH_BYTES: usize = 8;
+/// Flags of a piece.
+const UNREAD: u8 = 1;
+const HAS_STRETCHES: u8 = 2;
 
 /// What the messages of a piece have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,34 +73,14 @@ pub struct Item {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Piece {
     pub label: Label,
-    /// At least one.
     pub items: Vec<Item>,
 }
 
-impl Label {
-    fn decode(reader: &mut Reader) -> Result<Label, Malformed> {
-        Ok(Label {
-            space: SpaceId(reader.number()?),
-            topic: TopicId(reader.number()?),
-            unread: reader.number::<u8>()? != 0,
-            earliest: reader.number()?,
-            latest: reader.number()?,
-        })
-    }
-}
-
-impl Piece {
-    fn decode(first: Address, bytes: &[u8]) -> Result<Piece, Malformed> {
-        let reader = &mut Reader(bytes);
-        let label = Label::decode(reader)?;
-        let (mut items, mut offset) = (Vec::with_capacity(bytes.len() / USUAL_ITEM_BYTES), offset_of(first));
-        while items.is_empty() || !reader.is_empty() {
-            offset = offset.wrapping_add(reader.number()?);
-            let location = Location { address: SegmentId::of(first).at(offset), length: reader.number()? };
-            items.push(Item { position: Position::new(reader.number()?, reader.number()?), location });
-        }
-        Ok(Piece { label, items })
-    }
+/// See the module.
+#[derive(Clone, Copy)]
+struct Stretch {
+    last: Position,
+    messages: u32,
 }
 
 /// The pieces of one segment whose first message lies at or after an address.
@@ -104,12 +92,99 @@ pub fn pieces(index: &dyn Snapshot, from: Address) -> impl Iterator<Item = Resul
 pub struct EncodedPiece {
     pub label: Label,
     first: Address,
+    has_stretches: bool,
     bytes: Value,
+    label_bytes: usize,
 }
 
 impl EncodedPiece {
+    fn new(first: Address, bytes: &Value) -> Result<EncodedPiece, Malformed> {
+        let reader = &mut Reader(bytes);
+        let (space, topic) = (SpaceId(reader.number()?), TopicId(reader.number()?));
+        let flags: u8 = reader.number()?;
+        let (earliest, latest) = (reader.number()?, reader.number()?);
+        Ok(EncodedPiece {
+            label: Label { space, topic, unread: flags & UNREAD != 0, earliest, latest },
+            first,
+            has_stretches: flags & HAS_STRETCHES != 0,
+            bytes: bytes.clone(),
+            label_bytes: bytes.len() - reader.0.len(),
+        })
+    }
+
+    /// How many messages it lists, and their lengths together.
+    pub fn extent(&self) -> Result<Extent, Error> {
+        if !self.has_stretches {
+            let items = self.decode()?.items;
+            let bytes = items.iter().map(|item| u64::from(item.location.length)).sum();
+            return Ok(Extent { messages: items.len() as u64, bytes });
+        }
+        let mut reader = self.after_label();
+        Ok(Extent {
+            messages: reader.number().map_err(malformed)?,
+            bytes: reader.number().map_err(malformed)?,
+        })
+    }
+
+    /// Gives at least one item.
     pub fn decode(&self) -> Result<Piece, Error> {
-        Piece::decode(self.first, &self.bytes).map_err(malformed)
+        self.decode_without(|_| false)
+    }
+
+    /// May leave out a message if `has_gone` is true of its position, or of a later one of its life.
+    pub fn decode_without(&self, has_gone: impl Fn(Position) -> bool) -> Result<Piece, Error> {
+        let items = if self.has_stretches { self.items(has_gone) } else { self.items_of_format_5() };
+        Ok(Piece { label: self.label, items: items.map_err(malformed)? })
+    }
+
+    fn items(&self, has_gone: impl Fn(Position) -> bool) -> Result<Vec<Item>, Malformed> {
+        let reader = &mut self.after_label();
+        let (messages, _bytes): (u32, u64) = (reader.number()?, reader.number()?);
+        // The next position of each stretch that is wanted.
+        let (mut positions, mut wanted) = (Vec::new(), 0);
+        for _ in 0..reader.number::<u32>()? {
+            let (last, length) = (Position::new(reader.number()?, reader.number()?), reader.number::<u32>()?);
+            let first = last.seq.wrapping_sub(length.checked_sub(1).ok_or(Malformed)?.into());
+            let is_wanted = !has_gone(last);
+            wanted += if is_wanted { length as usize } else { 0 };
+            positions.push(is_wanted.then_some(Position::new(last.life, first)));
+        }
+        if positions.is_empty() || wanted > reader.0.len().min(messages as usize) {
+            return Err(Malformed);
+        }
+        let (mut items, mut begun) = (Vec::with_capacity(wanted), 0);
+        let (mut end, mut length) = (offset_of(self.first), 0);
+        while items.len() < wanted {
+            let named: usize = reader.number()?;
+            begun += usize::from(named == 0);
+            let stretch = if named == 0 { begun } else { named };
+            let offset = end.wrapping_add(reader.number()?);
+            length = changed_length(length, reader.number()?);
+            end = offset.wrapping_add(length);
+            if let Some(position) = positions.get_mut(stretch - 1).ok_or(Malformed)? {
+                items.push(Item { position: *position, location: self.location(offset, length) });
+                position.seq = position.seq.wrapping_add(1);
+            }
+        }
+        Ok(items)
+    }
+
+    fn items_of_format_5(&self) -> Result<Vec<Item>, Malformed> {
+        let (reader, mut items, mut offset) = (&mut self.after_label(), Vec::new(), offset_of(self.first));
+        while items.is_empty() || !reader.is_empty() {
+            offset = offset.wrapping_add(reader.number()?);
+            let location = self.location(offset, reader.number()?);
+            items.push(Item { position: Position::new(reader.number()?, reader.number()?), location });
+        }
+        Ok(items)
+    }
+
+    fn after_label(&self) -> Reader<'_> {
+        Reader(&self.bytes[self.label_bytes..])
+    }
+
+    fn location(&self, offset: u32, length: u32) -> Location {
+        Location { address: SegmentId::of(self.first).at(offset), length }
     }
 }
 
@@ -123,7 +198,7 @@ pub fn encoded_pieces(
         let Ok(IndexKey::Contents(first)) = IndexKey::decode(&key) else {
             return Err(Error::malformed("key"));
         };
-        Ok(EncodedPiece { label: Label::decode(&mut Reader(&bytes)).map_err(malformed)?, first, bytes })
+        EncodedPiece::new(first, &bytes).map_err(malformed)
     })
 }
 
@@ -134,33 +209,32 @@ fn malformed(_: Malformed) -> Error {
 /// Sorts messages into pieces.
 #[derive(Default)]
 pub struct Packer {
-    open: BTreeMap<(SegmentId, SpaceId, TopicId, bool), OpenPiece>,
+    open: Map<(SegmentId, SpaceId, TopicId, bool), OpenPiece>,
 }
 
 struct OpenPiece {
     label: Label,
     first: Address,
-    previous: u32,
+    previous: Location,
+    extent: Extent,
+    stretches: Vec<Stretch>,
+    /// The number of each life's last stretch, from 1.
+    last_stretches: Map<u64, u32>,
     items: Vec<u8>,
 }
 
 impl Packer {
     #[inline]
-    pub fn add(&mut self, label: Label, Item { position, location }: Item, writes: &mut Writes) {
-        let (first, offset) = (location.address, offset_of(location.address));
-        let fresh = || OpenPiece { label, first, previous: offset, items: Vec::new() };
-        let kind = (SegmentId::of(first), label.space, label.topic, label.unread);
+    pub fn add(&mut self, label: Label, item: Item, writes: &mut Writes) {
+        let fresh = || OpenPiece::new(label, item.location.address);
+        let kind = (SegmentId::of(item.location.address), label.space, label.topic, label.unread);
         let piece = self.open.entry(kind).or_insert_with(fresh);
-        if piece.items.len() >= PIECE_BYTES {
+        if piece.items.len() + USUAL_STRETCH_BYTES * piece.stretches.len() >= PIECE_BYTES {
             std::mem::replace(piece, fresh()).write(writes);
         }
         piece.label.earliest = piece.label.earliest.min(label.earliest);
         piece.label.latest = piece.label.latest.max(label.latest);
-        piece.items.number(offset.wrapping_sub(piece.previous));
-        piece.items.number(location.length);
-        piece.items.number(position.life);
-        piece.items.number(position.seq);
-        piece.previous = offset;
+        piece.add(item);
     }
 
     pub fn finish(self, writes: &mut Writes) {
@@ -169,11 +243,47 @@ impl Packer {
 }
 
 impl OpenPiece {
+    fn new(label: Label, first: Address) -> OpenPiece {
+        let previous = Location { address: first, length: 0 };
+        let (extent, stretches, last_stretches, items) = Default::default();
+        OpenPiece { label, first, previous, extent, stretches, last_stretches, items }
+    }
+
+    #[inline]
+    fn add(&mut self, Item { position, location }: Item) {
+        let number = self.last_stretches.entry(position.life).or_default();
+        match self.stretches.get_mut((*number as usize).wrapping_sub(1)) {
+            Some(stretch) if stretch.last.seq.checked_add(1) == Some(position.seq) => {
+                *stretch = Stretch { last: position, messages: stretch.messages + 1 };
+                self.items.number(*number);
+            }
+            _ => {
+                self.stretches.push(Stretch { last: position, messages: 1 });
+                *number = self.stretches.len() as u32;
+                self.items.push(0);
+            }
+        }
+        let end = offset_of(self.previous.address).wrapping_add(self.previous.length);
+        self.items.number(offset_of(location.address).wrapping_sub(end));
+        self.items.number(change_of_length(self.previous.length, location.length));
+        self.extent.messages += 1;
+        self.extent.bytes += u64::from(location.length);
+        self.previous = location;
+    }
+
     fn write(self, writes: &mut Writes) {
         let Label { space, topic, unread, earliest, latest } = self.label;
+        let flags = HAS_STRETCHES | if unread { UNREAD } else { 0 };
+        let Extent { messages, bytes } = self.extent;
         writes.put_with(IndexKey::Contents(self.first), |out| {
-            for number in [space.0.into(), topic.0.into(), unread.into(), earliest, latest] {
+            for number in [space.0.into(), topic.0.into(), flags.into(), earliest, latest, messages, bytes] {
                 out.number(number);
+            }
+            out.number(self.stretches.len() as u64);
+            for Stretch { last, messages } in self.stretches {
+                out.number(last.life);
+                out.number(last.seq);
+                out.number(messages);
             }
             out.extend_from_slice(&self.items);
         });
@@ -182,8 +292,52 @@ impl OpenPiece {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
     use proptest::prelude::*;
+
+    fn written(writes: &mut Writes) -> Vec<EncodedPiece> {
+        let piece = |(key, value): (&[u8], Option<&[u8]>)| {
+            let Ok(IndexKey::Contents(first)) = IndexKey::decode(key) else { panic!("{key:?}") };
+            EncodedPiece::new(first, &value.unwrap().into()).unwrap()
+        };
+        writes.sorted().map(piece).collect()
+    }
+
+    #[test]
+    fn interleaved_streams_take_four_bytes_a_message_and_are_left_out_by_their_last_positions() {
+        let label = Label { space: SpaceId(1), topic: TopicId(1), unread: true, earliest: 5, latest: 5 };
+        let items = Vec::from_iter((0..3_000).map(|at| Item {
+            position: Position::new(1_000_000 + u64::from(at % 100), 200 + u64::from(at / 100)),
+            location: Location { address: SegmentId(9).at(200 * at), length: 130 + at % 41 },
+        }));
+        let (mut packer, mut writes) = (Packer::default(), Writes::default());
+        items.iter().for_each(|&item| packer.add(label, item, &mut writes));
+        packer.finish(&mut writes);
+        assert!(writes.bytes() < 4 * items.len());
+
+        let [piece] = &written(&mut writes)[..] else { panic!("there are several pieces") };
+        let has_gone = |at: Position| at.life != 1_000_007 || at.seq < 229;
+        let of_that_life = items.into_iter().filter(|item| item.position.life == 1_000_007);
+        assert_eq!(piece.decode_without(has_gone).unwrap().items, Vec::from_iter(of_that_life));
+    }
+
+    #[test]
+    fn a_piece_of_format_5_is_read() {
+        let bytes = [1, 3, 1, 5, 6, 0, 20, 7, 1, 30, 25, 8, 4];
+        let piece = EncodedPiece::new(SegmentId(2).at(100), &bytes.into()).unwrap();
+        let item = |life, seq, offset, length| Item {
+            position: Position::new(life, seq),
+            location: Location { address: SegmentId(2).at(offset), length },
+        };
+        let label = Label { space: SpaceId(1), topic: TopicId(3), unread: true, earliest: 5, latest: 6 };
+        assert_eq!(
+            piece.decode().unwrap(),
+            Piece { label, items: vec![item(7, 1, 100, 20), item(8, 4, 130, 25)] }
+        );
+        assert_eq!(piece.extent().unwrap(), Extent { messages: 2, bytes: 45 });
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(32))]
@@ -191,11 +345,13 @@ mod tests {
         #[test]
         fn every_message_comes_back_once_under_a_label_that_covers_it(
             messages in prop::collection::vec(any::<(bool, bool, LogTime, u32, u64, u64)>(), 0..4_000),
+            shift in prop::sample::select(vec![0, 62]),
         ) {
             let (mut packer, mut writes, mut added) = (Packer::default(), Writes::default(), BTreeMap::new());
             for (at, (odd, unread, time, length, life, seq)) in (0u32..).zip(messages) {
                 let address = SegmentId(1 + at / 3_500).at(at.wrapping_mul(0x9E37_79B1));
-                let item = Item { position: Position::new(life, seq), location: Location { address, length } };
+                let position = Position::new(life >> shift, seq >> shift);
+                let item = Item { position, location: Location { address, length } };
                 let space = SpaceId(odd.into());
                 let label = Label { space, topic: TopicId(3), unread, earliest: time, latest: time };
                 packer.add(label, item, &mut writes);
@@ -203,9 +359,10 @@ mod tests {
             }
             packer.finish(&mut writes);
 
-            for (key, value) in writes.sorted() {
-                let Ok(IndexKey::Contents(first)) = IndexKey::decode(key) else { panic!("{key:?}") };
-                let Piece { label, items } = Piece::decode(first, value.unwrap()).unwrap();
+            for piece in written(&mut writes) {
+                let Piece { label, items } = piece.decode().unwrap();
+                let bytes = items.iter().map(|item| u64::from(item.location.length)).sum();
+                prop_assert_eq!(piece.extent().unwrap(), Extent { messages: items.len() as u64, bytes });
                 for item in items {
                     let (own, original) = added.remove(&item.location.address).unwrap();
                     prop_assert_eq!(item, original);

@@ -31,6 +31,7 @@ mod repair;
 mod rescue;
 mod reserve;
 mod retained;
+mod runs;
 mod scrub;
 mod segments;
 mod spares;

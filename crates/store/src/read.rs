@@ -9,7 +9,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_model::channel::{Extent, Key, RUN_LENGTH, Record, Run, decode_run};
+use runnel_model::channel::{Extent, Key, RUN_LENGTH, Record};
 use runnel_model::ids::{LogTime, SpaceId};
 use runnel_model::message::{Location, Stored};
 use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Records};
@@ -23,6 +23,7 @@ use crate::ledger::View;
 use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
 use crate::read_ahead::ReadAhead;
+use crate::runs::{RunReader, run_at};
 use crate::segments::SegmentId;
 use crate::{erasure, repair};
 
@@ -274,8 +275,7 @@ pub struct Finder<'a> {
     space: SpaceId,
     key: Key<'a>,
     known: &'a [(u64, Location)],
-    /// The last run that was looked up, by its last position.
-    run: (Position, Run),
+    run: RunReader,
     has_met_bad_sector: bool,
     plan: Plan,
 }
@@ -405,21 +405,11 @@ impl<'a> Finder<'a> {
         if let Ok(found) = self.known.binary_search_by_key(&at.seq, |&(seq, _)| seq) {
             return Ok(Some(self.known[found].1));
         }
-        let last = Position::new(at.life, at.seq.next_multiple_of(RUN_LENGTH));
-        if self.run.0 != last {
-            self.run = (last, run_at(runs, IndexKey::Run(self.space, last))?);
-        }
-        Ok(self.run.1.iter().nth_back((last.seq - at.seq) as usize).copied())
+        self.run.find(runs, self.space, at)
     }
 }
 
 /// Where a message's moved entry says that it lies. Such an entry is a run of one.
 pub fn moved_to(index: &dyn Snapshot, space: SpaceId, at: Position) -> Result<Option<Location>, Error> {
     Ok(run_at(index, IndexKey::Moved(space, at))?.pop())
-}
-
-/// Empty if there is none.
-fn run_at(index: &dyn Snapshot, key: IndexKey) -> Result<Run, Error> {
-    let bytes = index.get(&key.to_vec())?;
-    decode_run(bytes.as_deref().unwrap_or_default()).map_err(|_| Error::malformed("run"))
 }

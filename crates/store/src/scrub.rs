@@ -153,8 +153,11 @@ impl Survey {
             return Ok(None);
         }
         let written = parts.counters.index_entries.get();
-        let count =
-            ((written - std::mem::replace(&mut self.written, written)) / 4).clamp(MIN_SURVEYED, MAX_SURVEYED);
+        let written = written - std::mem::replace(&mut self.written, written);
+        // Writing brings merges, which drop the garbage in the levels that they reach.
+        let unreached_share =
+            index.bytes().saturating_sub(index.merge_bytes()) as f64 / index.bytes().max(1) as f64;
+        let count = ((written as f64 * unreached_share) as u64 / 4).clamp(MIN_SURVEYED, MAX_SURVEYED);
         let logged = parts.counters.log_bytes.get();
         let is_idle = self.clean_at.is_some_and(|before| logged < before + WRITING_BYTES);
         let count = if is_idle { IDLY_SURVEYED } else { count };

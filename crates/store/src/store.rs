@@ -45,6 +45,7 @@ pub struct Opened {
 pub struct Store {
     parts: Arc<Parts>,
     kept: Kept,
+    unread_keys: Mutex<checkpoint::KnownUnreadKeys>,
     exports: Exports,
     imports: Imports,
     reclaimer: Mutex<Reclaimer>,
@@ -121,6 +122,7 @@ impl Store {
             store: Arc::new(Store {
                 parts,
                 kept: Kept::default(),
+                unread_keys: Mutex::default(),
                 exports: Exports::default(),
                 imports: Imports::default(),
                 reclaimer: Mutex::default(),
@@ -180,7 +182,7 @@ impl Store {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
                 let (pace, backup) = (checkpoint.erasure.pace, checkpoint.backup);
-                checkpoint::store(parts, checkpoint)?;
+                checkpoint::store(parts, checkpoint, &mut self.unread_keys.lock())?;
                 *self.erasure_pace.lock() = pace;
                 parts.backup_pin.follow(backup, parts);
                 let catalog = parts.ledger.view().catalog;

@@ -10,7 +10,7 @@ use runnel_model::storage::Placed;
 use runnel_proto::wire::Topic;
 use runnel_proto::{Code, Position};
 
-use super::{Outcome, Pending, SlotId, State};
+use super::{Outcome, Pending, State};
 
 /// An expected last position that is never met.
 const NO_CHANNEL_S_LAST: Position = Position::new(0, u64::MAX);
@@ -28,7 +28,6 @@ impl State {
     #[inline]
     pub(super) fn send(
         &mut self,
-        slot: SlotId,
         topic: TopicId,
         record: &mut Record,
         location: Location,
@@ -38,7 +37,7 @@ impl State {
         eras.stats.admit(eras.topic(), !record.is_in_use(), true, time)?;
         let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
         self.summary.lives = lives;
-        self.place(slot, topic, record, location, run);
+        self.place(topic, record, location, run);
         Ok(Outcome::Sent(record.position(record.last)))
     }
 
@@ -47,7 +46,6 @@ impl State {
     pub(super) fn apply_append(
         &mut self,
         session: SessionId,
-        slot: SlotId,
         record: &mut Record,
         mut append: Append,
         entry: &Pending,
@@ -104,7 +102,7 @@ impl State {
                     record.count_borrowed(location.length);
                 }
                 let run = record.push(history, time, location);
-                self.place(slot, topic, record, location, run);
+                self.place(topic, record, location, run);
             }
             if let Some((group, effects)) = &append.effects {
                 let had_deaths = record.cursor(*group).is_some_and(|cursor| cursor.worker_deaths > 0);
@@ -119,19 +117,13 @@ impl State {
 
     /// Notes for the next checkpoint where a record's last message lies, and the run that it completed.
     #[inline(always)]
-    fn place(
-        &mut self,
-        slot: SlotId,
-        topic: TopicId,
-        record: &mut Record,
-        location: Location,
-        run: Option<Run>,
-    ) {
+    fn place(&mut self, topic: TopicId, record: &mut Record, location: Location, run: Option<Run>) {
         record.note_generation(self.summary.generation());
         let (position, time) = (record.position(record.last), self.summary.time);
         if let Some(run) = run {
             self.runs.insert(position, run);
         }
-        self.placed.push((slot, Placed { topic, position, location, time, unread: true }));
+        let Location { address, length } = location;
+        self.placed.push(Placed { topic, position, address, length, time });
     }
 }

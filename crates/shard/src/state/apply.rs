@@ -386,7 +386,7 @@ impl State {
     ) {
         let before = if cfg!(debug_assertions) { self.counted(topic, record).1 } else { None };
         let result = match self.sessions.may_follow(origin) {
-            true => self.send(slot, topic, record, entry.locate(message)),
+            true => self.send(topic, record, entry.locate(message)),
             false => Err(Code::EarlierSendRefused),
         };
         if let (Ok(_), Some(eras)) = (result, self.summary.eras_mut(topic)) {
@@ -439,12 +439,12 @@ impl State {
         let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
-            Action::Send(message) => self.send(slot, topic, record, entry.locate(message)),
+            Action::Send(message) => self.send(topic, record, entry.locate(message)),
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);
                 let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());
                 let result =
-                    self.apply_append(origin.session, slot, record, append, entry, observer.counters());
+                    self.apply_append(origin.session, record, append, entry, observer.counters());
                 // The table knows a decoded record's size only as of when it was last encoded.
                 only_adds_messages = !has_effects
                     && record.producer_bytes() == bytes_before

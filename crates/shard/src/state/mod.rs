@@ -29,7 +29,7 @@ pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
 use runnel_model::command::{self, Command, Membership};
-use runnel_model::ids::{LogTime, Map, ReplicaId, SpaceId};
+use runnel_model::ids::{LogTime, ReplicaId, SpaceId};
 use runnel_model::message::{Address, Location};
 use runnel_model::storage::{
     Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes,
@@ -67,7 +67,7 @@ pub struct State {
     unprepared: usize,
     pending_bytes: u64,
     /// What the next checkpoint must store, and what the one in flight does.
-    placed: Vec<(SlotId, Placed)>,
+    placed: Vec<Placed>,
     runs: Runs,
     saving_runs: Runs,
     /// The sum of [`Table::checkpoint_bytes`] over all slots.
@@ -273,7 +273,8 @@ impl State {
 
     /// Hands over what has changed since the last call, for a checkpoint.
     pub fn take_changes(&mut self) -> Changes {
-        let placed = self.take_placed();
+        let room = Vec::with_capacity(self.placed.len() + self.placed.len() / 4);
+        let placed = std::mem::replace(&mut self.placed, room);
         (self.saving_index, self.dirty_bytes) = (self.summary.index, 0);
         self.unsaved_parts = UnsavedParts::default();
         self.saving_runs = self.runs.take();
@@ -287,32 +288,6 @@ impl State {
             runs: self.saving_runs.share(),
             placed,
         }
-    }
-
-    /// Takes the log locations of the messages that were applied since the last checkpoint, for the next one to store.
-    /// Each is marked unread unless every group has committed it, so that reclaiming knows which it must look up.
-    fn take_placed(&mut self) -> Vec<Placed> {
-        // A channel may have hundreds of these messages, so its record is decoded only once.
-        let mut read_through: Map<SlotId, Position> = Map::default();
-        let mut is_unread = |slot: SlotId, position: Position| {
-            let read_by_all = |record: &Record| record.position(record.read_by_all());
-            let read = match self.table.decoded(slot) {
-                Some(record) => read_by_all(record),
-                None => *read_through.entry(slot).or_insert_with(|| {
-                    read_by_all(
-                        &Record::decode(&self.table.encoded(slot))
-                            .expect("a record is checked when it is loaded"),
-                    )
-                }),
-            };
-            position.life == read.life && position.seq > read.seq
-        };
-        let mark = |(slot, placed): (SlotId, Placed)| Placed {
-            unread: self.table.has_unread(slot) && is_unread(slot, placed.position),
-            ..placed
-        };
-        let room = Vec::with_capacity(self.placed.len() + self.placed.len() / 4);
-        std::mem::replace(&mut self.placed, room).into_iter().map(mark).collect()
     }
 
     /// The last changes that were taken are durable.

@@ -517,11 +517,6 @@ impl Table {
         *pins = *pins & !FOLLOWED | if is_followed { FOLLOWED } else { 0 };
     }
 
-    /// Whether a slot that has changed since the last checkpoint has an unread message.
-    pub fn has_unread(&self, id: SlotId) -> bool {
-        self.slots[id.0 as usize].flags & UNREAD != 0
-    }
-
     /// Whether a slot's record has an unread message, or had one at the last checkpoint.
     pub fn may_have_unread(&self, id: SlotId) -> bool {
         self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0

@@ -8,7 +8,7 @@ use runnel_model::summary::Fate;
 
 use super::lives::Lives;
 use crate::contents::{self, EncodedPiece, Item, Label, Piece};
-use crate::error::Fault;
+use crate::error::{Error, Fault};
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::{self, Verified};
@@ -39,6 +39,11 @@ pub enum Assessment {
 /// How much room a message takes where it is copied to.
 pub fn cost(item: &Item) -> u64 {
     u64::from(item.location.length) + MOVE_OVERHEAD_BYTES
+}
+
+/// The [`cost`] of all of a piece's messages.
+pub fn total_cost(piece: &EncodedPiece) -> Result<u64, Error> {
+    piece.extent().map(|extent| extent.bytes + extent.messages * MOVE_OVERHEAD_BYTES)
 }
 
 /// How much effort reclaiming is worth at present.
@@ -103,11 +108,9 @@ pub fn assess(
         (false, true) => file_bytes / 8,
         (false, false) => file_bytes / 2,
     };
-    let total =
-        |sum, piece: &EncodedPiece| piece.decode().map(|it| sum + it.items.iter().map(cost).sum::<u64>());
-    let presumed = presumed.iter().try_fold(0, total)?;
-    let mut doubtful = doubtful.iter().map(EncodedPiece::decode).collect::<Result<Vec<_>, _>>()?;
-    doubtful.iter_mut().for_each(|piece| lives.drop_gone(view, piece));
+    let presumed = presumed.iter().map(total_cost).sum::<Result<u64, _>>()?;
+    let doubtful =
+        doubtful.iter().map(|piece| lives.remainder(view, piece)).collect::<Result<Vec<_>, _>>()?;
     let in_doubt: u64 = doubtful.iter().flat_map(|piece| &piece.items).map(cost).sum();
     let mut held = presumed + in_doubt;
     if presumed <= limit && held > limit {

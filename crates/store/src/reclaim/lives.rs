@@ -13,7 +13,7 @@ use runnel_model::ids::{LogTime, SpaceId, TopicId};
 use runnel_proto::Position;
 
 use crate::catalog::Catalog;
-use crate::contents::{Label, Piece};
+use crate::contents::{EncodedPiece, Label, Piece};
 use crate::error::Fault;
 use crate::ledger::View;
 use crate::parts::Parts;
@@ -45,23 +45,29 @@ struct Known {
 }
 
 impl Lives {
-    /// Takes the messages out of a piece that are known to have gone. The view must have its space.
-    pub fn drop_gone(&self, view: &View, Piece { label, items }: &mut Piece) {
-        let Some(known) = self.0.get(&(label.space, label.topic)) else { return };
-        let summary = &view.catalog.summaries[&label.space];
-        if let Some(scan) = &known.scan {
-            let judge = scan.judge(label, summary);
-            items.retain(|item| judge(item.position) != Retention::Gone);
-        }
+    /// Says of a piece's messages whether each is known to have gone. The view must have its space.
+    pub fn judge(&self, view: &View, label: &Label) -> impl Fn(Position) -> bool + use<'_> {
+        let (known, summary) =
+            (self.0.get(&(label.space, label.topic)), &view.catalog.summaries[&label.space]);
+        let by_scan = known.and_then(|known| known.scan.as_ref()).map(|scan| scan.judge(label, summary));
         let goes_if_read = goes_if_read(label, summary);
-        items.retain(|item| {
-            let Position { life, seq } = item.position;
-            !known.looked_up.get(&life).is_some_and(|(bounds, _)| bounds.has_gone(seq, goes_if_read))
-        });
+        move |at| {
+            let looked_up = known.and_then(|known| known.looked_up.get(&at.life));
+            looked_up.is_some_and(|(bounds, _)| bounds.has_gone(at.seq, goes_if_read))
+                || by_scan.as_ref().is_some_and(|judge| judge(at) == Retention::Gone)
+        }
     }
 
-    /// The same for a piece whose other messages will be read. It first scans the topic if that has become cheaper.
-    pub fn sift(&mut self, parts: &Parts, view: &View, piece: &mut Piece) -> Result<(), Fault> {
+    /// Decodes those of a piece's messages that are not known to have gone.
+    pub fn remainder(&self, view: &View, piece: &EncodedPiece) -> Result<Piece, Fault> {
+        let has_gone = self.judge(view, &piece.label);
+        let mut piece = piece.decode_without(&has_gone)?;
+        piece.items.retain(|item| !has_gone(item.position));
+        Ok(piece)
+    }
+
+    /// The same for a piece whose remainder will be read. It first scans the topic if that has become cheaper.
+    pub fn sift(&mut self, parts: &Parts, view: &View, piece: &EncodedPiece) -> Result<Piece, Fault> {
         let Label { space, topic, .. } = piece.label;
         let (known, summary) = (self.0.entry((space, topic)).or_default(), &view.catalog.summaries[&space]);
         // A scan settles only what was sent before it, so it is of use for about as long as these messages are old.
@@ -77,8 +83,7 @@ impl Lives {
             parts.counters.records_scanned.add(scanned_records as usize);
         }
         known.used_at = summary.time;
-        self.drop_gone(view, piece);
-        Ok(())
+        self.remainder(view, piece)
     }
 
     /// Whether a message's record still holds it. The view must have its space.

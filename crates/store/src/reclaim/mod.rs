@@ -24,13 +24,14 @@ pub use self::gauge::Gauge;
 use self::lives::Lives;
 use self::sizes::Sizes;
 use crate::catalog::Catalog;
-use crate::contents;
+use crate::contents::{self, Piece};
 use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::Writes;
+use crate::ledger::View;
 use crate::listing::Listing;
 use crate::parts::Parts;
-use crate::repair::{self, Listed};
+use crate::repair::{self, Listed, Spoilt};
 use crate::segments::SegmentId;
 use crate::transfer::Exports;
 
@@ -257,7 +258,9 @@ fn gather(
     segment: SegmentId,
     next_look: &mut LogTime,
 ) -> Result<Option<Haul>, Fault> {
-    let (view, mut listing) = (parts.ledger.view(), Listing::default());
+    let view = parts.ledger.view();
+    // One message of each life is read first. Its lookup usually shows that the others need not be.
+    let (mut firsts, mut others, mut seen) = (Listing::default(), Vec::new(), foldhash::HashSet::default());
     for piece in contents::encoded_pieces(&*view.index, segment.at(0)) {
         let piece = piece?;
         match view.catalog.fate(&piece.label) {
@@ -265,15 +268,41 @@ fn gather(
             Some(Fate::Gone) => continue,
             Some(Fate::Ask | Fate::RecentUntil(_)) => {}
         }
-        let mut piece = piece.decode()?;
-        lives.sift(parts, &view, &mut piece)?;
-        listing.add(piece.label, piece.items);
+        let mut piece = lives.sift(parts, &view, &piece)?;
+        firsts.add(
+            piece.label,
+            piece.items.extract_if(.., |item| seen.insert((piece.label.space, item.position.life))),
+        );
+        others.push(piece);
     }
-    let (mut haul, mut spoilt) = (Haul::default(), Vec::new());
+    let mut haul = Haul::default();
+    let mut spoilt = haul_survivors(parts, &view, lives, firsts, &mut haul)?;
+    let mut rest = Listing::default();
+    for Piece { label, items } in others {
+        let has_gone = lives.judge(&view, &label);
+        rest.add(label, items.into_iter().filter(|item| !has_gone(item.position)));
+    }
+    spoilt.extend(haul_survivors(parts, &view, lives, rest, &mut haul)?);
+    if repair::suspect_those_held(parts, spoilt)? {
+        *next_look = next_look.saturating_add(MAX_WAIT_MS);
+        return Ok(None);
+    }
+    Ok(Some(haul))
+}
+
+/// Reads some messages, adds those that are held to `haul`, and gives those that are not intact.
+fn haul_survivors(
+    parts: &Parts,
+    view: &View,
+    lives: &mut Lives,
+    mut listing: Listing,
+    haul: &mut Haul,
+) -> Result<Vec<Spoilt>, Fault> {
+    let mut spoilt = Vec::new();
     while !listing.is_empty() {
         listing.read_some(parts, |label, item, listed| {
             match listed {
-                Listed::Intact(message) if lives.is_survivor(&view, &label, item.position, &message)? => {
+                Listed::Intact(message) if lives.is_survivor(view, &label, item.position, &message)? => {
                     haul.push(label, item.position, &message.0);
                 }
                 Listed::Intact(_) => {}
@@ -283,9 +312,5 @@ fn gather(
             Ok::<_, Fault>(())
         })?;
     }
-    if repair::suspect_those_held(parts, spoilt)? {
-        *next_look = next_look.saturating_add(MAX_WAIT_MS);
-        return Ok(None);
-    }
-    Ok(Some(haul))
+    Ok(spoilt)
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::summary::Fate;
 
-use super::assess::cost;
+use super::assess::total_cost;
 use crate::catalog::Catalog;
 use crate::contents;
 use crate::error::Error;
@@ -85,7 +85,7 @@ impl Sizes {
             topics.insert(label.topic);
             if catalog.fate(&label) != Some(Fate::Gone) {
                 let bytes = spaces.entry(label.space).or_default();
-                *bytes = bytes.saturating_add(piece.decode()?.items.iter().map(cost).sum::<u64>() as u32);
+                *bytes = bytes.saturating_add(total_cost(&piece)? as u32);
             }
         }
         for (&space, &bytes) in &spaces {

@@ -12,7 +12,7 @@ use runnel_model::message::{Address, Location, Stored};
 use runnel_model::notes::Note;
 use runnel_model::storage::{
     Changes, Checkpoint, Done, EntryHeader, ErasureOrder, Job, JobId, Log, Mark, Missing, Placed, Read,
-    Records,
+    Records, Unread,
 };
 use runnel_model::summary::Summary;
 use runnel_proto::{Position, wire};
@@ -237,9 +237,9 @@ impl Rig {
         self.changes.placed.push(Placed {
             topic: TOPIC,
             position,
-            location,
+            address: location.address,
+            length: location.length,
             time: summary.time,
-            unread: true,
         });
         self.shard.bodies.insert(position, body);
         self.put(name, record);
@@ -251,8 +251,6 @@ impl Rig {
         let mut record = self.shard.settled(name);
         assert_eq!(record.cursors[0].group, GroupId(1));
         record.cursors[0].committed = record.last;
-        let placed = self.changes.placed.iter_mut().filter(|placed| placed.position.life == record.life);
-        placed.for_each(|placed| placed.unread = false);
         self.put(name, record);
     }
 
@@ -304,6 +302,12 @@ impl Rig {
         for name in std::mem::take(&mut self.changed) {
             let mut bytes = Vec::new();
             self.shard.records[&name].encode(&mut bytes);
+            let is_unread =
+                |shard: &Shard| shard.records.get(&name).is_some_and(|it| it.read_by_all() < it.last);
+            let was_listed = self.checkpoints.last().is_some_and(is_unread);
+            if was_listed || is_unread(&self.shard) {
+                changes.unread.push(Unread { place: changes.records.len() as u32, was_listed });
+            }
             changes.records.push(Key { topic: TOPIC, name: name.as_bytes() }, &bytes);
         }
         self.checkpoints.push(self.shard.clone());
