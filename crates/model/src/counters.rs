@@ -8,12 +8,15 @@ macro_rules! counters {
             $($(#[$doc])* pub $name: u64,)*
             /// What calls have left for a checkpoint beyond what a send does, in sends. Not shown.
             pub bulk: u64,
+            /// The calls applied that have made no further record unsaved, as most of a stream's do. Not shown.
+            pub cheap_calls: u64,
         }
 
         impl Counters {
             pub fn add(&mut self, other: &Counters) {
                 $(self.$name += other.$name;)*
                 self.bulk += other.bulk;
+                self.cheap_calls += other.cheap_calls;
             }
 
             /// Each counter with its name.

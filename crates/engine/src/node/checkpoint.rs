@@ -4,7 +4,7 @@
 //! One is started by the log's growth, so replay is bounded however long the node has run. The node
 //! writes a note at the beginning and another at the end. In between, each worker collects its shards' changes.
 
-use runnel_model::config::CALL_BYTES;
+use runnel_model::config::{CALL_BYTES, CHEAP_CALL_BYTES};
 use runnel_model::counters::Counters;
 use runnel_model::message::Address;
 use runnel_model::notes::{Note, Witnessed};
@@ -31,7 +31,7 @@ struct Beginning {
     at: Instant,
     /// Where its first note lies.
     address: Address,
-    /// The node's [`work`] until then.
+    /// The node's [`replay_work`] until then.
     work: u64,
 }
 
@@ -58,13 +58,18 @@ impl Checkpoints {
 
     /// The work since the last one began, in bytes of log.
     pub fn work_since(&self, tally: &Tally, counters: &Counters) -> u64 {
-        work(tally, counters) - self.last.work + self.replayed_bytes
+        replay_work(tally, counters) - self.last.work + self.replayed_bytes
     }
 }
 
 /// All the work since the start, in bytes of log.
 pub fn work(tally: &Tally, counters: &Counters) -> u64 {
     tally.bytes + CALL_BYTES * (counters.calls_applied + counters.bulk)
+}
+
+/// What it would take to replay all of that.
+fn replay_work(tally: &Tally, counters: &Counters) -> u64 {
+    work(tally, counters) - (CALL_BYTES - CHEAP_CALL_BYTES) * counters.cheap_calls
 }
 
 impl Node {
@@ -143,6 +148,7 @@ impl Node {
         let work = work(&self.tally, &self.workers.local().counters);
         self.workers.quotas_mut().room.count_work(work);
         let stale = self.checkpoints.last.address;
+        let work = replay_work(&self.tally, &self.workers.local().counters);
         self.checkpoints.last = Beginning { at: self.now, address: replay_from, work };
         let to_carry: u64 = self.workers.shards().map(|replica| replica.bytes_before(stale)).sum();
         self.checkpoints.is_log_pinned = to_carry > self.workers.quotas().room.for_carrying();

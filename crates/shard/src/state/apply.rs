@@ -124,6 +124,7 @@ impl State {
         }
         let membership = entry.header.membership.then(|| Membership::decode(&entry.data).expect(CHECKED));
         let (verdicts, placed) = (self.summary.verdicts.len(), self.placed.len());
+        let unsaved_records = self.table.dirty().len();
         match &membership {
             Some(change) => self.change_members(change, entry.header),
             None => self.apply_commands(&entry, observer),
@@ -137,6 +138,8 @@ impl State {
         self.summary.advance_to(entry.header.index, entry.header.term);
         self.release(&entry);
         observer.counters().calls_applied += entry.slots.len() as u64;
+        let newly_unsaved = self.table.dirty().len() - unsaved_records;
+        observer.counters().cheap_calls += (entry.slots.len() - newly_unsaved) as u64;
         observer.counters().bulk += self.table.take_bulk();
         observer.counters().evictions += self.table.sweep(entry.slots.len());
         Some(membership)
