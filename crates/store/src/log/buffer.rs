@@ -12,8 +12,10 @@ use crate::segments::{SegmentId, offset_of};
 
 /// An offset has 32 bits. The broker holds back new work long before this.
 const MAX_BATCH_BYTES: usize = 1 << 30;
-/// The next batch's buffer starts as large as the last batch was, up to this. A larger one is kept only while it is needed.
-const MAX_RESERVED_BYTES: usize = 4 << 20;
+/// A buffer that is larger than this is kept only while recent batches have needed a good part of it.
+const ALWAYS_KEPT_BYTES: usize = 4 << 20;
+/// With each batch, the largest recent one counts for one part in so many less.
+const FORGETTING_DIVISOR: usize = 16;
 
 /// A segment that is ended early has at least its usual size divided by this, so that there are not too many.
 const SHORTEST_DIVISOR: u32 = 8;
@@ -30,6 +32,7 @@ pub struct LogBuffer {
     entries: Vec<(EntryHeader, Range<usize>)>,
     /// The memory of a batch that has been written, which the next batch reuses.
     spare: Vec<u8>,
+    largest_recent_batch: usize,
     /// The segment ends with this batch, if it then has so many bytes.
     ends_at: Option<u32>,
 }
@@ -53,6 +56,7 @@ impl LogBuffer {
             bytes: vec![0; HEADER_BYTES],
             entries: Vec::new(),
             spare: Vec::new(),
+            largest_recent_batch: 0,
             ends_at: None,
         }
     }
@@ -75,7 +79,12 @@ impl LogBuffer {
         let length = frame::batch_bytes(self.len());
         let mut bytes = std::mem::take(&mut self.spare);
         bytes.clear();
-        bytes.reserve((2 * length).min(MAX_RESERVED_BYTES));
+        if bytes.capacity() < length.min(ALWAYS_KEPT_BYTES) {
+            // To grow it would copy its old contents, while all workers wait.
+            bytes = Vec::with_capacity((2 * length).min(ALWAYS_KEPT_BYTES));
+        }
+        self.largest_recent_batch -= self.largest_recent_batch / FORGETTING_DIVISOR;
+        self.largest_recent_batch = self.largest_recent_batch.max(length);
         bytes.resize(HEADER_BYTES, 0);
         std::mem::swap(&mut bytes, &mut self.bytes);
         let next_entries = Vec::with_capacity(self.entries.len());
@@ -93,7 +102,7 @@ impl LogBuffer {
 
     /// Takes back the memory of a batch that has been written.
     pub fn recycle(&mut self, batch: Batch) {
-        if batch.bytes.capacity() <= MAX_RESERVED_BYTES.max(4 * self.len()) {
+        if batch.bytes.capacity() <= ALWAYS_KEPT_BYTES.max(8 * self.largest_recent_batch) {
             self.spare = batch.bytes;
         }
     }
