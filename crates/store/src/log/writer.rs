@@ -14,7 +14,7 @@
 //! the previous segment, so that the loss of the newest file is noticed too.
 //!
 //! A sync that allocates blocks takes about twice as long as one that overwrites. So in a new file, small batches
-//! write filler well ahead. Journal 1450 has the figures.
+//! write filler well ahead, unless the log is so busy that writing it twice costs more. Journals 1450 and 1662 have the figures.
 
 use std::borrow::BorrowMut;
 use std::io;
@@ -41,6 +41,10 @@ const REFILL_BYTES: usize = 512 << 10;
 const LOW_FILLER_BYTES: usize = 128 << 10;
 /// No filler is added with a larger batch than this, since too few syncs would gain from it.
 const SMALL_BATCH_BYTES: usize = 64 << 10;
+/// A busy log writes no filler ahead once its batches average this much. A receipt takes a page, so it would save nothing for smaller ones.
+const FRUGAL_BATCH_BYTES: usize = 2 * PAGE_BYTES;
+/// That is a moving average over about so many batches.
+const AVERAGED_BATCHES: usize = 32;
 /// Batches also grow when each sync is slow, and a second sync would then double every wait. That is taken to be the
 /// case after a batch that took this long, at fewer bytes a second than any sound disk can write.
 const SLOW_BATCH: Duration = Duration::from_millis(100);
@@ -73,6 +77,7 @@ pub struct LogWriter {
     length: usize,
     /// What the last batch wrote, with its filler. Otherwise the filler itself would keep a disk looking slow.
     last_written_bytes: usize,
+    average_batch_bytes: usize,
     are_syncs_slow: bool,
 }
 
@@ -97,6 +102,7 @@ impl LogWriter {
             filled_to,
             length,
             last_written_bytes: 0,
+            average_batch_bytes: 0,
             are_syncs_slow: false,
         }
     }
@@ -126,6 +132,8 @@ impl LogWriter {
         let end = Address(address.0 + batch_bytes as u64);
         self.throughput.add(batch_bytes);
         self.last_written_bytes = batch_bytes;
+        self.average_batch_bytes =
+            (self.average_batch_bytes * (AVERAGED_BATCHES - 1) + batch_bytes) / AVERAGED_BATCHES;
 
         let file = self.file.clone().filter(|_| self.end == Some(address));
         let is_beyond_filler = file.is_some() && offset + batch_bytes >= self.filled_to;
@@ -219,6 +227,8 @@ impl LogWriter {
             let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES - REFILL_BYTES);
             // A little with every batch would make every sync lengthen the file.
             ahead.saturating_sub(left).next_multiple_of(REFILL_BYTES)
+        } else if self.average_batch_bytes >= FRUGAL_BATCH_BYTES && self.is_busy() {
+            0
         } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
             REFILL_BYTES
         } else {
