@@ -187,7 +187,7 @@ pub fn run(
         Err(error) => for_log(News::DiskFailed(error)),
     };
     std::thread::scope(|disk_threads| {
-        let disk = Disk::start(disk_threads, &store, buffer, writer, report_job, report_sync)?;
+        let disk = Disk::start(disk_threads, node, &store, buffer, writer, report_job, report_sync)?;
         let (syncs, mailboxes) = (syncs.clone(), vec![sleeper.mailbox.clone()]);
         let shared =
             Shared { broker, network, results, disk, syncs, mailboxes, control_requests: Default::default() };

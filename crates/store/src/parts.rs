@@ -7,6 +7,7 @@ use crate::counters::Counters;
 use crate::disk::Disk;
 use crate::erasure::ListedOffsets;
 use crate::ledger::Ledger;
+use crate::log::Throughput;
 use crate::options::Options;
 use crate::repair::Suspects;
 use crate::segments::Segments;
@@ -19,6 +20,7 @@ pub struct Parts {
     pub ledger: Arc<Ledger>,
     pub segments: Segments,
     pub spares: Spares,
+    pub throughput: Arc<Throughput>,
     pub suspects: Suspects,
     pub listed_offsets: ListedOffsets,
     pub backup_pin: BackupPin,

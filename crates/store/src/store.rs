@@ -104,6 +104,7 @@ impl Store {
             ledger,
             segments,
             spares,
+            throughput,
             suspects: Default::default(),
             listed_offsets: Default::default(),
             backup_pin: Default::default(),
@@ -111,13 +112,7 @@ impl Store {
         });
         Ok(Opened {
             buffer,
-            writer: LogWriter::new(
-                parts.clone(),
-                secret,
-                throughput,
-                replay.number + 1,
-                replay.ends.last().copied(),
-            ),
+            writer: LogWriter::new(parts.clone(), secret, replay.number + 1, replay.ends.last().copied()),
             recovered: Recovered { mark: replay.mark, spaces, log: replay.log },
             store: Arc::new(Store {
                 parts,
@@ -206,6 +201,12 @@ impl Store {
     /// Two calls at once are faster than one.
     pub fn commit_imports(&self) -> Result<(), Error> {
         self.imports.commit(&self.parts, &self.kept)
+    }
+
+    /// Whether a merge would compete with much traffic, and neither the index's shape nor the free room calls for one at once.
+    pub fn had_better_compact_in_turn(&self) -> bool {
+        let Parts { throughput, spares, ledger, .. } = &*self.parts;
+        throughput.is_busy() && !spares.is_paused() && ledger.view().index.has_slack()
     }
 
     /// Makes one merge in the index, which may take seconds. Says whether more work may be waiting.

@@ -2,10 +2,11 @@
 
 use std::io;
 use std::thread::Scope;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use runnel_model::storage::{Done, ErasurePace, Job};
+use runnel_proto::NodeId;
 use runnel_store::{Error, Store};
 
 use super::imports::ImportCommitters;
@@ -25,6 +26,10 @@ const LONGEST_SCRUB_SPAN: Duration = Duration::from_secs(10);
 /// A scheduled erasure rests so many times as long as each step took, but for no longer than the limit.
 const ERASURE_REST_FACTOR: u32 = 3;
 const LONGEST_ERASURE_REST: Duration = Duration::from_secs(1);
+/// Busy nodes take turns at compacting, by their ids and their wall clocks. A shard's replicas see the same traffic, and
+/// would otherwise all be slow at the same time.
+const COMPACTION_TURNS: u128 = 3;
+const COMPACTION_TURN: Duration = Duration::from_secs(2);
 
 /// End the long rests of the background threads.
 #[derive(Clone)]
@@ -47,6 +52,7 @@ pub(super) struct Maintenance {
 impl Maintenance {
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
+        node: NodeId,
         worker: Worker<impl Fn(Result<Done, Error>) + Clone + Send + 'scope>,
     ) -> io::Result<Maintenance> {
         let ((writes, to_write), (running, stopped)) = (unbounded::<Job>(), unbounded::<()>());
@@ -68,7 +74,11 @@ impl Maintenance {
         };
         spawn(scope, "checkpoint", move || to_write.into_iter().for_each(save))?;
         let (compactor, stop) = (worker.clone(), stopped.clone());
-        let compact = move || compactor.step(|store, _| store.compact());
+        let compact = move || {
+            let is_turn = may_begin_merge(node, UNIX_EPOCH.elapsed().unwrap_or_default());
+            (is_turn || !compactor.store.had_better_compact_in_turn())
+                && compactor.step(|store, _| store.compact())
+        };
         spawn(scope, "compact", move || repeat(&stop, &compact_bell, compact))?;
         let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
         let (gauge, stop) = (worker.clone(), stopped.clone());
@@ -102,6 +112,12 @@ impl Maintenance {
     }
 }
 
+/// A merge takes about a second, so it begins in the first half of the node's turn.
+fn may_begin_merge(node: NodeId, wall_clock: Duration) -> bool {
+    let half_turns = 2 * wall_clock.as_millis() / COMPACTION_TURN.as_millis();
+    half_turns % (2 * COMPACTION_TURNS) == 2 * (u128::from(node.0) % COMPACTION_TURNS)
+}
+
 /// `bell` rings after every checkpoint. The thread sleeps until then whenever it has no work.
 fn erase(worker: &Worker<impl Fn(Result<Done, Error>)>, stopped: &Receiver<()>, bell: &Receiver<()>) {
     loop {
@@ -129,5 +145,19 @@ fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() ->
         if rested == Err(RecvTimeoutError::Disconnected) {
             return;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_three_nodes_gets_a_turn_at_compacting_and_then_time_to_finish() {
+        let in_turn = |second| {
+            Vec::from_iter((1..=3).filter(|&node| may_begin_merge(NodeId(node), Duration::from_secs(second))))
+        };
+        let expected: [&[_]; 7] = [&[3], &[], &[1], &[], &[2], &[], &[3]];
+        assert_eq!(Vec::from_iter((600..607).map(in_turn)), expected);
     }
 }

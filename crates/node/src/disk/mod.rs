@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, Job};
+use runnel_proto::NodeId;
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
 use self::log::LogThread;
@@ -38,6 +39,7 @@ impl Disk {
     /// `synced` gets the result of each sync, and `report` every other, on the thread that had it.
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
+        node: NodeId,
         store: &Arc<Store>,
         buffer: LogBuffer,
         writer: LogWriter,
@@ -47,7 +49,7 @@ impl Disk {
         // If a thread can't be started, dropping these ends those before it.
         let worker = Worker { store: Arc::clone(store), report };
         let readers = Readers::start(scope, &worker)?;
-        let maintenance = Maintenance::start(scope, worker)?;
+        let maintenance = Maintenance::start(scope, node, worker)?;
         let log = LogThread::start(scope, buffer, writer, maintenance.bells(), synced)?;
         Ok(Disk { log, readers, maintenance })
     }

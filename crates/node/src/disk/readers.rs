@@ -134,7 +134,8 @@ mod tests {
             _ => {}
         };
         std::thread::scope(|scope| {
-            let disk = Disk::start(scope, &store, buffer, writer, report, |_| {}).unwrap();
+            let disk =
+                Disk::start(scope, Default::default(), &store, buffer, writer, report, |_| {}).unwrap();
             for id in (0..STANDING_THREADS as u64).map(JobId) {
                 disk.run(listing(id), Some(Ticket::new(id, Place::default(), false)));
             }
@@ -173,7 +174,8 @@ mod tests {
             }
         };
         std::thread::scope(|scope| {
-            let disk = Disk::start(scope, &store, buffer, writer, report, |_| {}).unwrap();
+            let disk =
+                Disk::start(scope, Default::default(), &store, buffer, writer, report, |_| {}).unwrap();
             let (hang, began) = (HANG.lock(), Instant::now());
             disk.run(listing(JobId(1)), None);
             disk.wake(false);

@@ -420,6 +420,10 @@ impl Snapshot for Tables {
         self.merge_bytes
     }
 
+    fn has_slack(&self) -> bool {
+        self.runs.len() < CROWDED_AT_RUNS / 2
+    }
+
     fn is_crowded(&self) -> bool {
         self.runs.len() >= CROWDED_AT_RUNS
     }

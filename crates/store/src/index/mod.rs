@@ -85,6 +85,10 @@ pub trait Snapshot: Send + Sync {
     fn bytes(&self) -> u64;
     /// The most that the merge of its newest tables will write, which can't be done in parts.
     fn merge_bytes(&self) -> u64;
+    /// Whether compaction may be put off for some seconds, without the index becoming crowded.
+    fn has_slack(&self) -> bool {
+        false
+    }
     /// Whether compaction is so far behind that ingestion must wait for it.
     fn is_crowded(&self) -> bool;
 }

@@ -26,7 +26,7 @@ use runnel_model::storage::Done;
 
 use super::buffer::Batch;
 use super::frame::{self, HEADER_BYTES, Header, Secret};
-use super::{EMPTY_LOG, OldSectors, Throughput};
+use super::{EMPTY_LOG, OldSectors};
 use crate::disk::{Disk, File, SECTOR_BYTES};
 use crate::error::Error;
 use crate::folder::if_present;
@@ -61,7 +61,6 @@ const AHEAD_DIVISOR: usize = 8;
 pub struct LogWriter {
     parts: Arc<Parts>,
     secret: Secret,
-    throughput: Arc<Throughput>,
     number: u64,
     /// Where the last batch ends, unless the log is empty.
     end: Option<Address>,
@@ -82,18 +81,11 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    pub(crate) fn new(
-        parts: Arc<Parts>,
-        secret: Secret,
-        throughput: Arc<Throughput>,
-        number: u64,
-        end: Option<Address>,
-    ) -> LogWriter {
+    pub(crate) fn new(parts: Arc<Parts>, secret: Secret, number: u64, end: Option<Address>) -> LogWriter {
         let (was_beyond_filler, file, old, filled_to, length) = Default::default();
         LogWriter {
             parts,
             secret,
-            throughput,
             number,
             end,
             was_beyond_filler,
@@ -109,7 +101,7 @@ impl LogWriter {
 
     /// Whether the log writes so much that bytes matter more than the time of one sync.
     pub fn is_busy(&self) -> bool {
-        self.throughput.is_busy()
+        self.parts.throughput.is_busy()
     }
 
     /// Tells the writer how long the last [`LogWriter::write`] took.
@@ -130,7 +122,7 @@ impl LogWriter {
         let (offset, batch_bytes) = (offset_of(address) as usize, frame::batch_bytes(length as usize));
         bytes.resize(batch_bytes, 0);
         let end = Address(address.0 + batch_bytes as u64);
-        self.throughput.add(batch_bytes);
+        self.parts.throughput.add(batch_bytes);
         self.last_written_bytes = batch_bytes;
         self.average_batch_bytes =
             (self.average_batch_bytes * (AVERAGED_BATCHES - 1) + batch_bytes) / AVERAGED_BATCHES;
