@@ -119,7 +119,8 @@ fn a_death_writes_nothing_and_its_record_goes_in_the_end() {
 fn a_quiet_node_ambles_over_live_records_and_hurries_over_dead_ones() {
     let steps_to_sweep = |live: &str, dead: &str| {
         let mut rig = Rig::new(Drive::new(0).open(Options::default()).unwrap(), IDLE, HISTORY);
-        (0..16_000).for_each(|at| _ = rig.send(&format!("{live}{at:040}"), 1));
+        // Each of these has a record and an unread key.
+        (0..8_000).for_each(|at| _ = rig.send(&format!("{live}{at:040}"), 1));
         for name in (0..24_000).map(|at| format!("{dead}{at:040}")) {
             rig.send(&name, 1);
             rig.commit(&name);
