@@ -22,6 +22,7 @@ use crate::index::{Snapshot, Verdict};
 use crate::keys::{self, IndexKey, Writes};
 use crate::scrub::ScrubPlace;
 use crate::segments::SegmentId;
+use crate::unread::UnreadLives;
 use crate::{runs, summaries};
 
 /// What is true of the node as a whole.
@@ -53,6 +54,8 @@ pub struct Catalog {
     pub summaries: BTreeMap<SpaceId, Arc<Summary>>,
     /// The segments that are needed, and how many bytes of each are known to be durable.
     pub segments: BTreeMap<SegmentId, u32>,
+    /// As of each space's summary. Not stored.
+    pub unread: BTreeMap<SpaceId, Arc<UnreadLives>>,
     /// Rises with each change in this run. Not stored.
     pub version: u64,
 }

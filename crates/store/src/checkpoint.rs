@@ -1,11 +1,11 @@
 //! Stores a checkpoint: one ingestion, so that a crash leaves all of it or none.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use prost::Message;
-use runnel_model::channel::Record;
-use runnel_model::ids::{GroupId, Map, SpaceId};
+use runnel_model::channel::{Key, Record};
+use runnel_model::ids::GroupId;
 use runnel_model::message::Location;
 use runnel_model::storage::{Changes, Checkpoint, Placed, Unread};
 
@@ -17,27 +17,22 @@ use crate::keys::{IndexKey, LISTED, Writes};
 use crate::parts::Parts;
 use crate::runs;
 use crate::segments::SegmentId;
-
-/// Some of the unread keys that each space's last checkpoint has left in the index, by their channels' lives. A stream
-/// has something unread at nearly every checkpoint, and its keys need not be written each time.
-#[derive(Default)]
-pub struct KnownUnreadKeys(BTreeMap<SpaceId, UnreadKeys>);
-
-type UnreadKeys = std::collections::HashSet<(u64, GroupId), foldhash::fast::FixedState>;
+use crate::unread::UnreadLives;
 
 /// Also records how far the log is durable, so that recovery knows what cannot be a torn tail.
-pub fn store(parts: &Parts, checkpoint: Checkpoint, known: &mut KnownUnreadKeys) -> Result<(), Error> {
-    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, changes, erasure, .. } = checkpoint;
+pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
+    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, mut changes, erasure, .. } =
+        checkpoint;
     let mut writes = room_for(&changes);
     let earlier = parts.ledger.view().catalog;
     let effects = CheckpointEffects::of(&changes, &spaces, &earlier);
-    let (mut summaries, mut unread_keys) = (Vec::new(), std::mem::take(&mut known.0));
+    let (mut summaries, mut unread) = (Vec::new(), Vec::new());
+    changes.sort_unstable_by_key(|changes| changes.space);
     for changes in changes {
-        add(&changes, &earlier, unread_keys.entry(changes.space).or_default(), &mut writes);
+        unread.push((changes.space, Arc::new(add(&changes, &earlier, &mut writes))));
         summaries.push((changes.space, Arc::new(changes.summary)));
     }
     spaces.sort_unstable();
-    unread_keys.retain(|space, _| spaces.binary_search(space).is_ok());
 
     parts.ledger.commit(writes, |catalog| {
         // Earlier segments are complete and listed, or else have been reclaimed.
@@ -60,10 +55,11 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint, known: &mut KnownUnreadKeys)
         let mut all = std::mem::take(&mut catalog.summaries);
         all.extend(summaries.iter().cloned());
         all.retain(|&space, _| !catalog.is_retired(space));
+        catalog.unread.extend(unread.iter().cloned());
+        catalog.unread.retain(|space, _| all.contains_key(space));
         catalog.summaries = all;
         effects.apply(catalog, erasure, log_reaches);
     })?;
-    known.0 = unread_keys;
     parts.counters.checkpoints.add(1);
     Ok(())
 }
@@ -89,7 +85,7 @@ fn room_for(all: &[Changes]) -> Writes {
 }
 
 /// Adds all of a space's changes but its summary.
-fn add(changes: &Changes, earlier: &Catalog, unread_keys: &mut UnreadKeys, writes: &mut Writes) {
+fn add(changes: &Changes, earlier: &Catalog, writes: &mut Writes) -> UnreadLives {
     let space = changes.space;
     // A group that is new has no unread keys to remove, and the broker has set no room aside for removing them.
     let earlier_groups: BTreeSet<GroupId> =
@@ -97,43 +93,55 @@ fn add(changes: &Changes, earlier: &Catalog, unread_keys: &mut UnreadKeys, write
     for (session, outcomes) in &changes.sessions {
         writes.put_or_remove(IndexKey::Session(space, *session), outcomes);
     }
-    let earlier_keys = std::mem::take(unread_keys);
-    // For each life that has unread messages, the last that every group has committed.
-    let mut read_through: Map<u64, u64> = Map::default();
-    let mut unread = changes.unread.iter().peekable();
-    for (place, (key, record)) in (0..).zip(changes.records.iter()) {
+    let records = Vec::from_iter(changes.records.iter());
+    for (key, record) in sorted_by_key(&records) {
         writes.put_or_remove(IndexKey::Record(space, key), record);
-        let Some(&Unread { was_listed, .. }) = unread.next_if(|unread| unread.place == place) else {
-            continue;
-        };
+    }
+    let mut lives = match earlier.unread.get(&space) {
+        Some(lives) => UnreadLives::clone(lives),
+        None => UnreadLives::since(earlier.summaries.get(&space).map_or(0, |summary| summary.time)),
+    };
+    for &Unread { place, was_listed } in &changes.unread {
+        let (key, record) = records[place as usize];
         let record = Record::decode(record).expect("the broker has just encoded it");
-        if record.read_by_all() < record.last {
-            read_through.insert(record.life, record.read_by_all());
-        }
+        let listed_group = lives.update(&record).filter(|_| was_listed);
         let groups = changes.summary.eras(key.topic).into_iter().flat_map(|eras| &eras.topic().groups);
         for group in groups.map(|group| GroupId(group.id)) {
             let is_unread = record.unread_groups().any(|unread| unread == group);
-            if is_unread && was_listed {
-                unread_keys.insert((record.life, group));
-                if earlier_keys.contains(&(record.life, group)) {
-                    continue;
-                }
-            }
-            if is_unread || was_listed && earlier_groups.contains(&group) {
-                writes.put_or_remove(
-                    IndexKey::Unread(space, group, key.name),
-                    if is_unread { LISTED } else { &[] },
-                );
+            let key = IndexKey::Unread(space, group, key.name);
+            if is_unread && listed_group != Some(group) {
+                writes.put_or_remove(key, LISTED);
+            } else if !is_unread && was_listed && earlier_groups.contains(&group) {
+                writes.put_or_remove(key, &[]);
             }
         }
     }
     runs::write(space, &changes.runs, writes);
     let mut packer = Packer::default();
     for &Placed { topic, position, address, length, time } in &changes.placed {
-        let unread = read_through.get(&position.life).is_some_and(|&read| position.seq > read);
-        let location = Location { address, length };
-        let label = Label { space, topic, unread, earliest: time, latest: time };
-        packer.add(label, Item { position, location }, writes);
+        let label = Label { space, topic, unread: lives.has(position), earliest: time, latest: time };
+        packer.add(label, Item { position, location: Location { address, length } }, writes);
     }
     packer.finish(writes);
+    lives.trim(changes.summary.time);
+    lives
+}
+
+/// Sorts one space's records while they are in the processor's cache, by the first bytes in which names differ. That
+/// leaves little for [`Writes::sorted`] to do, and lets the ingestion read them in the order in which they lie.
+fn sorted_by_key<'a>(records: &[(Key<'a>, &'a [u8])]) -> impl Iterator<Item = (Key<'a>, &'a [u8])> {
+    let mut common = records.first().map_or(&[][..], |(key, _)| key.name);
+    for (key, _) in records {
+        while !key.name.starts_with(common) {
+            common = &common[..common.len() - 1];
+        }
+    }
+    let head = |Key { topic, name }: Key| {
+        let (rest, mut head) = (&name[common.len()..], [0; 16]);
+        head[..rest.len().min(16)].copy_from_slice(&rest[..rest.len().min(16)]);
+        (topic, u128::from_be_bytes(head))
+    };
+    let mut order = Vec::from_iter(records.iter().map(|record| (head(record.0), record)));
+    order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.0.name.cmp(b.1.0.name)));
+    order.into_iter().map(|(_, record)| *record)
 }

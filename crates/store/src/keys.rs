@@ -307,7 +307,8 @@ impl Writes {
     /// By strictly rising key. Of two writes to one key, the later counts.
     pub fn sorted(&mut self) -> impl Iterator<Item = Write<'_>> {
         let bytes = &self.bytes;
-        self.slots.sort_unstable_by(|a, b| {
+        // This sort makes use of the stretches that are in order already.
+        self.slots.sort_by(|a, b| {
             a.head.cmp(&b.head).then_with(|| a.key(bytes).cmp(b.key(bytes)).then(b.start.cmp(&a.start)))
         });
         self.slots.dedup_by(|a, b| a.head == b.head && a.key(bytes) == b.key(bytes));

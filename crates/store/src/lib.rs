@@ -39,6 +39,7 @@ mod stopped;
 mod store;
 mod summaries;
 mod transfer;
+mod unread;
 
 pub use backup::SpaceReader;
 pub use disk::{Disk, File, files_to_keep_open};

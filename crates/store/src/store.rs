@@ -45,7 +45,6 @@ pub struct Opened {
 pub struct Store {
     parts: Arc<Parts>,
     kept: Kept,
-    unread_keys: Mutex<checkpoint::KnownUnreadKeys>,
     exports: Exports,
     imports: Imports,
     reclaimer: Mutex<Reclaimer>,
@@ -117,7 +116,6 @@ impl Store {
             store: Arc::new(Store {
                 parts,
                 kept: Kept::default(),
-                unread_keys: Mutex::default(),
                 exports: Exports::default(),
                 imports: Imports::default(),
                 reclaimer: Mutex::default(),
@@ -177,7 +175,7 @@ impl Store {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
                 let (pace, backup) = (checkpoint.erasure.pace, checkpoint.backup);
-                checkpoint::store(parts, checkpoint, &mut self.unread_keys.lock())?;
+                checkpoint::store(parts, checkpoint)?;
                 *self.erasure_pace.lock() = pace;
                 parts.backup_pin.follow(backup, parts);
                 let catalog = parts.ledger.view().catalog;

@@ -1,7 +1,8 @@
 //! What reclaiming has learnt about channels, by which it drops most dead messages without reading them.
 //!
-//! To judge one message takes a read, for its channel's name, and a lookup of that record. Two things avoid that:
+//! To judge one message takes a read, for its channel's name, and a lookup of that record. Three things avoid that:
 //!
+//! - Checkpoints [note](crate::unread) which lives have been read. That settles nearly all that was sent since the start.
 //! - A lookup is remembered, and settles the channel's other messages. That suits streams.
 //! - All of the topic's records are [scanned](crate::retained) once recent lookups have cost about as much. That suits
 //!   many channels with a few messages each, and old segments, which are no longer in the page cache.
@@ -51,9 +52,12 @@ impl Lives {
             (self.0.get(&(label.space, label.topic)), &view.catalog.summaries[&label.space]);
         let by_scan = known.and_then(|known| known.scan.as_ref()).map(|scan| scan.judge(label, summary));
         let goes_if_read = goes_if_read(label, summary);
+        let unread =
+            view.catalog.unread.get(&label.space).filter(|it| goes_if_read && it.covers(label)).cloned();
         move |at| {
-            let looked_up = known.and_then(|known| known.looked_up.get(&at.life));
-            looked_up.is_some_and(|(bounds, _)| bounds.has_gone(at.seq, goes_if_read))
+            let looked_up = || known.and_then(|known| known.looked_up.get(&at.life));
+            unread.as_ref().is_some_and(|unread| !unread.has(at))
+                || looked_up().is_some_and(|(bounds, _)| bounds.has_gone(at.seq, goes_if_read))
                 || by_scan.as_ref().is_some_and(|judge| judge(at) == Retention::Gone)
         }
     }

@@ -98,6 +98,51 @@ fn a_stream_that_is_read_after_its_checkpoint_costs_one_lookup_and_keeps_what_is
 }
 
 #[test]
+fn streams_that_are_read_after_their_checkpoints_go_without_a_lookup() {
+    let mut rig = Rig::new(Drive::new(0).open(TINY).unwrap(), NEVER, HISTORY);
+    for _ in 0..20 {
+        (0..100).for_each(|at| _ = rig.send(&format!("stream-{}", at % 4), 100));
+        pass(&mut rig, 1);
+        (0..4).for_each(|at| rig.commit(&format!("stream-{at}")));
+    }
+    assert_eq!(rig.check(), 2_000);
+    assert!(rig.counter("index_runs") < 2_000 / 16);
+    let reads = rig.counter("segment_reads");
+    pass(&mut rig, 2 * HISTORY);
+    let counts = ["held_segments", "segment_reads", "records_scanned"].map(|name| rig.counter(name));
+    assert_eq!(counts, [1, reads, 0]);
+}
+
+#[test]
+fn unread_messages_stay_although_a_restart_or_their_number_makes_checkpoints_forget_them() {
+    for (channels, restarts) in [(10, true), (8_000, false)] {
+        let drive = Drive::new(0);
+        let mut rig = Rig::new(drive.open(TINY).unwrap(), NEVER, HISTORY);
+        (0..channels).for_each(|at| _ = rig.send(&format!("unread-{at}"), 1));
+        rig.checkpoint().unwrap();
+        if restarts {
+            rig = rig.resume(drive.open(TINY).unwrap());
+        }
+        rig.chatter(40).unwrap();
+        pass(&mut rig, 2 * HISTORY);
+        assert!(rig.counter("segments_reclaimed") > 0);
+        assert_eq!(rig.check(), channels);
+    }
+}
+
+#[test]
+fn after_a_restart_a_stream_that_has_been_read_costs_one_sample_and_one_more_read() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::new(drive.open(TINY).unwrap(), NEVER, HISTORY);
+    (0..1_000).for_each(|_| _ = rig.send("stream", 100));
+    rig.chatter(20).unwrap();
+    let mut rig = rig.resume(drive.open(TINY).unwrap());
+    rig.commit("stream");
+    pass(&mut rig, 2 * HISTORY);
+    assert_eq!(["held_segments", "segment_reads"].map(|name| rig.counter(name)), [1, 32 + 1]);
+}
+
+#[test]
 fn a_scrub_ends_within_a_week_however_much_is_stored_and_although_the_node_restarts_every_day() {
     for messages in [200, 2_000] {
         let (drive, options) = (Drive::new(0), Options { segment_bytes: 128 << 10, ..TINY });
