@@ -67,7 +67,8 @@ impl Recounts {
         let Some(topic) = self.choose_recount(cx) else { return self.present = None };
         let most_per_record =
             unread_key_bytes(&[0; MAX_NAME_BYTES], cx.state.summary.group_count(topic).max(1));
-        let fitting = (cx.quotas.room.headroom() / most_per_record / 4).clamp(1, PER_TICK as u64) as usize;
+        // Three nodes' leaders may each do this before they see the others' records, and a debt counts twice.
+        let fitting = (cx.quotas.room.headroom() / most_per_record / 8).clamp(1, PER_TICK as u64) as usize;
         let eras = cx.state.summary.eras(topic).map_or(1, Eras::count);
         let count = fitting.div_ceil(cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
         if let Some(Recount { sweep, unsaved, .. }) = &mut self.present
