@@ -33,7 +33,7 @@ macro_rules! counters {
 }
 
 counters! {
-    checkpoint_ms, log_bytes, log_syncs, torn_tails, segments_fresh, segments_from_spares,
+    log_bytes, log_syncs, torn_tails, segments_fresh, segments_from_spares,
     segment_reads, span_reads, message_reads, message_read_micros, checkpoints,
     index_entries, index_bytes, index_tombstones,
     index_records, index_record_bytes, index_runs, index_run_bytes,

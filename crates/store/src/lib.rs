@@ -52,13 +52,3 @@ pub use options::Options;
 pub use stopped::StoppedFolder;
 pub use store::{Opened, Store};
 pub use transfer::Loader;
-
-/// An experiment's switch.
-#[macro_export]
-macro_rules! switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -175,9 +175,7 @@ impl Store {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;
                 let (pace, backup) = (checkpoint.erasure.pace, checkpoint.backup);
-                let began = std::time::Instant::now();
                 checkpoint::store(parts, checkpoint)?;
-                parts.counters.checkpoint_ms.add(began.elapsed().as_millis() as usize);
                 *self.erasure_pace.lock() = pace;
                 parts.backup_pin.follow(backup, parts);
                 let catalog = parts.ledger.view().catalog;
@@ -206,10 +204,7 @@ impl Store {
     /// Whether a merge would compete with much traffic, and neither the index's shape nor the free room calls for one at once.
     pub fn had_better_compact_in_turn(&self) -> bool {
         let Parts { throughput, spares, ledger, .. } = &*self.parts;
-        crate::switch!("X_TURNS", 1) == 1
-            && throughput.is_busy()
-            && !spares.is_paused()
-            && ledger.view().index.has_slack()
+        throughput.is_busy() && !spares.is_paused() && ledger.view().index.has_slack()
     }
 
     /// Makes one merge in the index, which may take seconds. Says whether more work may be waiting.

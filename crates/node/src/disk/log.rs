@@ -54,10 +54,6 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
                 bells.ring();
                 written = Some(batch);
-                if writer.is_busy() {
-                    let pace = std::time::Duration::from_micros(runnel_store::switch!("X_PACE_US", 0));
-                    std::thread::sleep(pace.saturating_sub(began_at.elapsed()));
-                }
             }
         })?;
         Ok(LogThread { queue })

@@ -115,12 +115,11 @@ impl Lsm {
         let before = guarded(|| Ok(self.tree.current_version()))?;
         let tables = || before.l0().iter().flat_map(|run| run.iter());
         let is_long = tables().filter(|table| table.metadata.file_size >= TINY_BYTES).count()
-            >= MERGE_AT_TABLES * crate::switch!("X_LATE", 1) as usize
+            >= MERGE_AT_TABLES
             || tables().count() >= MERGE_AT_TINY_TABLES;
         // The newest tables repeat each other's keys, so on a nearly full disk an early merge gives room back.
         let allowance = lsm_room::allowance(&self.path)?;
-        let is_large =
-            before.l0().size() >= (LEVEL_ONE_BYTES * crate::switch!("X_LATE", 1)).min(allowance / 2);
+        let is_large = before.l0().size() >= LEVEL_ONE_BYTES.min(allowance / 2);
         // Once a burst is over, what it has left would otherwise keep such a disk nearly full for minutes.
         let (tiny, from_burst): (Vec<u64>, Vec<u64>) =
             tables().map(|table| table.metadata.file_size).partition(|&bytes| bytes < TINY_BYTES);

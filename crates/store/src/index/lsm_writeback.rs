@@ -44,12 +44,7 @@ impl Writeback {
         for id in self.first..self.tree.next_table_id() {
             let path = self.folder.join(id.to_string());
             let length = path.metadata().map_or(0, |metadata| metadata.len());
-            let before = self.synced.insert(id, length).unwrap_or(0);
-            if length > before && crate::switch!("X_ASYNC", 0) == 1 {
-                let new = std::num::NonZero::new(length - before);
-                let _ = File::open(path)
-                    .map(|file| rustix::fs::fadvise(&file, before, new, rustix::fs::Advice::DontNeed));
-            } else if length > before {
+            if length > self.synced.insert(id, length).unwrap_or(0) {
                 // This only saves time. The tree's own sync of the finished table reports any error.
                 let _ = File::open(path).and_then(|file| file.sync_data());
             }

@@ -219,10 +219,7 @@ impl LogWriter {
             let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES - REFILL_BYTES);
             // A little with every batch would make every sync lengthen the file.
             ahead.saturating_sub(left).next_multiple_of(REFILL_BYTES)
-        } else if self.average_batch_bytes >= FRUGAL_BATCH_BYTES
-            && self.is_busy()
-            && crate::switch!("X_FILLER", 0) == 0
-        {
+        } else if self.average_batch_bytes >= FRUGAL_BATCH_BYTES && self.is_busy() {
             0
         } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
             REFILL_BYTES
