@@ -139,9 +139,13 @@ impl Spares {
         if self.is_paused() {
             return Ok(0);
         }
+        Ok(if self.is_busy_with_ample_room()? { MAX_READY_WHEN_BUSY } else { MAX_READY })
+    }
+
+    /// Whether the log is busy, and so much is free that a few seconds of it make no difference.
+    pub fn is_busy_with_ample_room(&self) -> io::Result<bool> {
         let ample = AMPLE_ROOM * MAX_READY_WHEN_BUSY as u64 * u64::from(self.options.segment_bytes);
-        let needs_many = self.throughput.is_busy() && self.disk.free_bytes()? >= ample;
-        Ok(if needs_many { MAX_READY_WHEN_BUSY } else { MAX_READY })
+        Ok(self.throughput.is_busy() && !self.is_paused() && self.disk.free_bytes()? >= ample)
     }
 
     fn remove_all_but(&self, count: usize) -> io::Result<()> {

@@ -201,10 +201,14 @@ impl Store {
         self.imports.commit(&self.parts, &self.kept)
     }
 
-    /// Whether a merge would compete with much traffic, and neither the index's shape nor the free room calls for one at once.
-    pub fn had_better_compact_in_turn(&self) -> bool {
-        let Parts { throughput, spares, ledger, .. } = &*self.parts;
-        throughput.is_busy() && !spares.is_paused() && ledger.view().index.has_slack()
+    /// Whether reclaiming had better gather some work first, because the log is busy and there is ample room.
+    pub fn can_reclaiming_wait(&self) -> bool {
+        self.parts.spares.is_busy_with_ample_room().unwrap_or(false)
+    }
+
+    /// The same for compaction, which also must not be far behind.
+    pub fn can_compaction_wait(&self) -> bool {
+        self.can_reclaiming_wait() && self.parts.ledger.view().index.has_slack()
     }
 
     /// Makes one merge in the index, which may take seconds. Says whether more work may be waiting.

@@ -27,9 +27,11 @@ const LONGEST_SCRUB_SPAN: Duration = Duration::from_secs(10);
 const ERASURE_REST_FACTOR: u32 = 3;
 const LONGEST_ERASURE_REST: Duration = Duration::from_secs(1);
 /// Busy nodes take turns at compacting, by their ids and their wall clocks. A shard's replicas see the same traffic, and
-/// would otherwise all be slow at the same time.
-const COMPACTION_TURNS: u128 = 3;
-const COMPACTION_TURN: Duration = Duration::from_secs(2);
+/// would otherwise all be slow at the same time. Each merge rewrites a level, so waiting for its turn also saves work.
+const COMPACTION_TURNS: u64 = 3;
+const COMPACTION_TURN_SECONDS: u64 = 4;
+/// Each commit of reclaiming adds a table to the index, so a busy node gathers segments for this long.
+const BUSY_RECLAIMING_REST: Duration = Duration::from_millis(700);
 
 /// End the long rests of the background threads.
 #[derive(Clone)]
@@ -74,10 +76,12 @@ impl Maintenance {
         };
         spawn(scope, "checkpoint", move || to_write.into_iter().for_each(save))?;
         let (compactor, stop) = (worker.clone(), stopped.clone());
+        let mut is_merging = false;
         let compact = move || {
-            let is_turn = may_begin_merge(node, UNIX_EPOCH.elapsed().unwrap_or_default());
-            (is_turn || !compactor.store.had_better_compact_in_turn())
-                && compactor.step(|store, _| store.compact())
+            let is_turn = is_merging || may_begin_merge(node, UNIX_EPOCH.elapsed().unwrap_or_default());
+            is_merging = (is_turn || !compactor.store.can_compaction_wait())
+                && compactor.step(|store, _| store.compact());
+            is_merging
         };
         spawn(scope, "compact", move || repeat(&stop, &compact_bell, compact))?;
         let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
@@ -86,6 +90,7 @@ impl Maintenance {
         // The broker must know its room before it takes a backlog.
         report_room();
         spawn(scope, "room", move || repeat(&stop, &room_bell, report_room))?;
+        let mut rests_until = Instant::now();
         let tidy = move || {
             let is_writing = worker.store.log_bytes() >= logged + SCRUB_AFTER_BYTES;
             if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {
@@ -93,9 +98,14 @@ impl Maintenance {
                 (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());
                 worker.step(|store, done| store.scrub_for(span, done));
             }
+            if Instant::now() < rests_until && worker.store.can_reclaiming_wait() {
+                return false;
+            }
             let has_work = worker.step(Store::reclaim);
             if has_work {
                 _ = has_reclaimed.try_send(());
+            } else {
+                rests_until = Instant::now() + BUSY_RECLAIMING_REST;
             }
             has_work
         };
@@ -112,10 +122,10 @@ impl Maintenance {
     }
 }
 
-/// A merge takes about a second, so it begins in the first half of the node's turn.
+/// A merge takes seconds, so it begins only in the first of the node's turn.
 fn may_begin_merge(node: NodeId, wall_clock: Duration) -> bool {
-    let half_turns = 2 * wall_clock.as_millis() / COMPACTION_TURN.as_millis();
-    half_turns % (2 * COMPACTION_TURNS) == 2 * (u128::from(node.0) % COMPACTION_TURNS)
+    let second = wall_clock.as_secs() % (COMPACTION_TURNS * COMPACTION_TURN_SECONDS);
+    second == u64::from(node.0) % COMPACTION_TURNS * COMPACTION_TURN_SECONDS
 }
 
 /// `bell` rings after every checkpoint. The thread sleeps until then whenever it has no work.
@@ -154,10 +164,11 @@ mod tests {
 
     #[test]
     fn each_of_three_nodes_gets_a_turn_at_compacting_and_then_time_to_finish() {
-        let in_turn = |second| {
-            Vec::from_iter((1..=3).filter(|&node| may_begin_merge(NodeId(node), Duration::from_secs(second))))
+        let seconds = |node| {
+            Vec::from_iter(
+                (600..624).filter(|&second| may_begin_merge(NodeId(node), Duration::from_secs(second))),
+            )
         };
-        let expected: [&[_]; 7] = [&[3], &[], &[1], &[], &[2], &[], &[3]];
-        assert_eq!(Vec::from_iter((600..607).map(in_turn)), expected);
+        assert_eq!([1, 2, 3].map(seconds), [[604, 616], [608, 620], [600, 612]]);
     }
 }

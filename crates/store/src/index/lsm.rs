@@ -45,6 +45,8 @@ const LEFT_OVER_DIVISOR: u64 = 64;
 /// `lsm-tree` stores a level's number of runs in one byte.
 const MAX_RUNS: usize = u8::MAX as usize;
 const CROWDED_AT_RUNS: usize = 128;
+/// The rest is for the tables that come during the merge.
+const SLACK_BELOW_RUNS: usize = 80;
 /// A merge that did not fit is tried again after so many ingestions, even with no more room. They may have turned
 /// much of its input into garbage.
 const RETRY_AFTER_VERSIONS: u64 = 16;
@@ -146,8 +148,19 @@ impl Lsm {
             return Ok(is_pressing && self.gather()?);
         }
         merging.fell_short_at = None;
-        merging.is_settled = self.tree.current_version().id() == before.id();
-        Ok(!merging.is_settled)
+        let has_merged = self.tree.current_version().id() != before.id();
+        // Asked again, the tree would rewrite level 1 for the dozen tables that a busy node has added meanwhile.
+        merging.is_settled = !has_merged || !self.has_overfull_level();
+        Ok(has_merged)
+    }
+
+    fn has_overfull_level(&self) -> bool {
+        let version = self.tree.current_version();
+        let sizes = version.iter_levels().take(LAST_LEVEL.into()).skip(1).map(|level| level.size());
+        sizes
+            .skip_while(|&size| size == 0)
+            .zip(0..)
+            .any(|(size, depth)| size > LEVEL_ONE_BYTES * 10u64.pow(depth))
     }
 
     /// Merges the newest tables with nothing but each other, which takes only their own room and lets ingestion go on.
@@ -421,7 +434,7 @@ impl Snapshot for Tables {
     }
 
     fn has_slack(&self) -> bool {
-        self.runs.len() < CROWDED_AT_RUNS / 2
+        self.runs.len() < SLACK_BELOW_RUNS
     }
 
     fn is_crowded(&self) -> bool {
