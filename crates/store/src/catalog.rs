@@ -150,12 +150,7 @@ impl Catalog {
                     self.summaries.get(&space).and_then(|summary| summary.record(key.topic, value).ok());
                 if record.is_some_and(|record| record.is_vacant()) { Verdict::Remove } else { Verdict::Keep }
             }
-            IndexKey::Run(..) | IndexKey::Moved(..)
-                if runs::decode(value)
-                    .is_ok_and(|run| run.iter().all(|location| is_gone(location.address))) =>
-            {
-                Verdict::Forget
-            }
+            IndexKey::Run(..) | IndexKey::Moved(..) if runs::lies_only_in(value, is_gone) => Verdict::Forget,
             IndexKey::Unread(space, group, _)
                 if self
                     .summaries

@@ -19,6 +19,7 @@ use runnel_proto::Position;
 use crate::error::Error;
 use crate::index::Snapshot;
 use crate::keys::{IndexKey, Writes};
+use crate::segments::SegmentId;
 
 const LONGEST: u64 = 8 * RUN_LENGTH;
 
@@ -57,7 +58,7 @@ pub fn write(space: SpaceId, runs: &[(Position, Run)], writes: &mut Writes) {
 }
 
 /// The locations in a run or a moved entry.
-pub fn decode(bytes: &[u8]) -> Result<Run, Malformed> {
+fn decode(bytes: &[u8]) -> Result<Run, Malformed> {
     let Some(bytes) = bytes.strip_prefix(&[0]) else { return decode_run(bytes) };
     let (mut reader, mut last) = (Reader(bytes), Location::default());
     let mut run = Run::with_capacity(bytes.len() / 4);
@@ -67,6 +68,12 @@ pub fn decode(bytes: &[u8]) -> Result<Run, Malformed> {
         run.push(last);
     }
     Ok(run)
+}
+
+/// Whether a run or a moved entry is well formed, and `test` is true of an address in each of its segments.
+pub fn lies_only_in(bytes: &[u8], test: impl Fn(Address) -> bool) -> bool {
+    let share_segment = |a: &Location, b: &Location| SegmentId::of(a.address) == SegmentId::of(b.address);
+    decode(bytes).is_ok_and(|run| run.chunk_by(share_segment).all(|same| test(same[0].address)))
 }
 
 /// Looks up locations in one view of the index, and remembers the last run.
