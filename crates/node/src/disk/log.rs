@@ -54,6 +54,7 @@ impl LogThread {
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
                 bells.ring();
                 written = Some(batch);
+                std::thread::sleep(writer.shortest_interval().saturating_sub(ended_at - began_at));
             }
         })?;
         Ok(LogThread { queue })

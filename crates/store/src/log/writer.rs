@@ -45,6 +45,8 @@ const SMALL_BATCH_BYTES: usize = 64 << 10;
 const FRUGAL_BATCH_BYTES: usize = 2 * PAGE_BYTES;
 /// That is a moving average over about so many batches.
 const AVERAGED_BATCHES: usize = 32;
+/// Such a batch takes two syncs and three pages beyond its own, so they are kept this far apart.
+const FRUGAL_INTERVAL: Duration = Duration::from_micros(1_500);
 /// Batches also grow when each sync is slow, and a second sync would then double every wait. That is taken to be the
 /// case after a batch that took this long, at fewer bytes a second than any sound disk can write.
 const SLOW_BATCH: Duration = Duration::from_millis(100);
@@ -99,9 +101,16 @@ impl LogWriter {
         }
     }
 
-    /// Whether the log writes so much that bytes matter more than the time of one sync.
-    pub fn is_busy(&self) -> bool {
-        self.parts.throughput.is_busy()
+    /// Whether the log is in a new file, and writes so much that bytes matter more than the time of one sync.
+    fn is_frugal(&self) -> bool {
+        self.old.0.is_empty()
+            && self.average_batch_bytes >= FRUGAL_BATCH_BYTES
+            && self.parts.throughput.is_busy()
+    }
+
+    /// How long after the beginning of the last write the next batch should be sealed, at the earliest.
+    pub fn shortest_interval(&self) -> Duration {
+        if self.is_frugal() { FRUGAL_INTERVAL } else { Duration::ZERO }
     }
 
     /// Tells the writer how long the last [`LogWriter::write`] took.
@@ -219,7 +228,7 @@ impl LogWriter {
             let ahead = (REFILL_BYTES + BATCHES_OF_FILLER * length).min(MAX_FILLER_BYTES - REFILL_BYTES);
             // A little with every batch would make every sync lengthen the file.
             ahead.saturating_sub(left).next_multiple_of(REFILL_BYTES)
-        } else if self.average_batch_bytes >= FRUGAL_BATCH_BYTES && self.is_busy() {
+        } else if self.is_frugal() {
             0
         } else if length <= SMALL_BATCH_BYTES && left < LOW_FILLER_BYTES {
             REFILL_BYTES

@@ -537,6 +537,24 @@ fn a_batch_is_synced_once_unless_it_outruns_the_filler_of_a_new_file() {
 }
 
 #[test]
+fn a_busy_log_is_written_once_in_a_new_file_too_and_its_end_stays_guarded() {
+    let (drive, mut written) = (Drive::new(0), Written::default());
+    let mut opened = drive.open(ROOMY).unwrap();
+    for _ in 0..30 {
+        written.write_one(&mut opened, vec![1; 20_000]).unwrap();
+    }
+    let (file, last) = (segments(&drive).pop().unwrap().0, u64::from(written.batches[29][0].0.0 as u32));
+    assert!(drive.used_bytes() < last + 32_000, "filler lies ahead of the log");
+    assert!(opened.writer.shortest_interval() > Duration::ZERO);
+    drive.crash(|| 0);
+    for offset in (last..last + 20_000).step_by(512) {
+        let copy = drive.clone();
+        copy.zero_sector(&file, offset);
+        assert_eq!(recovered_batches(&copy, &written), None, "at {offset}");
+    }
+}
+
+#[test]
 fn a_quiet_log_seldom_allocates_blocks() {
     let (drive, mut written, mut sizes) = (Drive::new(0), Written::default(), Vec::new());
     let mut opened = drive.open(Options { segment_bytes: 4 << 20, clock: slow_clock, ..TINY }).unwrap();
