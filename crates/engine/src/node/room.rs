@@ -13,6 +13,7 @@ use runnel_model::storage::{Room, RoomWanted};
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
+use runnel_shard::context::Pulls;
 use runnel_shard::leader::{Leader, last_allowance, shard_allowance};
 use runnel_shard::shard::Shard;
 
@@ -136,9 +137,8 @@ impl Node {
 
     pub(super) fn tick_room(&mut self) {
         self.update_health(work(&self.tally, &self.workers.local().counters));
-        let pulls = self.workers.shards().filter(|replica| replica.is_pulling()).count();
-        let expected_bytes = self.workers.shards().map(Shard::expected_bytes).sum();
-        self.workers.quotas_mut().recount_pulls(pulls, expected_bytes);
+        let pulls = Pulls::count(self.workers.shards().filter_map(|replica| replica.pull_state(self.now)));
+        self.workers.quotas_mut().recount_pulls(pulls);
         let is_relied_on = self.workers.shards().any(Shard::is_relied_on);
         self.workers.quotas_mut().room.is_relied_on = is_relied_on;
         self.pause_followers();

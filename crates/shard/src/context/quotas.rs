@@ -8,8 +8,9 @@ use std::time::Duration;
 use runnel_model::config::TICK;
 use runnel_model::ids::SpaceId;
 use runnel_model::time::Instant;
+use runnel_proto::NodeId;
 
-use super::{DiskRoom, Shared, WriterQuota};
+use super::{DiskRoom, Pulls, Shared, WriterQuota};
 
 /// What a worker's shards may spend of the node's limits.
 #[derive(Default)]
@@ -25,10 +26,7 @@ struct Common {
     last_space: SpaceId,
     /// When a shard may next hand over its leadership, unless it must go.
     next_handover_at: Instant,
-    /// How many shards are pulling a copy from another node.
-    pulls: usize,
-    /// What those pulls have yet to receive.
-    expected_bytes: u64,
+    pulls: Pulls,
     /// When the chunks of planned moves that have come so far would have come at the permitted rate.
     moves_paid_at: Instant,
 }
@@ -64,22 +62,14 @@ impl Quotas {
         self.common.lock().next_handover_at = until;
     }
 
-    /// Counts a pull of about so many `bytes`, if fewer than `most` are under way and all fit in `room`. Says whether it has.
-    pub fn try_begin_pull(&mut self, bytes: u64, room: u64, most: usize) -> bool {
-        let mut common = self.common.lock();
-        let may_begin = common.pulls < most && bytes.saturating_add(common.expected_bytes) < room;
-        if may_begin {
-            common.pulls += 1;
-            common.expected_bytes += bytes;
-        }
-        may_begin
+    /// See [`Pulls::try_begin`].
+    pub fn try_begin_pull(&mut self, from: NodeId, bytes: u64, room: u64) -> bool {
+        self.common.lock().pulls.try_begin(from, bytes, room)
     }
 
-    /// Takes the node's count of the pulls that are still under way, and of what they have yet to receive.
-    pub fn recount_pulls(&mut self, pulls: usize, expected_bytes: u64) {
-        let mut common = self.common.lock();
-        common.pulls = pulls;
-        common.expected_bytes = expected_bytes;
+    /// Takes the node's new count of the pulls.
+    pub fn recount_pulls(&mut self, pulls: Pulls) {
+        self.common.lock().pulls = pulls;
     }
 
     /// Counts a chunk of a planned move, and says when the one after it may be asked for.

@@ -22,12 +22,9 @@ use runnel_proto::{NodeId, ShardId};
 use super::Shard;
 use super::message_repair::MessageRepair;
 use crate::consensus::Vote;
-use crate::context::{Context, NodeEvent, Purpose};
+use crate::context::{Context, NodeEvent, PullState, Purpose};
 use crate::state::State;
 
-/// How many shards a node pulls at once. A sender reads its log once for all that are pulled together, and makes their
-/// chunks smaller.
-const MAX_PULLS: usize = 64;
 /// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.
@@ -147,6 +144,18 @@ impl Shard {
         self.transfer.pull.is_some()
     }
 
+    /// `None` if no transfer is needed, or it waits for something other than its turn.
+    pub fn pull_state(&self, now: Instant) -> Option<PullState> {
+        if let Some(&Pull { from, received_bytes, .. }) = self.transfer.pull.as_ref() {
+            return Some(PullState::Pulling { from, received_bytes, expected_bytes: self.expected_bytes() });
+        }
+        let from = self.transfer.source()?;
+        let is_ready = now >= self.transfer.retry_at
+            && self.demand.waiting_since.is_none()
+            && !self.has_unsaved_entries();
+        is_ready.then_some(PullState::Waiting { from })
+    }
+
     /// About how much a transfer that is under way has yet to receive.
     pub fn expected_bytes(&self) -> u64 {
         self.transfer.pull.as_ref().map_or(0, |pull| pull.estimated_bytes.saturating_sub(pull.received_bytes))
@@ -180,7 +189,7 @@ impl Shard {
             (transfer.awaits_room, transfer.retry_at) = (false, now);
         }
         let may_begin = !must_save && transfer.pull.is_none() && now >= transfer.retry_at;
-        if let Some(from) = source.filter(|_| may_begin && cx.quotas.try_begin_pull(size, room, MAX_PULLS)) {
+        if let Some(from) = source.filter(|&from| may_begin && cx.quotas.try_begin_pull(from, size, room)) {
             let (id, space) = (cx.local.random(), cx.quotas.new_space());
             transfer.pull = Some(Pull {
                 from,
