@@ -48,8 +48,8 @@ pub const CLIENT_SILENCE: Duration = millis(60_000);
 /// What a call costs until it is checkpointed, and again if it is replayed, however small it is.
 pub const CALL_BYTES: u64 = 128;
 /// What it counts towards the next checkpoint if its record is unsaved already. It then adds no record to that
-/// checkpoint, and a replay needs no lookup for it.
-pub const CHEAP_CALL_BYTES: u64 = 16;
+/// checkpoint, and a replay needs no lookup for it. This is about the memory that a message's place takes until then.
+pub const CHEAP_CALL_BYTES: u64 = 48;
 
 /// What one client's connection may ask of a node.
 #[derive(Clone, Copy, Debug)]
