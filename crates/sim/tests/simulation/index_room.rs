@@ -208,6 +208,11 @@ fn assert_a_shorter_idle_and_a_removal_are_taken(mut world: World, client: Clien
 fn changes_that_make_room_are_taken_while_a_recount_has_none() {
     let (mut world, client, _) = starve_a_recount();
     world.run_for(seconds(5));
+    // The recount stops so close to the threshold that a merge can end the shortage.
+    for node in world.node_ids() {
+        world.leave_free(node, world.free_bytes(node).min(world.index_bytes(node).unwrap() + RESERVE));
+    }
+    world.run_for(seconds(5));
     assert_eq!(world.ask(client, longer_idle(9)), Ok(()));
     assert_a_shorter_idle_and_a_removal_are_taken(world, client);
 }
