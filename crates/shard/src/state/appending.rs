@@ -65,7 +65,7 @@ impl State {
             record.skip(group, message, self.latest)?;
             if let Some(message) = append.messages().next().filter(|_| !record.is_closed()) {
                 let run = record.push(history, time, entry.locate(message));
-                self.place(slot, topic, record, entry.locate(message), run);
+                self.place(topic, record, entry.locate(message), run);
             }
             record.take_effects(group, &effects, self.latest);
             return Ok(Outcome::Done);
