@@ -89,6 +89,10 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1351](1351-short-pages.md) A page is short only if its caller allows it, and a disk that crawls is judged by its pace.
 - [1470](1470-reads-at-the-disks-speed.md) Prefetching, threads and merged reads reach the disk's limit. Rewriting by channel goes beyond it, and costs too much.
 - [1471](1471-a-rebuild-in-the-logs-order.md) A sender reads its log once for all of its transfers.
+- [1660](1660-what-a-stream-costs-the-index.md) A stream's locations are stored together, and checkpoints tell reclaiming what has been read.
+- [1661](1661-merges-in-turn.md) Nodes take turns at merging, and the index's pieces are no longer synced.
+- [1662](1662-filler-or-receipts.md) A busy log in a new file takes receipts instead of filler.
+- [1663](1663-a-rebuild-in-waves.md) A large rebuild goes in waves, so that an interruption loses only one.
 - [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
 - [1460](1460-erasing-in-place.md) Erasure zeroes dead bytes where they lie, and counts lives to know when nothing has died.
 - [1461](1461-background-work-at-a-terabyte.md) Reclaiming judges messages without reading them, and old segments get only spot checks.
