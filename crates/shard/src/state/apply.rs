@@ -446,8 +446,7 @@ impl State {
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);
                 let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());
-                let result =
-                    self.apply_append(origin.session, record, append, entry, observer.counters());
+                let result = self.apply_append(origin.session, record, append, entry, observer.counters());
                 // The table knows a decoded record's size only as of when it was last encoded.
                 only_adds_messages = !has_effects
                     && record.producer_bytes() == bytes_before
