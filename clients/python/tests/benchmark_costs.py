@@ -158,7 +158,7 @@ async def main() -> None:
                 "plain_token_us": lambda it: token_cost(it, True),
                 "token_us": lambda it: token_cost(it, False),
                 "unmerged_token_us": lambda it: token_cost(it, False, flush_interval=0),
-                "token_at_100ms_us": lambda it: token_cost(it, False, flush_interval=0.1),
+                "token_at_50ms_us": lambda it: token_cost(it, False, flush_interval=0.05),
                 "5_turns": lambda it: turn_cost(it, client, 5),
                 "5000_turns": lambda it: turn_cost(it, client, 5000),
                 "5000_turns_bounded": lambda it: turn_cost(it, client, 5000, history=5),

@@ -143,7 +143,7 @@ async def serve(load: Load, server: int) -> None:
     async with runnel.Client(load.servers, timeout=60) as client:
         turns = await Turns.open(client)
         await asyncio.gather(
-            turns.serve(answer_turn, concurrency=concurrency),
+            turns.serve(answer_turn, concurrency=concurrency, flush_interval=0),
             client.join(topic=QUESTIONS, concurrency=concurrency, deadline=120).run(answer_bare),
             client.send("ready", str(server), topic="streams"),
         )

@@ -21,7 +21,7 @@ const DEFAULT_IDLE_MS = 30 * 24 * 3_600_000;
 const DEFAULT_MAX_BYTES = 16 << 20;
 /** Kubernetes kills a pod 30 s after it has told it to stop. */
 const DEFAULT_DRAIN_MS = 25_000;
-const DEFAULT_FLUSH_INTERVAL_MS = 50;
+const DEFAULT_FLUSH_INTERVAL_MS = 100;
 /** How long a server that stops waits for its aborted handlers to clean up. */
 const CLEANUP_MS = 1_000;
 
@@ -88,7 +88,7 @@ export interface ServeOptions {
   history?: number | undefined;
   /** After each turn, those that ended more than so many milliseconds ago are trimmed. It needs `admin`. */
   keep?: number;
-  /** Chunks that follow each other closely are stored together, once in this long. Default 50 ms. */
+  /** Chunks that follow each other closely are stored together, once in this long. Default 100 ms. */
   flushInterval?: number;
   /** Hears why a turn failed, or could not be run. The default writes it to the console. */
   onError?: (error: unknown, conversation: string) => void;

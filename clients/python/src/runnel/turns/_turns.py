@@ -33,7 +33,7 @@ DEFAULT_CONCURRENCY = 256
 DEFAULT_DEADLINE = 4.0
 # Kubernetes kills a pod 30 s after it has told it to stop.
 DEFAULT_DRAIN = 25.0
-DEFAULT_FLUSH_INTERVAL = 0.05
+DEFAULT_FLUSH_INTERVAL = 0.1
 # How long a server that stops waits for its cancelled handlers to clean up.
 CLEANUP_SECONDS = 1.0
 
