@@ -9,7 +9,7 @@
 pub mod consensus;
 pub mod context;
 pub mod leader;
-mod prefetch;
+pub mod prefetch;
 pub mod shard;
 pub mod state;
 pub mod timer;
