@@ -9,7 +9,7 @@
 pub mod consensus;
 pub mod context;
 pub mod leader;
-pub mod prefetch;
+mod prefetch;
 pub mod shard;
 pub mod state;
 pub mod timer;

@@ -75,9 +75,9 @@ impl Requests {
         self.encoded.clone()
     }
 
-    /// Who has made each, for which shard, and where it lies, from the oldest on.
-    pub fn peek(&self) -> impl Iterator<Item = (ConnectionId, ShardId, Range<usize>)> {
-        self.items.iter().map(|item| (item.from, item.shard, item.bytes.clone()))
+    /// Who has made each, and for which shard, from the oldest on.
+    pub fn callers(&self) -> impl Iterator<Item = (ConnectionId, ShardId)> {
+        self.items.iter().map(|item| (item.from, item.shard))
     }
 
     /// Takes out the oldest, and says where it lies in [`Requests::open`].

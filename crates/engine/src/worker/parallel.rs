@@ -30,7 +30,6 @@ use runnel_proto::frame::PlainCall;
 use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error, NodeId};
 use runnel_shard::context::NodeView;
-use runnel_shard::prefetch::prefetch;
 
 use super::disk::Addressee;
 use super::mail::{Mail, peek_shard};
@@ -348,8 +347,7 @@ impl Worker {
     ) {
         while let Some(mail) = self.parallel.inbox.front_mut() {
             let encoded = mail.requests.open();
-            for (id, shard, place) in mail.requests.peek().take(EXPECTED_AT_ONCE) {
-                prefetch(&encoded[place]);
+            for (id, shard) in mail.requests.callers().take(EXPECTED_AT_ONCE) {
                 if let Some(leader) = self.shards.get(shard).and_then(|replica| replica.leader()) {
                     leader.expect_call(id);
                 }

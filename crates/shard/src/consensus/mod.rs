@@ -442,11 +442,6 @@ impl Consensus {
         !self.raft.raft_log.unstable.entries.is_empty()
     }
 
-    /// The data of those entries.
-    pub fn unwritten(&self) -> impl Iterator<Item = &[u8]> {
-        self.raft.raft_log.unstable.entries.iter().map(|entry| &entry.data[..])
-    }
-
     /// Appends the new entries to the node's log. `noted` is where the replica's identity, with its vote,
     /// has just been written.
     pub fn write(

@@ -27,11 +27,6 @@ impl Observer for Watch<'_> {
         &mut self.cx.local.counters
     }
 
-    #[inline]
-    fn delivers(&self) -> bool {
-        self.leader.is_some()
-    }
-
     fn expect(&mut self, state: &State, commands: &[Prepared], slots: &[SlotId]) {
         if let Some(leader) = &self.leader {
             leader.parts.holds.warm(&state.table, slots);

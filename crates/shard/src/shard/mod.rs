@@ -45,7 +45,6 @@ use runnel_model::time::Instant;
 use crate::consensus::Consensus;
 use crate::context::{Context, Load, NodeEvent, ReadContext};
 use crate::leader::{Lap, Leader, Leading, Progress, Watch};
-use crate::prefetch::prefetch_long;
 use crate::state::State;
 use cut::ApplyPause;
 use election::{ElectionTimer, PreVoteRequest};
@@ -398,10 +397,6 @@ impl Shard {
     /// Appends the entries and the identity that the log does not have yet.
     pub fn write(&mut self, cx: &mut Context, log: &mut impl Log) {
         if self.noted != self.identity() || self.consensus.has_unwritten() {
-            if !self.consensus.leads() {
-                // Another worker may have received them.
-                self.consensus.unwritten().for_each(prefetch_long);
-            }
             // A note that names a new space and the entries that move there are in one batch, so no crash parts them.
             log.together(|mut log| self.write_together(cx, &mut log));
         }

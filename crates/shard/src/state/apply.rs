@@ -68,10 +68,6 @@ pub struct Subject<'a> {
 /// Watches entries being applied, as a leader does. It may pin slots, and changes nothing else.
 pub trait Observer {
     fn counters(&mut self) -> &mut Counters;
-    /// Whether it looks at the messages.
-    fn delivers(&self) -> bool {
-        false
-    }
     /// These commands come next, on these slots.
     fn expect(&mut self, _: &State, _: &[Prepared], _: &[SlotId]) {}
     /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
@@ -104,8 +100,8 @@ const STREAMING_GAP: u64 = 250;
 /// Appends leave a record encoded if its order and producers take more, since the table does not count their decoded copy.
 const MAX_DECODED_PRODUCER_BYTES: usize = 256;
 
-/// A call's bytes and its decoded record are fetched from memory while so many calls before it are applied.
-const CALLS_AHEAD: usize = 3;
+/// A decoded record is fetched from memory while so many calls before its own are applied.
+const RECORDS_AHEAD: usize = 3;
 
 const CHECKED: &str = "an entry is checked when it is prepared";
 
@@ -216,11 +212,7 @@ impl State {
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
         for (at, command) in entry.commands.iter().enumerate() {
             if at % WARM_AT_ONCE == 0 {
-                let slots = &entry.slots[entry.slots.len() - slots.len()..];
-                self.warm(&entry.data, &entry.commands[at..], slots, observer);
-            }
-            if let Some(later) = entry.commands.get(at + CALLS_AHEAD) {
-                later.prefetch(&entry.data, observer.delivers());
+                self.warm(&entry.commands[at..], &entry.slots[entry.slots.len() - slots.len()..], observer);
             }
             match command.command(&entry.data) {
                 Command::Open(client, _) if self.sessions.of_client(&client).is_some() => {}
@@ -345,7 +337,7 @@ impl State {
                 }
                 Command::Call(origin, action) => {
                     let (at, slot) = slots.next().expect(CHECKED);
-                    if let Some(&later) = entry.slots.get(at + CALLS_AHEAD) {
+                    if let Some(&later) = entry.slots.get(at + RECORDS_AHEAD) {
                         self.table.prefetch_record(later);
                     }
                     let topic = self.table.key(slot).topic;
@@ -376,13 +368,12 @@ impl State {
 
     /// Brings what the first few of some commands will need into the processor's cache.
     #[inline]
-    fn warm(&self, data: &[u8], commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
+    fn warm(&self, commands: &[Prepared], slots: &[SlotId], observer: &mut impl Observer) {
         let commands = &commands[..commands.len().min(WARM_AT_ONCE)];
-        let slots = &slots[..slots.len().min(WARM_AT_ONCE + CALLS_AHEAD)];
-        commands.iter().take(CALLS_AHEAD).for_each(|it| it.prefetch(data, observer.delivers()));
+        let slots = &slots[..slots.len().min(WARM_AT_ONCE + RECORDS_AHEAD)];
         self.table.warm_places(slots);
         self.sessions.warm(commands.iter().map(Prepared::origin));
-        slots.iter().take(CALLS_AHEAD).for_each(|&slot| self.table.prefetch_record(slot));
+        slots.iter().take(RECORDS_AHEAD).for_each(|&slot| self.table.prefetch_record(slot));
         observer.expect(self, commands, slots);
     }
 

@@ -11,8 +11,6 @@ use runnel_model::command::{self, Action, Command, Membership, Origin};
 use runnel_model::message::Stored;
 use runnel_model::storage::EntryHeader;
 
-use crate::prefetch::prefetch;
-
 /// Few commands take less. It decides only how much room their list starts with.
 const USUAL_COMMAND_BYTES: usize = 96;
 const MAX_FIRST_ROOM: usize = 256;
@@ -29,24 +27,11 @@ impl Prepared {
     /// `entry` is the data that it was prepared from.
     #[inline(always)]
     pub fn command<'a>(&self, entry: &'a [u8]) -> Command<'a> {
-        let bytes = self.bytes(entry);
+        let bytes = &entry[self.bytes.start as usize..self.bytes.end as usize];
         if self.is_send {
             return Command::Call(self.origin, Action::Send(bytes));
         }
         Command::decode(&mut Reader(bytes)).expect("it has been decoded before")
-    }
-
-    #[inline(always)]
-    fn bytes<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
-        &entry[self.bytes.start as usize..self.bytes.end as usize]
-    }
-
-    /// Brings its bytes into the processor's cache, unless they are a send's message that is not to be delivered.
-    #[inline]
-    pub fn prefetch(&self, entry: &[u8], delivers: bool) {
-        if delivers || !self.is_send {
-            prefetch(self.bytes(entry));
-        }
     }
 
     /// All zero unless it is a call.

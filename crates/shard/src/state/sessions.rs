@@ -309,11 +309,10 @@ impl Sessions {
             if let Some(previous) = session.guess(origin.previous) {
                 prefetch(previous);
             }
-            let oldest_kept = session.guess(origin.number.saturating_sub(origin.awaited.into()));
-            [session.outcomes.front(), oldest_kept, session.outcomes.back()]
-                .into_iter()
-                .flatten()
-                .for_each(prefetch);
+            if let (Some(oldest), Some(newest)) = (session.outcomes.front(), session.outcomes.back()) {
+                prefetch(oldest);
+                prefetch(newest);
+            }
         }
     }
 
