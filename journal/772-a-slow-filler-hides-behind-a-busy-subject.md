@@ -1,4 +1,4 @@
-# 772. Open: a slow filler hides behind a busy subject
+# 772. A slow filler hides behind a busy subject
 
 **How it shows.** By reading, when [600](600-one-subject-filled-the-disks.md) was fixed. One subject writes 1 MiB a second, all of which is reclaimed. Another keeps 32 KiB a second, and fills the disk in three days.
 The first is refused before the second.
@@ -16,3 +16,5 @@ The first is refused before the second.
 
 **The same cause, more quickly.** The tester of [771](771-a-fast-subject-was-refused.md) had an operator nearly fill the disks within a minute. All that a fast subject wrote in that minute then counted
 against it, although it was deleted, and up to 18% of its posts were refused. `a_busy_subject_is_not_charged_for_an_import_by_somebody_else` is expected to fail.
+
+**Fixed** by [1721](1721-quotas.md), which counts what is stored. Both tests now pass, in `ledger/tests.rs`.

@@ -170,6 +170,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [178](178-clients-refuse-what-they-would-change.md) The clients refuse input that they would have changed, and report an unmet condition as a refusal.
 - [179](179-tail-only-watches.md) `runnel tail` watches without a hold, and `runnel consume` attaches and commits.
 - [1720](1720-pushing-back.md) An overloaded node asks its heaviest senders to slow down, and clients refuse the excess themselves.
+- [1721](1721-quotas.md) Records say whose bytes they hold, leaders count them, and one seat adds up each subject's use.
 - [174](174-pipelined-sends-without-holes.md) A send names the unanswered send before it, and the clients wait out an overload behind a window.
 - [270](270-packages-and-test-clusters.md) What the packages are called and contain, and how a test fixture owns its cluster.
 - [271](271-python-from-threads.md) Python's blocking client runs the asyncio client on a thread, and calls from other threads are handed to its loop.

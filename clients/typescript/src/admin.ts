@@ -29,6 +29,10 @@ const SETTINGS: readonly (keyof TopicSettings)[] = [
   "maxUnreadBytes",
   "maxChannels",
   "maxTopicUnreadBytes",
+  "quotaMessagesPerSecond",
+  "quotaBytesPerSecond",
+  "quotaConnections",
+  "quotaStoredBytes",
   "holdsTurns",
 ];
 
@@ -147,6 +151,10 @@ function changeTo(name: string, change: TopicChange): wire.TopicChange {
     maxUnreadBytes: setting("maxUnreadBytes", (what, value) => BigInt(integer(what, value))),
     maxChannels: setting("maxChannels", (what, value) => BigInt(integer(what, value))),
     maxTopicUnreadBytes: setting("maxTopicUnreadBytes", (what, value) => BigInt(integer(what, value))),
+    quotaMessagesPerSecond: setting("quotaMessagesPerSecond", (what, value) => BigInt(integer(what, value))),
+    quotaBytesPerSecond: setting("quotaBytesPerSecond", (what, value) => BigInt(integer(what, value))),
+    quotaConnections: setting("quotaConnections", (what, value) => BigInt(integer(what, value))),
+    quotaStoredBytes: setting("quotaStoredBytes", (what, value) => BigInt(integer(what, value))),
     holdsTurns: change.holdsTurns === undefined ? undefined : flag("holdsTurns", change.holdsTurns),
   };
 }
@@ -165,6 +173,10 @@ function topicFrom(topic: wire.Topic): Topic {
     maxUnreadBytes: Number(topic.maxUnreadBytes),
     maxChannels: Number(topic.maxChannels),
     maxTopicUnreadBytes: Number(topic.maxTopicUnreadBytes),
+    quotaMessagesPerSecond: Number(topic.quotaMessagesPerSecond),
+    quotaBytesPerSecond: Number(topic.quotaBytesPerSecond),
+    quotaConnections: Number(topic.quotaConnections),
+    quotaStoredBytes: Number(topic.quotaStoredBytes),
     holdsTurns: topic.holdsTurns,
   };
 }

@@ -189,6 +189,11 @@ export interface TopicSettings {
   /** These two are for the whole topic, and may be passed by what is sent in about two seconds. 0 means no limit. */
   maxChannels: number;
   maxTopicUnreadBytes: number;
+  /** These four are each subject's quotas, unless its token has its own. 0 means no limit. */
+  quotaMessagesPerSecond: number;
+  quotaBytesPerSecond: number;
+  quotaConnections: number;
+  quotaStoredBytes: number;
   /** The changes that would destroy conversations are refused. `Turns.open` turns this on. */
   holdsTurns: boolean;
 }

@@ -1,12 +1,14 @@
 //! A token's claims as JSON. Anything doubtful in a grant spoils the token, since a misspelt restriction
 //! must not be taken for none.
 
+use std::num::NonZeroU64;
+
 use runnel_proto::limits::MAX_NAME_BYTES;
 use runnel_proto::name;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
-use crate::{Action, EVERY_TOPIC, Grant, Names};
+use crate::{Action, EVERY_TOPIC, Grant, Names, Quota};
 
 /// Each call is compared with each of them.
 const MAX_GRANTS: usize = 64;
@@ -26,6 +28,44 @@ pub struct Claims {
     #[serde(default, skip_serializing_if = "Value::is_null")]
     pub aud: Value,
     pub runnel: Vec<Claim>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub runnel_quota: Option<QuotaClaim>,
+}
+
+/// A 0 or a `null` spoils the token, since it could mean either nothing or no limit.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaClaim {
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    messages_per_second: Option<NonZeroU64>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    bytes_per_second: Option<NonZeroU64>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    connections: Option<NonZeroU64>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    stored_bytes: Option<NonZeroU64>,
+}
+
+impl From<Quota> for QuotaClaim {
+    fn from(quota: Quota) -> QuotaClaim {
+        QuotaClaim {
+            messages_per_second: NonZeroU64::new(quota.messages_per_second),
+            bytes_per_second: NonZeroU64::new(quota.bytes_per_second),
+            connections: NonZeroU64::new(quota.connections),
+            stored_bytes: NonZeroU64::new(quota.stored_bytes),
+        }
+    }
+}
+
+impl From<QuotaClaim> for Quota {
+    fn from(claim: QuotaClaim) -> Quota {
+        Quota {
+            messages_per_second: claim.messages_per_second.map_or(0, u64::from),
+            bytes_per_second: claim.bytes_per_second.map_or(0, u64::from),
+            connections: claim.connections.map_or(0, u64::from),
+            stored_bytes: claim.stored_bytes.map_or(0, u64::from),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,8 +91,8 @@ pub fn ends_with_separator(prefix: &str) -> bool {
     prefix.ends_with(|last: char| last.is_ascii() && !last.is_alphanumeric())
 }
 
-fn present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
-    String::deserialize(deserializer).map(Some)
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 #[derive(Serialize, Deserialize)]

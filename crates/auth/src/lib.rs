@@ -15,6 +15,7 @@ pub use claims::ends_with_separator;
 pub use keys::KeySet;
 pub use realm::Realm;
 pub use runnel_proto::grants::{Action, EVERY_TOPIC, Grant, Grants, Names, Scope};
+pub use runnel_proto::wire::Quota;
 pub use signer::Signer;
 pub use verifier::{KeyFile, MAX_TOKEN_BYTES, Verifier, session_name, subject_hash};
 

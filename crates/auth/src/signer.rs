@@ -7,18 +7,20 @@ use jsonwebtoken::jwk::{Jwk, ThumbprintHash};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 
 use crate::claims::Claims;
-use crate::{Grant, MAX_TOKEN_BYTES, Problem};
+use crate::{Grant, MAX_TOKEN_BYTES, Problem, Quota};
 
 const PEM_TAG: &str = "PRIVATE KEY";
 /// A key's id is this much of its thumbprint, which is 96 bits.
 const ID_LENGTH: usize = 16;
 
 /// An Ed25519 key that issues tokens.
+#[derive(Clone)]
 pub struct Signer {
     private: EncodingKey,
     public: Jwk,
     issuer: Option<String>,
     audience: Option<String>,
+    quota: Quota,
 }
 
 /// Shows nothing of the private key.
@@ -48,12 +50,17 @@ impl Signer {
         // So that an id is never taken for a flag.
         let thumbprint = public.thumbprint(ThumbprintHash::SHA256).ok()?.replace('-', "_");
         public.common.key_id = Some(thumbprint[..ID_LENGTH].into());
-        Some(Signer { private, public, issuer: None, audience: None })
+        Some(Signer { private, public, issuer: None, audience: None, quota: Quota::default() })
     }
 
     /// Gives its tokens an `iss` and an `aud`.
     pub fn naming(self, issuer: Option<String>, audience: Option<String>) -> Signer {
         Signer { issuer, audience, ..self }
+    }
+
+    /// Gives its tokens a quota.
+    pub fn with_quota(self, quota: Quota) -> Signer {
+        Signer { quota, ..self }
     }
 
     /// The private key, to be kept secret.
@@ -81,6 +88,7 @@ impl Signer {
             iss: self.issuer.clone().into(),
             aud: self.audience.clone().into(),
             runnel: grants.iter().map(Into::into).collect(),
+            runnel_quota: (self.quota != Quota::default()).then(|| self.quota.into()),
         };
         claims.grants().map_err(Problem)?;
         let header = Header { kid: Some(self.id().into()), ..Header::new(Algorithm::EdDSA) };

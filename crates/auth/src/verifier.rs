@@ -172,7 +172,13 @@ impl Verifier {
         }
         // Whole seconds, so that a node looks for expired connections once a second at most.
         let expires_at = (claims.exp.as_f64().unwrap_or(0.0) as u64).saturating_mul(1_000);
-        Ok(Grants { all: claims.grants()?, subject: claims.sub, expires_at, key: key.thumbprint.clone() })
+        Ok(Grants {
+            all: claims.grants()?,
+            subject: claims.sub,
+            expires_at,
+            key: key.thumbprint.clone(),
+            quota: claims.runnel_quota.map(Into::into).unwrap_or_default(),
+        })
     }
 }
 

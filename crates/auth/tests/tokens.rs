@@ -81,6 +81,7 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
         (grant["action"], grant["topic"]) = ("send".into(), "t".into());
         assert_eq!(outcome("runnel", json!([grant])), Ok(FAR * 1_000));
     }
+    assert_eq!(outcome("runnel_quota", json!({"messages_per_second": 5})), Ok(FAR * 1_000));
     assert_eq!(outcome("exp", json!(1)), Err(Code::TokenExpired));
     for (name, value) in [
         ("exp", Value::Null),
@@ -90,6 +91,10 @@ fn another_issuers_claims_are_taken_only_if_nothing_is_in_doubt() {
         ("sub", json!("")),
         ("aud", json!("other")),
         ("nbf", json!(FAR)),
+        ("runnel_quota", json!({"messages_per_sec": 5})),
+        ("runnel_quota", json!({"connections": 0})),
+        ("runnel_quota", json!({"connections": null})),
+        ("runnel_quota", json!({"stored_bytes": "1MiB"})),
         ("runnel", Value::Null),
         ("runnel", json!([])),
         ("runnel", json!([{"action": "send", "topic": "t", "prefix": "alice"}])),

@@ -41,8 +41,8 @@ impl Channel {
 
     /// The same channel, as a node's HTTP server names it for a token's subject.
     #[doc(hidden)]
-    pub fn on_behalf_of(self, subject: &str) -> Channel {
-        Channel { on_behalf_of: Bytes::copy_from_slice(subject.as_bytes()), ..self }
+    pub fn on_behalf_of(self, payer: &wire::Payer) -> Channel {
+        Channel { on_behalf_of: prost::Message::encode_to_vec(payer).into(), ..self }
     }
 
     /// Its name in its topic. One that is not UTF-8, which no call accepts, is given as empty.

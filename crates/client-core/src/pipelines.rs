@@ -283,9 +283,12 @@ fn error_behind(cause: &Error) -> Error {
         | Code::Unauthenticated
         | Code::TokenExpired
         | Code::EarlierSendRefused => cause.clone(),
-        _ => Error::new(
-            Code::EarlierSendRefused,
-            format!("an earlier send to the channel was refused: {cause}"),
-        ),
+        _ => Error {
+            retry_after: cause.retry_after,
+            ..Error::new(
+                Code::EarlierSendRefused,
+                format!("an earlier send to the channel was refused: {cause}"),
+            )
+        },
     }
 }

@@ -12,4 +12,5 @@ pub mod excuse;
 pub mod identity;
 pub mod peer;
 pub mod placement;
+pub mod quotas;
 pub mod witness;

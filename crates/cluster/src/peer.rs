@@ -16,7 +16,7 @@ use runnel_proto::wire::Cluster;
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 140, 990")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 60, 61, 140, 990")]
     pub kind: Option<Kind>,
 }
 
@@ -60,6 +60,12 @@ pub enum Kind {
     /// The sender runs, but its heartbeat is waiting for one of its workers. This counts as a Raft message would.
     #[prost(message, tag = "16")]
     Alive(runnel_proto::wire::Empty),
+    /// What subjects have used at the sender, for the seat that adds it up.
+    #[prost(message, tag = "60")]
+    QuotaReport(QuotaReport),
+    /// Answers that.
+    #[prost(message, tag = "61")]
+    QuotaTotals(QuotaTotals),
 }
 
 /// Which of two connections to a node a frame must take. No order is kept between them.
@@ -71,6 +77,91 @@ pub enum Lane {
     /// Only [`Kind::Time`], so that a reading of the clock never waits behind entries or chunks. A reading says only
     /// that the time is no earlier than it shows, so the log's time would fall behind by as long as readings wait.
     Clock,
+}
+
+/// Something that is counted for each subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, prost::Enumeration)]
+pub enum Resource {
+    /// A rate of messages.
+    Messages = 0,
+    /// A rate of their bytes.
+    Bytes = 1,
+    /// A rate of HTTP requests that store no message.
+    Requests = 2,
+    /// A level of live reads over HTTP.
+    LiveReads = 3,
+    /// A level of stored bytes.
+    Stored = 4,
+    /// The part of that which is in records without messages.
+    Records = 5,
+}
+
+/// One subject's use of one resource.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, prost::Message)]
+pub struct Meter {
+    /// A `SubjectId`.
+    #[prost(fixed64, tag = "1")]
+    pub subject: u64,
+    /// A topic's id, or 0 for all topics together.
+    #[prost(uint32, tag = "2")]
+    pub topic: u32,
+    /// What is counted.
+    #[prost(enumeration = "Resource", tag = "3")]
+    pub resource: i32,
+}
+
+/// A meter's value. That of a rate is a time in microseconds: how long the quota takes to allow what has been used.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct MeterReading {
+    /// Whose it is.
+    #[prost(message, required, tag = "1")]
+    pub meter: Meter,
+    /// See the lists that hold it.
+    #[prost(uint64, tag = "2")]
+    pub value: u64,
+    /// The quota, or 0 if the sender does not say.
+    #[prost(uint64, tag = "3")]
+    pub limit: u64,
+}
+
+/// See [`crate::quotas`].
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct QuotaReport {
+    /// Counts the sender's reports. With 0 the receiver forgets the sender's levels.
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    /// The meters that have just been checked against a quota. A rate has what was spent since it was last reported.
+    #[prost(message, repeated, tag = "2")]
+    pub used: Vec<MeterReading>,
+    /// The sender's levels that have changed since they were last reported.
+    #[prost(message, repeated, tag = "3")]
+    pub levels: Vec<MeterReading>,
+    /// The sender knows of a quota on stored bytes.
+    #[prost(bool, tag = "4")]
+    pub has_stored_quotas: bool,
+    /// A subject is near such a quota, so whatever it has freed should be found soon.
+    #[prost(bool, tag = "5")]
+    pub is_count_urgent: bool,
+}
+
+/// See [`crate::quotas`].
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct QuotaTotals {
+    /// For a rate, how far the whole cluster is ahead of it. For a level, the sum of all nodes but the receiver.
+    #[prost(message, repeated, tag = "1")]
+    pub totals: Vec<MeterReading>,
+    /// A report has been missed, so the receiver must report all of its levels again.
+    #[prost(bool, tag = "2")]
+    pub wants_all: bool,
+    /// Some nodes may have yet to report, so a level may be too low.
+    #[prost(bool, tag = "3")]
+    pub is_partial: bool,
+    /// As some node has reported.
+    #[prost(bool, tag = "4")]
+    pub has_stored_quotas: bool,
+    /// As some node has just reported.
+    #[prost(bool, tag = "5")]
+    pub is_count_urgent: bool,
 }
 
 /// A node that wants to be a member, or a member that has been given another zone.

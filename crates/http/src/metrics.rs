@@ -42,6 +42,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("overruns", "Loans recalled at their deadlines."),
     ("abandoned_loans", "Loans ended because their workers had died."),
     ("repeats", "Retries that were answered with their first outcome."),
+    ("quota_refusals", "Calls, requests and connections refused for a subject's quota."),
     ("shed", "Calls refused for overload or a full disk."),
     ("cancelled_reads", "Reads that the disk was spared, because nobody awaited them or it was too late."),
     ("late_reads", "Reads, listings and follows refused because the disk could not do them in time."),

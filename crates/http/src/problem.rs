@@ -13,6 +13,8 @@ pub struct Problem {
     /// One from `docs/errors.md`, or the verdict on an append.
     pub code: &'static str,
     pub message: String,
+    /// For `Retry-After`, if the status has that.
+    pub retry_seconds: u32,
 }
 
 impl Problem {
@@ -23,7 +25,7 @@ impl Problem {
             StatusCode::SERVICE_UNAVAILABLE => Code::Unavailable,
             _ => Code::BadRequest,
         };
-        Problem { status, code: code.as_str_name(), message: message.into() }
+        Problem { status, code: code.as_str_name(), message: message.into(), retry_seconds: 1 }
     }
 
     pub fn bad_request(message: impl Into<String>) -> Problem {
@@ -54,10 +56,11 @@ impl From<Error> for Problem {
             NotHeld => StatusCode::GONE,
             WrongPosition => StatusCode::PRECONDITION_FAILED,
             MessageTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            LimitReached | TooManyChannels | TopicFull => StatusCode::TOO_MANY_REQUESTS,
+            LimitReached | TooManyChannels | TopicFull | QuotaExceeded => StatusCode::TOO_MANY_REQUESTS,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Problem { status, code: error.code().as_str_name(), message: error.message }
+        let retry_seconds = error.retry_after.map_or(1, |millis| millis.div_ceil(1_000));
+        Problem { status, code: error.code().as_str_name(), message: error.message, retry_seconds }
     }
 }
 
@@ -79,11 +82,13 @@ impl IntoResponse for Problem {
         let body = Json(json!({ "code": self.code, "error": self.message }));
         let mut response = (self.status, body).into_response();
         let advice = match self.status {
-            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                (header::RETRY_AFTER, self.retry_seconds.into())
+            }
             _ => return response,
         };
-        response.headers_mut().insert(advice.0, HeaderValue::from_static(advice.1));
+        response.headers_mut().insert(advice.0, advice.1);
         response
     }
 }

@@ -70,6 +70,8 @@ pub enum Command<'a> {
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
     DiskFull(bool),
+    /// The next call counts against this subject, and not against its session's.
+    OnBehalfOf(SubjectId),
     /// The true time may be so many milliseconds after this entry's. It holds for the entry's later commands. At the
     /// entry's end, it only records that the times of the entry's messages were in so much doubt.
     Doubt(u64),
@@ -164,6 +166,7 @@ mod tag {
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
     pub const PREVIOUS: u8 = 50;
+    pub const ON_BEHALF_OF: u8 = 60;
     /// The tags from this one to [`FARTHEST_SEND`] are sends whose previous call lies 1, 2 and so on below their number.
     pub const NEAREST_SEND: u8 = 96;
     pub const FARTHEST_SEND: u8 = 127;
@@ -271,6 +274,10 @@ impl<'a> Command<'a> {
                 out.number(full.of_channels);
                 out.number(full.of_bytes);
                 out.number(full.of_loan_headroom);
+            }
+            Command::OnBehalfOf(subject) => {
+                out.push(tag::ON_BEHALF_OF);
+                out.number(subject.0);
             }
             Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
             Command::Doubt(millis) => {
@@ -395,6 +402,7 @@ impl<'a> Command<'a> {
                 };
                 return Ok(Command::Full(topic, full));
             }
+            tag::ON_BEHALF_OF => return Ok(Command::OnBehalfOf(SubjectId(reader.number()?))),
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
             tag::FORGET_ERAS => return Ok(Command::ForgetEras(TopicId(reader.number()?), reader.number()?)),
@@ -654,6 +662,7 @@ mod tests {
                 Command::Redate(key, a),
                 Command::VoidEarlierOffsets,
                 Command::Doubt(a),
+                Command::OnBehalfOf(SubjectId(a)),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),

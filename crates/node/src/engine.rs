@@ -153,6 +153,7 @@ pub fn run(
         StartError::Unreadable(what) => runnel_store::Error::Unreadable(what).into(),
         StartError::Distrusted(why) => Error::Distrusted(why),
     })?;
+    config.vitals.set_ledger(broker.ledger().clone());
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use runnel_engine::Node;
 use runnel_proto::wire::{Cluster, NodeStatus};
+use runnel_shard::context::{Ledger, Shared};
 
 use crate::Sockets;
 
@@ -34,7 +35,7 @@ pub struct WorkerTimes {
 
 /// Shared between a node and whoever watches it.
 #[derive(Debug, Default)]
-pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>, Mutex<Option<u64>>);
+pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>, Mutex<Option<u64>>, Mutex<Shared<Ledger>>);
 
 struct Drain(Box<dyn Fn() -> bool + Send + Sync>);
 
@@ -96,6 +97,15 @@ impl Vitals {
     /// Has the node's idle shards show that they still work. A later status has the result.
     pub fn probe_shards(&self) {
         self.0.lock().is_probe_wanted = true;
+    }
+
+    /// What subjects use of it, for the quotas that the HTTP server keeps.
+    pub fn ledger(&self) -> Shared<Ledger> {
+        self.4.lock().clone()
+    }
+
+    pub(crate) fn set_ledger(&self, ledger: Shared<Ledger>) {
+        *self.4.lock() = ledger;
     }
 
     /// What its open files are used for.

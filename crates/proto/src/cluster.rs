@@ -161,6 +161,17 @@ impl Member {
 }
 
 impl Topic {
+    /// What each subject may use here, unless its token says otherwise.
+    #[inline]
+    pub fn quota(&self) -> crate::wire::Quota {
+        crate::wire::Quota {
+            messages_per_second: self.quota_messages_per_second,
+            bytes_per_second: self.quota_bytes_per_second,
+            connections: self.quota_connections,
+            stored_bytes: self.quota_stored_bytes,
+        }
+    }
+
     /// A group by its name, where empty means the default.
     pub fn group(&self, name: &[u8]) -> Option<&Group> {
         self.groups.iter().find(|group| group.name.as_bytes() == name::or_default(name))

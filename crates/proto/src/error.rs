@@ -120,6 +120,9 @@ impl Code {
             Code::EarlierSendRefused => {
                 "an earlier send to the channel failed; deal with that one, then send this again"
             }
+            Code::QuotaExceeded => {
+                "the token's subject has used up a quota; try again later, or raise the quota"
+            }
             Code::OtherForm => "the channel has another content type, expiry or closure; inspect it",
             Code::OutOfOrder => "the order does not sort above the last one that the channel accepted",
             Code::StaleEpoch => "the producer has begun a later epoch; stop writing with this one",

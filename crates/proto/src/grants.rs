@@ -4,6 +4,7 @@
 
 use std::fmt;
 
+use crate::wire::Quota;
 use crate::{Code, Error, name};
 
 /// As a grant's topic: all of them. No topic can have this name.
@@ -63,6 +64,7 @@ pub struct Grants {
     /// The thumbprint of the key that it rests on.
     pub key: String,
     pub all: Vec<Grant>,
+    pub quota: Quota,
 }
 
 impl Action {
@@ -121,6 +123,12 @@ impl Grants {
             return Ok(());
         }
         Err(forbidden_in_group(group, scope))
+    }
+
+    /// Whether no quota and no share of the disks applies. That is so for the cluster's operators, unless their token has a quota.
+    #[inline]
+    pub fn is_unlimited(&self) -> bool {
+        self.allows(Action::Admin, Scope::Cluster) && self.quota == Quota::default()
     }
 
     /// Whether these allow all that the others do.
@@ -198,6 +206,7 @@ mod tests {
             expires_at: 0,
             key: String::new(),
             all,
+            quota: Quota::default(),
         })
     }
 
@@ -206,7 +215,7 @@ mod tests {
         let consume = |group: Option<&str>| {
             let (names, group) = (Names::Prefix(String::new()), group.map(String::from));
             let all = vec![Grant { action: Action::Consume, topic: "t".into(), names, group }];
-            Grants { subject: String::new(), expires_at: 0, key: String::new(), all }
+            Grants { subject: String::new(), expires_at: 0, key: String::new(), all, quota: Quota::default() }
         };
         let [every, one, other] = [None, Some("g"), Some("h")].map(consume);
         assert!(every.include(&one) && one.include(&one));

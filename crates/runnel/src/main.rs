@@ -12,6 +12,7 @@ mod log;
 mod memory;
 mod migrate;
 mod output;
+mod quota;
 mod serve;
 mod token;
 mod units;

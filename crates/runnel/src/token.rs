@@ -44,7 +44,7 @@ enum Command {
     /// Check the nodes' file of keys, and list their ids
     Keys(Public),
     /// Print a new access token
-    Create(Create),
+    Create(Box<Create>),
 }
 
 #[derive(Debug, clap::Args)]
@@ -103,6 +103,8 @@ struct Create {
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = crate::units::parse_finite_duration)]
     expires: Duration,
     #[command(flatten)]
+    quota: crate::quota::QuotaFlags,
+    #[command(flatten)]
     private: Private,
 }
 
@@ -144,6 +146,7 @@ pub fn run(Args { command }: Args) -> Result<()> {
             let expires_at =
                 SystemTime::now().checked_add(create.expires).context("--expires is too long")?;
             let signer = create.private.read()?.naming(create.issuer.clone(), create.audience.clone());
+            let signer = signer.with_quota(create.quota.for_token()?);
             let token = signer.sign(&create.subject, expires_at, &create.grants());
             say!("{}", token.context("making the token")?)
         }

@@ -49,6 +49,10 @@ class Admin:
         max_unread_bytes: int | None = None,
         max_channels: int | None = None,
         max_topic_unread_bytes: int | None = None,
+        quota_messages_per_second: int | None = None,
+        quota_bytes_per_second: int | None = None,
+        quota_connections: int | None = None,
+        quota_stored_bytes: int | None = None,
         holds_turns: bool | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[None]:
@@ -66,6 +70,10 @@ class Admin:
             max_unread_bytes=_count("max_unread_bytes", max_unread_bytes),
             max_channels=_count("max_channels", max_channels),
             max_topic_unread_bytes=_count("max_topic_unread_bytes", max_topic_unread_bytes),
+            quota_messages_per_second=_count("quota_messages_per_second", quota_messages_per_second),
+            quota_bytes_per_second=_count("quota_bytes_per_second", quota_bytes_per_second),
+            quota_connections=_count("quota_connections", quota_connections),
+            quota_stored_bytes=_count("quota_stored_bytes", quota_stored_bytes),
         )
         if holds_turns is not None:
             change.holds_turns = flag("holds_turns", holds_turns)
@@ -91,6 +99,10 @@ class Admin:
         max_unread_bytes: int | None = None,
         max_channels: int | None = None,
         max_topic_unread_bytes: int | None = None,
+        quota_messages_per_second: int | None = None,
+        quota_bytes_per_second: int | None = None,
+        quota_connections: int | None = None,
+        quota_stored_bytes: int | None = None,
         holds_turns: bool | None = None,
         timeout: float | None = None,
     ) -> asyncio.Future[None]:
@@ -109,6 +121,10 @@ class Admin:
             max_unread_bytes=_count("max_unread_bytes", max_unread_bytes),
             max_channels=_count("max_channels", max_channels),
             max_topic_unread_bytes=_count("max_topic_unread_bytes", max_topic_unread_bytes),
+            quota_messages_per_second=_count("quota_messages_per_second", quota_messages_per_second),
+            quota_bytes_per_second=_count("quota_bytes_per_second", quota_bytes_per_second),
+            quota_connections=_count("quota_connections", quota_connections),
+            quota_stored_bytes=_count("quota_stored_bytes", quota_stored_bytes),
         )
         if holds_turns is not None:
             change.holds_turns = flag("holds_turns", holds_turns)

@@ -65,6 +65,23 @@ export interface Topic {
   maxChannels: bigint;
   maxTopicUnreadBytes: bigint;
   holdsTurns: boolean;
+  quotaMessagesPerSecond: bigint;
+  quotaBytesPerSecond: bigint;
+  quotaConnections: bigint;
+  quotaStoredBytes: bigint;
+}
+
+export interface Quota {
+  messagesPerSecond: bigint;
+  bytesPerSecond: bigint;
+  connections: bigint;
+  storedBytes: bigint;
+}
+
+export interface Payer {
+  subject: bigint;
+  quota: Quota | undefined;
+  name: string;
 }
 
 export interface Group {
@@ -104,6 +121,10 @@ export interface TopicChange {
   maxChannels?: bigint | undefined;
   maxTopicUnreadBytes?: bigint | undefined;
   holdsTurns?: boolean | undefined;
+  quotaMessagesPerSecond?: bigint | undefined;
+  quotaBytesPerSecond?: bigint | undefined;
+  quotaConnections?: bigint | undefined;
+  quotaStoredBytes?: bigint | undefined;
 }
 
 export interface Salvage {
@@ -1014,6 +1035,10 @@ function createBaseTopic(): Topic {
     maxChannels: 0n,
     maxTopicUnreadBytes: 0n,
     holdsTurns: false,
+    quotaMessagesPerSecond: 0n,
+    quotaBytesPerSecond: 0n,
+    quotaConnections: 0n,
+    quotaStoredBytes: 0n,
   };
 }
 
@@ -1084,6 +1109,30 @@ export const Topic: MessageFns<Topic> = {
     }
     if (message.holdsTurns !== false) {
       writer.uint32(112).bool(message.holdsTurns);
+    }
+    if (message.quotaMessagesPerSecond !== 0n) {
+      if (BigInt.asUintN(64, message.quotaMessagesPerSecond) !== message.quotaMessagesPerSecond) {
+        throw new globalThis.Error("value provided for field message.quotaMessagesPerSecond of type uint64 too large");
+      }
+      writer.uint32(480).uint64(message.quotaMessagesPerSecond);
+    }
+    if (message.quotaBytesPerSecond !== 0n) {
+      if (BigInt.asUintN(64, message.quotaBytesPerSecond) !== message.quotaBytesPerSecond) {
+        throw new globalThis.Error("value provided for field message.quotaBytesPerSecond of type uint64 too large");
+      }
+      writer.uint32(488).uint64(message.quotaBytesPerSecond);
+    }
+    if (message.quotaConnections !== 0n) {
+      if (BigInt.asUintN(64, message.quotaConnections) !== message.quotaConnections) {
+        throw new globalThis.Error("value provided for field message.quotaConnections of type uint64 too large");
+      }
+      writer.uint32(496).uint64(message.quotaConnections);
+    }
+    if (message.quotaStoredBytes !== 0n) {
+      if (BigInt.asUintN(64, message.quotaStoredBytes) !== message.quotaStoredBytes) {
+        throw new globalThis.Error("value provided for field message.quotaStoredBytes of type uint64 too large");
+      }
+      writer.uint32(504).uint64(message.quotaStoredBytes);
     }
     return writer;
   },
@@ -1211,6 +1260,200 @@ export const Topic: MessageFns<Topic> = {
             }
 
             message.holdsTurns = reader.bool();
+            continue;
+          }
+          case 60: {
+            if (tag !== 480) {
+              break;
+            }
+
+            message.quotaMessagesPerSecond = reader.uint64() as bigint;
+            continue;
+          }
+          case 61: {
+            if (tag !== 488) {
+              break;
+            }
+
+            message.quotaBytesPerSecond = reader.uint64() as bigint;
+            continue;
+          }
+          case 62: {
+            if (tag !== 496) {
+              break;
+            }
+
+            message.quotaConnections = reader.uint64() as bigint;
+            continue;
+          }
+          case 63: {
+            if (tag !== 504) {
+              break;
+            }
+
+            message.quotaStoredBytes = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseQuota(): Quota {
+  return { messagesPerSecond: 0n, bytesPerSecond: 0n, connections: 0n, storedBytes: 0n };
+}
+
+export const Quota: MessageFns<Quota> = {
+  encode(message: Quota, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.messagesPerSecond !== 0n) {
+      if (BigInt.asUintN(64, message.messagesPerSecond) !== message.messagesPerSecond) {
+        throw new globalThis.Error("value provided for field message.messagesPerSecond of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.messagesPerSecond);
+    }
+    if (message.bytesPerSecond !== 0n) {
+      if (BigInt.asUintN(64, message.bytesPerSecond) !== message.bytesPerSecond) {
+        throw new globalThis.Error("value provided for field message.bytesPerSecond of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.bytesPerSecond);
+    }
+    if (message.connections !== 0n) {
+      if (BigInt.asUintN(64, message.connections) !== message.connections) {
+        throw new globalThis.Error("value provided for field message.connections of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.connections);
+    }
+    if (message.storedBytes !== 0n) {
+      if (BigInt.asUintN(64, message.storedBytes) !== message.storedBytes) {
+        throw new globalThis.Error("value provided for field message.storedBytes of type uint64 too large");
+      }
+      writer.uint32(32).uint64(message.storedBytes);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Quota {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseQuota();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.messagesPerSecond = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.bytesPerSecond = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.connections = reader.uint64() as bigint;
+            continue;
+          }
+          case 4: {
+            if (tag !== 32) {
+              break;
+            }
+
+            message.storedBytes = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePayer(): Payer {
+  return { subject: 0n, quota: undefined, name: "" };
+}
+
+export const Payer: MessageFns<Payer> = {
+  encode(message: Payer, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.subject !== 0n) {
+      if (BigInt.asUintN(64, message.subject) !== message.subject) {
+        throw new globalThis.Error("value provided for field message.subject of type fixed64 too large");
+      }
+      writer.uint32(9).fixed64(message.subject);
+    }
+    if (message.quota !== undefined) {
+      Quota.encode(message.quota, writer.uint32(18).fork()).join();
+    }
+    if (message.name !== "") {
+      writer.uint32(26).string(message.name);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Payer {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePayer();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 9) {
+              break;
+            }
+
+            message.subject = reader.fixed64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.quota = Quota.decode(reader, reader.uint32());
+            continue;
+          }
+          case 3: {
+            if (tag !== 26) {
+              break;
+            }
+
+            message.name = reader.string();
             continue;
           }
         }
@@ -1477,6 +1720,10 @@ function createBaseTopicChange(): TopicChange {
     maxChannels: undefined,
     maxTopicUnreadBytes: undefined,
     holdsTurns: undefined,
+    quotaMessagesPerSecond: undefined,
+    quotaBytesPerSecond: undefined,
+    quotaConnections: undefined,
+    quotaStoredBytes: undefined,
   };
 }
 
@@ -1547,6 +1794,30 @@ export const TopicChange: MessageFns<TopicChange> = {
     }
     if (message.holdsTurns !== undefined) {
       writer.uint32(112).bool(message.holdsTurns);
+    }
+    if (message.quotaMessagesPerSecond !== undefined) {
+      if (BigInt.asUintN(64, message.quotaMessagesPerSecond) !== message.quotaMessagesPerSecond) {
+        throw new globalThis.Error("value provided for field message.quotaMessagesPerSecond of type uint64 too large");
+      }
+      writer.uint32(480).uint64(message.quotaMessagesPerSecond);
+    }
+    if (message.quotaBytesPerSecond !== undefined) {
+      if (BigInt.asUintN(64, message.quotaBytesPerSecond) !== message.quotaBytesPerSecond) {
+        throw new globalThis.Error("value provided for field message.quotaBytesPerSecond of type uint64 too large");
+      }
+      writer.uint32(488).uint64(message.quotaBytesPerSecond);
+    }
+    if (message.quotaConnections !== undefined) {
+      if (BigInt.asUintN(64, message.quotaConnections) !== message.quotaConnections) {
+        throw new globalThis.Error("value provided for field message.quotaConnections of type uint64 too large");
+      }
+      writer.uint32(496).uint64(message.quotaConnections);
+    }
+    if (message.quotaStoredBytes !== undefined) {
+      if (BigInt.asUintN(64, message.quotaStoredBytes) !== message.quotaStoredBytes) {
+        throw new globalThis.Error("value provided for field message.quotaStoredBytes of type uint64 too large");
+      }
+      writer.uint32(504).uint64(message.quotaStoredBytes);
     }
     return writer;
   },
@@ -1674,6 +1945,38 @@ export const TopicChange: MessageFns<TopicChange> = {
             }
 
             message.holdsTurns = reader.bool();
+            continue;
+          }
+          case 60: {
+            if (tag !== 480) {
+              break;
+            }
+
+            message.quotaMessagesPerSecond = reader.uint64() as bigint;
+            continue;
+          }
+          case 61: {
+            if (tag !== 488) {
+              break;
+            }
+
+            message.quotaBytesPerSecond = reader.uint64() as bigint;
+            continue;
+          }
+          case 62: {
+            if (tag !== 496) {
+              break;
+            }
+
+            message.quotaConnections = reader.uint64() as bigint;
+            continue;
+          }
+          case 63: {
+            if (tag !== 504) {
+              break;
+            }
+
+            message.quotaStoredBytes = reader.uint64() as bigint;
             continue;
           }
         }

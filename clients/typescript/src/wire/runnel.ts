@@ -53,6 +53,7 @@ export const Code = {
   GAP: "GAP",
   WRONG_POSITION: "WRONG_POSITION",
   CHANNEL_EXISTS: "CHANNEL_EXISTS",
+  QUOTA_EXCEEDED: "QUOTA_EXCEEDED",
 } as const;
 
 export type Code = typeof Code[keyof typeof Code];
@@ -105,6 +106,7 @@ export namespace Code {
   export type GAP = typeof Code.GAP;
   export type WRONG_POSITION = typeof Code.WRONG_POSITION;
   export type CHANNEL_EXISTS = typeof Code.CHANNEL_EXISTS;
+  export type QUOTA_EXCEEDED = typeof Code.QUOTA_EXCEEDED;
 }
 
 export function codeFromJSON(object: any): Code {
@@ -250,6 +252,9 @@ export function codeFromJSON(object: any): Code {
     case 66:
     case "CHANNEL_EXISTS":
       return Code.CHANNEL_EXISTS;
+    case 80:
+    case "QUOTA_EXCEEDED":
+      return Code.QUOTA_EXCEEDED;
     default:
       return Code.UNSPECIFIED;
   }
@@ -351,6 +356,8 @@ export function codeToNumber(object: Code): number {
       return 65;
     case Code.CHANNEL_EXISTS:
       return 66;
+    case Code.QUOTA_EXCEEDED:
+      return 80;
     default:
       return 0;
   }

@@ -122,7 +122,17 @@ async fn create_topics(
     let millis = |duration: Option<Duration>| duration.map(|duration| duration.as_millis() as u64);
     for (name, topic) in &scenario.topics {
         let (idle, history, backoff) = (millis(topic.idle), millis(topic.history), millis(topic.backoff));
-        let change = TopicChange { name: name.clone(), idle, history, backoff, ..TopicChange::default() };
+        let change = TopicChange {
+            name: name.clone(),
+            idle,
+            history,
+            backoff,
+            quota_messages_per_second: topic.quota_messages_per_second,
+            quota_bytes_per_second: topic.quota_bytes_per_second,
+            quota_connections: topic.quota_connections,
+            quota_stored_bytes: topic.quota_stored_bytes,
+            ..TopicChange::default()
+        };
         match client.create_topic(change.clone()).await {
             Err(failure) if failure.code() == Code::TopicExists => change_topic(&client, change).await,
             outcome => outcome,
@@ -137,8 +147,15 @@ async fn create_topics(
 /// Every change goes to every node and client, so a part does not repeat what another has done.
 async fn change_topic(client: &Client, change: TopicChange) -> Outcome<()> {
     let is_done = client.describe().await?.topic(change.name.as_bytes()).is_some_and(|topic| {
-        let settings =
-            [(change.idle, topic.idle), (change.history, topic.history), (change.backoff, topic.backoff)];
+        let settings = [
+            (change.idle, topic.idle),
+            (change.history, topic.history),
+            (change.backoff, topic.backoff),
+            (change.quota_messages_per_second, topic.quota_messages_per_second),
+            (change.quota_bytes_per_second, topic.quota_bytes_per_second),
+            (change.quota_connections, topic.quota_connections),
+            (change.quota_stored_bytes, topic.quota_stored_bytes),
+        ];
         settings.iter().all(|&(wanted, present)| wanted.is_none_or(|wanted| wanted == present))
     });
     if is_done { Ok(()) } else { client.set_topic(change).await }

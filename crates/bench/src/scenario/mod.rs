@@ -186,6 +186,10 @@ pub struct Topic {
     pub history: Option<Duration>,
     #[serde(with = "humantime_serde")]
     pub backoff: Option<Duration>,
+    pub quota_messages_per_second: Option<u64>,
+    pub quota_bytes_per_second: Option<u64>,
+    pub quota_connections: Option<u64>,
+    pub quota_stored_bytes: Option<u64>,
 }
 
 /// How thoroughly a run is read back. Every channel that the load touched is inspected and drained.

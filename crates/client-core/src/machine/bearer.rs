@@ -142,6 +142,9 @@ impl Machine {
         let Some(connection) = self.connections.get_mut(id) else { return };
         let is_verdict = !connection.welcomed && connection.first_edition == self.bearer.edition;
         self.handle_disconnected(now, id, &error.to_string());
+        if error.code() == Code::QuotaExceeded && !self.connections.is_connected() {
+            return self.end_everything(now, &error);
+        }
         if !matches!(error.code(), Code::Unauthenticated | Code::TokenExpired) {
             return;
         }

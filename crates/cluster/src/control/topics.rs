@@ -129,6 +129,11 @@ fn set(topic: &mut Topic, change: &TopicChange, last_id: &mut u32) -> Result<(),
     topic.max_unread_messages = change.max_unread_messages.unwrap_or(topic.max_unread_messages);
     topic.max_unread_bytes = change.max_unread_bytes.unwrap_or(topic.max_unread_bytes);
     topic.max_channels = change.max_channels.unwrap_or(topic.max_channels);
+    topic.quota_messages_per_second =
+        change.quota_messages_per_second.unwrap_or(topic.quota_messages_per_second);
+    topic.quota_bytes_per_second = change.quota_bytes_per_second.unwrap_or(topic.quota_bytes_per_second);
+    topic.quota_connections = change.quota_connections.unwrap_or(topic.quota_connections);
+    topic.quota_stored_bytes = change.quota_stored_bytes.unwrap_or(topic.quota_stored_bytes);
     topic.max_topic_unread_bytes = change.max_topic_unread_bytes.unwrap_or(topic.max_topic_unread_bytes);
     topic.holds_turns = change.holds_turns.unwrap_or(topic.holds_turns);
     for name in &change.remove_groups {

@@ -91,7 +91,7 @@ impl Node {
                 self.ticks.hasten(at);
             }
         }
-        self.workers.settle_accounts(now);
+        self.workers.settle_accounts();
         // A worker that has no clients left would never take its word back.
         self.view.is_behind = self.workers.iter().filter_map(Worker::behind_at).any(|at| now < at + 2 * TICK);
         self.take_events();
@@ -124,7 +124,7 @@ impl Node {
             valid_until: self.now + PAUSE,
             next_expiry: self.next_expiry,
         });
-        self.workers.settle_accounts(self.now);
+        self.workers.settle_accounts();
         self.workers.set_mark(self.witnessing.mark);
         let count = self.workers.count();
         self.workers.iter_mut().for_each(|worker| worker.brief(briefing.clone(), count, self.now));

@@ -148,6 +148,7 @@ impl Node {
         early: Vec<Request>,
     ) -> Result<(), Error> {
         let client = client.expect("it was asked about a `Hello`");
+        self.admit_client((id, client), subject, &grants)?;
         self.workers.local_mut().clients.all.get_mut(&id).expect("the caller has just seen it").subject =
             subject;
         self.greet(id, hello, Some((grants, client)))?;

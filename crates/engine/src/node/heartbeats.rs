@@ -55,6 +55,8 @@ impl Node {
             Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
+            Some(Kind::QuotaReport(report)) => self.quota_report_arrived(from, &report),
+            Some(Kind::QuotaTotals(totals)) => self.ledger().lock().handle_totals(&totals, self.now),
             Some(Kind::Join(applicant)) => self.applicant_arrived(applicant),
             Some(kind) => {
                 let shard = shard_of_message(&kind).expect("the rest has been taken");

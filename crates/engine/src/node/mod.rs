@@ -25,6 +25,7 @@ mod requests;
 mod room;
 mod salvage;
 mod stopping;
+mod subjects;
 mod symptom;
 mod tally;
 mod ticks;
@@ -125,6 +126,7 @@ pub struct Node {
     controller: Controller,
     joiners: Joiners,
     usages: Usages,
+    subjects: subjects::Subjects,
     tally: Tally,
     checkpoints: Checkpoints,
     erasure: Erasure,
@@ -361,6 +363,7 @@ impl Node {
         }
         self.take_events();
         self.tick_controller();
+        self.tick_subjects();
         if is_heartbeat {
             self.tick_usage();
             self.workers.quotas_mut().room.age_promises();

@@ -125,6 +125,7 @@ impl Node {
             backup: None,
             erasure: Default::default(),
             usages: Default::default(),
+            subjects: Default::default(),
             tally: Default::default(),
             checkpoints: Default::default(),
             process: worker.local.random(),

@@ -322,7 +322,7 @@ impl Node {
             self.workers.shards().filter(is_waiting).map(|it| it.shard).collect();
         let damaged = self.workers.shards().find(|replica| replica.is_damaged_beyond_repair());
         let incomplete = self.workers.shards().find(|replica| replica.missing_messages() > 0);
-        let refuses_subjects = self.workers.quotas().writers.is_refusing(self.now);
+        let refuses_subjects = self.ledger().lock().is_refusing(self.now);
         let unled = self.unled_shards().first().copied();
         let (state, detail) = match behind {
             // Operators are told to vouch for nodes that are `waiting`, which would condemn this one's former disk.
@@ -416,6 +416,7 @@ impl Node {
             ("repairing_replicas", sum(|replica| replica.is_repairing().into())),
             ("missing_messages", self.workers.shards().map(Shard::missing_messages).sum()),
             ("replicas_without_room", without_room as u64),
+            ("quota_refusals", self.ledger().lock().refusals),
             ("refused_tokens", self.workers.local().clients.refused_tokens),
             ("forbidden", self.workers.local().clients.forbidden),
             ("connections", self.workers.local().clients.all.len() as u64),

@@ -99,11 +99,8 @@ impl Node {
             self.room_keeper.is_nearly_full || self.workers.quotas().room.is_bound_to_fill();
         self.view.health.room_for_moves = self.workers.quotas().room.for_moves();
         self.view.health.subject_share = self.workers.quotas().room.subject_share();
-        self.view.health.refuses_subjects = self.workers.quotas().writers.is_refusing(self.now);
-        if let Some(free_bytes) = self.workers.quotas().room.free_bytes() {
-            let has_room = self.workers.quotas().room.above_threshold() > 0;
-            self.workers.quotas_mut().writers.forget(free_bytes, has_room, self.now);
-        }
+        let refuses_subjects = self.ledger().lock().is_refusing(self.now);
+        self.view.health.refuses_subjects = refuses_subjects;
         let is_full = self.view.health.nearly_full || has_log_only;
         self.view.health.is_full_and_needed =
             is_full && self.workers.shards().any(|it| it.leads() || it.demand.catch_up.is_needed);
@@ -174,7 +171,7 @@ impl Node {
     fn pause_followers(&mut self) {
         self.pause_log_only_replicas();
         let (mut followers, needs_log_only) = (Vec::new(), self.needs_log_only());
-        self.workers.settle_accounts(self.now);
+        self.workers.settle_accounts();
         for worker in self.workers.iter_mut() {
             let (shards, cx) = worker.split(&self.view, self.now);
             for replica in shards.iter_mut() {

@@ -103,7 +103,7 @@ impl Node {
         self.workers.shards().filter(|replica| replica.leader().is_some())
     }
 
-    fn has_seat(&self, node: NodeId) -> bool {
+    pub(super) fn has_seat(&self, node: NodeId) -> bool {
         self.view.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node))
     }
 

@@ -21,7 +21,9 @@ pub fn shard_of_message(kind: &Kind) -> Option<ShardId> {
         | Kind::Heartbeat(_)
         | Kind::Time(_)
         | Kind::Cluster(_)
-        | Kind::Join(_) => None,
+        | Kind::Join(_)
+        | Kind::QuotaReport(_)
+        | Kind::QuotaTotals(_) => None,
     }
 }
 
@@ -70,7 +72,9 @@ impl Worker {
             | Kind::Heartbeat(_)
             | Kind::Time(_)
             | Kind::Cluster(_)
-            | Kind::Join(_) => {
+            | Kind::Join(_)
+            | Kind::QuotaReport(_)
+            | Kind::QuotaTotals(_) => {
                 unreachable!("the node takes what concerns no shard")
             }
         }

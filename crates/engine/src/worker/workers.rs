@@ -191,12 +191,11 @@ impl Workers {
     }
 
     /// Adds up in the first worker what all have counted and spent, and divides the disk's room again.
-    pub fn settle_accounts(&mut self, now: Instant) {
+    pub fn settle_accounts(&mut self) {
         self.with_others(|first, other| {
             first.local.take_counts(&mut other.local);
             first.local.learn_of_peers(&other.local);
             first.quotas.room.take_spent(&mut other.quotas.room);
-            other.quotas.writers.report(now);
         });
         let count = self.count;
         self.quotas_mut().room.divide_among(count);
@@ -294,9 +293,10 @@ impl Workers {
             self.move_shard(shard, lightest);
         }
         self.count = count;
-        self.settle_accounts(now);
+        self.settle_accounts();
         self.collected = self.take_collected();
-        for worker in self.all.split_off(count) {
+        for mut worker in self.all.split_off(count) {
+            worker.quotas.subjects.settle(now);
             worker.retire(self.first_mut());
         }
     }

@@ -74,8 +74,8 @@ impl Asked {
         }
         let channel = Channel::new(self.name.clone()).in_topic(self.topic.clone());
         // A read stores nothing, and live readers share a follow only if their channels are equal.
-        Ok(match self.caller.writer().filter(|_| action != Action::Read) {
-            Some(subject) => channel.on_behalf_of(subject),
+        Ok(match self.caller.payer().filter(|_| action != Action::Read) {
+            Some(payer) => channel.on_behalf_of(&payer),
             None => channel,
         })
     }

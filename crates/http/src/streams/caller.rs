@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use runnel_auth::{Action, Grants, Scope, Verifier};
 use runnel_client::Error;
+use runnel_client::wire::Payer;
 use runnel_node::SubjectId;
 
 use crate::access;
@@ -31,10 +32,10 @@ impl Caller {
         self.0.as_ref().map(|(_, grants)| grants.subject.as_str())
     }
 
-    /// The subject whose share of the disks its writes count towards. The cluster's operators have no share.
-    pub fn writer(&self) -> Option<&str> {
-        let (_, grants) = self.0.as_ref()?;
-        (!grants.allows(Action::Admin, Scope::Cluster)).then_some(&grants.subject)
+    /// The subject whose quotas and share of the disks apply, if any do.
+    pub fn payer(&self) -> Option<Payer> {
+        let (_, grants) = self.0.as_ref().filter(|(_, grants)| !grants.is_unlimited())?;
+        Some(Payer { subject: self.subject_id().0, quota: Some(grants.quota), name: grants.subject.clone() })
     }
 
     /// By which what the caller takes of the node is counted.
@@ -108,8 +109,13 @@ mod tests {
 
     #[test]
     fn memory_is_bounded_and_a_token_in_use_is_kept() {
-        let grants =
-            Arc::new(Grants { subject: "any".into(), expires_at: 0, key: "any".into(), all: vec![] });
+        let grants = Arc::new(Grants {
+            subject: "any".into(),
+            expires_at: 0,
+            key: "any".into(),
+            all: vec![],
+            quota: Default::default(),
+        });
         let mut verified = Verified::default();
         verified.insert("busy".into(), grants.clone());
         for number in 0..40_000 {

@@ -92,8 +92,7 @@ async fn answer(streams: &Streams, request: Request) -> Result<Response, Problem
     // What arrives of a body is kept until somebody takes it, and those of other methods are never asked for.
     let body = Some(body).filter(|_| matches!(head.method, Method::PUT | Method::POST)).unwrap_or_default();
     let asked = Asked::new(head, &streams.tokens).await?;
-    if asked.exchange.is_too_late() {
-        let refusal = Problem::unavailable("the node is stopping; go on at another");
+    if let Err(refusal) = admit(streams, &asked) {
         return if asked.method == Method::GET {
             live::resume(streams, &asked, async { Err(refusal) }).await
         } else {
@@ -117,6 +116,18 @@ async fn answer(streams: &Streams, request: Request) -> Result<Response, Problem
     }
 }
 
+/// A write counts against its subject's quotas at its shard's leader. Any other request counts here.
+fn admit(streams: &Streams, asked: &Asked) -> Result<(), Problem> {
+    if asked.exchange.is_too_late() {
+        return Err(Problem::unavailable("the node is stopping; go on at another"));
+    }
+    let is_write = matches!(asked.method, Method::PUT | Method::POST) && extensions::call(asked)?.is_none();
+    if !is_write && let Some(payer) = asked.caller.payer() {
+        streams.config.vitals.ledger().admit_request(&payer, asked.topic())?;
+    }
+    Ok(())
+}
+
 async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     let is_own_read = extensions::is_own_read(asked)?;
     let has_etag =
@@ -125,7 +136,7 @@ async fn get(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
     if is_own_read {
         return extensions::read(streams, asked).await;
     }
-    match live::Live::begin(asked)? {
+    match live::Live::begin(streams, asked)? {
         Some(live) => live::read(streams, asked, live).await,
         None => read::catch_up(streams, asked).await,
     }

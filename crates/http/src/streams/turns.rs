@@ -21,8 +21,8 @@ const MANY_MESSAGES: usize = 1_000;
 const PACE_PATIENCE: Duration = Duration::from_secs(10);
 const PACE_PAUSE: Duration = Duration::from_millis(100);
 
-/// As [`append`], but waits while its token's subject is ahead of the pace for arrays. The stock producer would not
-/// repeat a request that got 429, and all of its later ones would then be gaps.
+/// As [`append`], but waits while its token's subject is ahead of the pace for arrays, or of a quota. The stock producer
+/// would not repeat a request that got 429, and all of its later ones would then be gaps.
 pub async fn append_at_pace(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
     let deadline = Instant::now() + PACE_PATIENCE;
     loop {
@@ -31,6 +31,13 @@ pub async fn append_at_pace(client: &Client, channel: Channel, append: Append) -
                 if error.code() == Code::LimitReached && Instant::now() < deadline =>
             {
                 tokio::time::sleep(PACE_PAUSE).await;
+            }
+            Err(Failure::Refused(error))
+                if error.code() == Code::QuotaExceeded
+                    && let Some(delay) =
+                        error.retry_delay().filter(|&delay| Instant::now() + delay < deadline) =>
+            {
+                tokio::time::sleep(delay.max(PACE_PAUSE)).await;
             }
             outcome => return outcome,
         }

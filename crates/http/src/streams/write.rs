@@ -89,6 +89,8 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let mut appended = append_whole(streams, asked, &channel, &mut body, terms.clone()).await;
     if appended.as_ref().is_err_and(|problem| problem.status == StatusCode::PAYLOAD_TOO_LARGE)
         && parts::are_allowed(&terms, asked.family)
+        // A quota could refuse the same later part at each repeat, and only a producer's repeat skips the earlier ones.
+        && (producer.is_some() || !has_quota(streams, asked))
         && !parts::has_lower_limit(&streams.client(asked)?, asked.topic()).await?
     {
         appended = parts::append(&streams.client(asked)?, &channel, &asked.headers, &mut body, terms).await;
@@ -123,8 +125,9 @@ async fn append_whole(
     if messages.is_empty() && !(form.closed && uploaded_bytes == 0) {
         return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
     }
-    // Only a token's subject has a pace, and a single message is never held to it.
-    let waits_for_pace = terms.producer.is_some() && asked.caller.writer().is_some() && messages.len() > 1;
+    // Only a token's subject has a pace, and a single message is held only to a quota.
+    let waits_for_pace = terms.producer.is_some()
+        && (messages.len() > 1 && asked.caller.payer().is_some() || has_quota(streams, asked));
     let client = &streams.client(asked)?;
     let make = |append| async move {
         match waits_for_pace {
@@ -269,4 +272,11 @@ fn producer(asked: &Asked) -> Result<Option<Producer>, Problem> {
             "Producer-Id, Producer-Epoch and Producer-Seq go together: a name, and two whole numbers below 2^53",
         )),
     }
+}
+
+fn has_quota(streams: &Streams, asked: &Asked) -> bool {
+    asked
+        .caller
+        .payer()
+        .is_some_and(|payer| streams.config.vitals.ledger().limits_writes(&payer, asked.topic()))
 }

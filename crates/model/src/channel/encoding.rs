@@ -1,7 +1,8 @@
 //! A record's bytes, which are the same in the channel table and in the index.
 //!
 //! ```text
-//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | groups | extras? | run
+//! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | writers? | groups | extras? | run
+//! writers 126 | see [`Writers::encode`], only if some token's subject has written it
 //! groups  count, cursor*, or else 127 | suspended_without_groups_until, if that is not 0
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
@@ -23,9 +24,10 @@
 use runnel_proto::Token;
 
 use super::form::Extras;
+use super::writers::Writers;
 use super::{Cursor, Lease, Loan, NO_SESSION, Owner, RUN_LENGTH, Record, Run, Stamp, Tenure};
 use crate::codec::{Malformed, Put, Reader};
-use crate::ids::{GroupId, SessionId};
+use crate::ids::{GroupId, SessionId, SubjectId};
 use crate::message::{Address, Location};
 
 /// A loan ends when its channel is paused, so it has none of those fields.
@@ -44,6 +46,8 @@ const SERVED: u8 = 10;
 const SERVED_BEFORE_LOAN: u8 = 11;
 /// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
 const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
+/// Stands in place of the count of cursors, and is followed by the record's writers and then by that count.
+const WRITERS: u8 = 126;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -93,6 +97,10 @@ impl Record {
             out.number(stamp.bytes);
         }
         self.backlog.encode(self.active_at, out);
+        if !self.writers.is_only(SubjectId::NO_TOKEN) {
+            out.push(WRITERS);
+            self.writers.encode(out);
+        }
         if self.suspended_without_groups_until == 0 {
             out.number(self.cursors.len() as u64);
         } else {
@@ -201,8 +209,13 @@ impl Record {
             record.stamps.push(Stamp { bytes: reader.number()?, ..stamp });
         }
         record.backlog.read(usize::from(counts % HAS_EXTRAS / 16), record.active_at, reader)?;
-        let cursors;
-        (cursors, record.suspended_without_groups_until) = match reader.number::<u8>()? {
+        let mut cursors = reader.number::<u8>()?;
+        record.writers = Writers::default();
+        if cursors == WRITERS {
+            record.writers = Writers::decode(reader)?;
+            cursors = reader.number()?;
+        }
+        (cursors, record.suspended_without_groups_until) = match cursors {
             SUSPENDED_WITHOUT_GROUPS => (0, reader.number()?),
             count => (count, 0),
         };

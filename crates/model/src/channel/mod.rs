@@ -20,6 +20,7 @@ mod producers;
 mod rules;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use runnel_proto::wire::Topic;
 use runnel_proto::{Position, wire};
@@ -84,6 +85,8 @@ pub struct Record {
     extras: Option<Box<form::Extras>>,
     /// Why each group's latest attempt failed. Read it with [`Record::failure_reason`], which ignores stale entries.
     reasons: Vec<(GroupId, Box<str>)>,
+    /// The subjects that it counts against.
+    writers: writers::Writers,
 }
 
 /// The locations of consecutive messages, the last one last.
@@ -177,6 +180,7 @@ impl Record {
             tail,
             extras,
             reasons,
+            writers,
         } = other;
         self.era = *era;
         self.is_uncounted = *is_uncounted;
@@ -191,6 +195,7 @@ impl Record {
         copy_all(&mut self.tail, tail);
         self.extras.clone_from(extras);
         self.reasons.clone_from(reasons);
+        self.writers.clone_from(writers);
     }
 
     /// Whether the channel exists.

@@ -58,6 +58,9 @@ impl Record {
             }
         }
         self.is_uncounted = self.is_uncounted && self.is_in_use();
+        if self.is_vacant() {
+            self.writers = Default::default();
+        }
     }
 
     /// Whether [`Record::settle`] would certainly change nothing, as between most messages of a stream.

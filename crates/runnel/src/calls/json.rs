@@ -88,6 +88,10 @@ pub fn topic(topic: &Topic) -> Value {
         "max_unread_bytes": unless_zero(topic.max_unread_bytes),
         "max_channels": unless_zero(topic.max_channels),
         "max_topic_unread_bytes": unless_zero(topic.max_topic_unread_bytes),
+        "quota_messages_per_second": unless_zero(topic.quota_messages_per_second),
+        "quota_bytes_per_second": unless_zero(topic.quota_bytes_per_second),
+        "quota_connections": unless_zero(topic.quota_connections),
+        "quota_stored_bytes": unless_zero(topic.quota_stored_bytes),
         "holds_turns": topic.holds_turns,
     })
 }

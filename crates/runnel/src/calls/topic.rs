@@ -10,6 +10,7 @@ use runnel_proto::name::DEFAULT;
 use super::connection::Connection;
 use super::json;
 use crate::output::{self, note, say};
+use crate::quota::{self, QuotaFlags};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
@@ -92,6 +93,8 @@ pub struct Settings {
     /// Refuse the changes that would destroy conversations. The libraries turn this on for their topics of turns
     #[arg(long, value_name = "BOOL")]
     holds_turns: Option<bool>,
+    #[command(flatten)]
+    quota: QuotaFlags,
 }
 
 impl Settings {
@@ -111,6 +114,10 @@ impl Settings {
             max_channels: self.max_channels,
             max_topic_unread_bytes: self.max_topic_unread_bytes.map(|size| size.as_u64()),
             holds_turns: self.holds_turns,
+            quota_messages_per_second: self.quota.messages_per_second,
+            quota_bytes_per_second: self.quota.bytes_per_second,
+            quota_connections: self.quota.connections,
+            quota_stored_bytes: self.quota.stored_bytes,
         }
     }
 }
@@ -181,5 +188,9 @@ fn list(topics: &[Topic], connection: &Connection) -> Result<()> {
         "MAX CHANNELS, UNREAD",
         "GROUPS",
     ];
-    output::table(heads, rows)
+    output::table(heads, rows)?;
+    let quotas = topics.iter().map(|topic| (&topic.name, quota::describe(topic.quota())));
+    quotas
+        .filter(|(_, quota)| !quota.is_empty())
+        .try_for_each(|(name, quota)| say!("Each subject's quota in {name}: {quota}"))
 }

@@ -403,6 +403,7 @@ async fn an_operator_creates_lists_changes_and_deletes_topics() {
         "max_attempts": 5, "backoff": 2_000, "max_backoff": 60_000,
         "max_message_bytes": 65_536, "max_unread_messages": 100,
         "max_unread_bytes": 1_048_576, "max_channels": 7, "max_topic_unread_bytes": null, "holds_turns": false,
+        "quota_messages_per_second": null, "quota_bytes_per_second": null, "quota_connections": null, "quota_stored_bytes": null,
     });
     assert!(shell.run("topic list --json").await.json_lines().contains(&jobs));
     assert_says(&shell.run("topic list").await.ok(), &["default", "jobs", "never", "10m", "agent,billing"]);

@@ -63,6 +63,7 @@ mod pools;
 #[cfg(target_os = "linux")]
 mod power;
 #[cfg(target_os = "linux")]
+mod quotas;
 mod refounding;
 #[cfg(target_os = "linux")]
 mod relays;

@@ -1,7 +1,7 @@
 //! The things that are limited for a whole node, and that shards use up between two of the node's reviews.
 //!
-//! Disk room and subjects' shares are spent by every call, so each worker counts those by itself, and the node adds
-//! them up in each control step. The rest is spent so seldom that all workers keep it behind one lock.
+//! Disk room and subjects' quotas are spent by every call, so each worker counts those by itself, and the node adds
+//! them up in control steps. The rest is spent so seldom that all workers keep it behind one lock.
 
 use std::time::Duration;
 
@@ -10,13 +10,13 @@ use runnel_model::ids::SpaceId;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
-use super::{DiskRoom, Pulls, Shared, WriterQuota};
+use super::{DiskRoom, Pulls, Shared, Tabs};
 
 /// What a worker's shards may spend of the node's limits.
 #[derive(Default)]
 pub struct Quotas {
     pub room: DiskRoom,
-    pub writers: WriterQuota,
+    pub subjects: Tabs,
     common: Shared<Common>,
 }
 
@@ -34,7 +34,11 @@ struct Common {
 impl Quotas {
     /// For a new worker. The room must then be divided again.
     pub fn for_worker(&self) -> Quotas {
-        Quotas { room: DiskRoom::default(), writers: self.writers.for_worker(), common: self.common.clone() }
+        Quotas {
+            room: DiskRoom::default(),
+            subjects: self.subjects.for_worker(),
+            common: self.common.clone(),
+        }
     }
 
     pub fn new_space(&mut self) -> SpaceId {

@@ -290,7 +290,7 @@ impl DiskRoom {
         self.above(self.room.threshold_bytes.saturating_add(for_growth))
     }
 
-    /// How much one token's subject may have stored lately, or `None` while the disk holds less than that in all.
+    /// How much one token's subject may have stored, or `None` while the disk holds less than that in all.
     ///
     /// It is eight times the room that is left, so whoever has stored most is refused first. The last half of a
     /// threshold does not count, and is kept for subjects that have stored less than an eighth of it.

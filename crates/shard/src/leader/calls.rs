@@ -397,9 +397,10 @@ impl Leading<'_> {
         let fingerprint = Fingerprint::using(&mut fields, call);
         self.cx.local.clients.spare_buffers.give_back(fields);
         let origin = Origin { session, number, awaited: call.awaited, fingerprint, previous };
-        match leave {
-            Leave::ToStore => self.cx.proposals.push(Command::Call(origin, action), due),
-            Leave::ToStoreNothingNew => self.cx.proposals.push_as_if_full(origin, action, due),
+        if leave == Leave::default() {
+            self.cx.proposals.push(Command::Call(origin, action), due);
+        } else {
+            self.cx.proposals.push_limited(origin, action, leave.on_behalf_of, leave.stores_nothing_new, due);
         }
         if has_messages {
             let time = self.cx.time();

@@ -21,7 +21,7 @@ use crate::state::State;
 pub struct VotersRoom {
     /// A voter may be keeping every entry in memory, so the shard should log as few as it can.
     pub any_is_log_only: bool,
-    /// How many bytes one token's subject may have stored lately.
+    /// How many bytes one token's subject may have stored through this node.
     pub subject_share: u64,
 }
 

@@ -1,40 +1,45 @@
-//! Whether a shard takes more messages, and which calls count against their subject's share of the disks.
-//! [`crate::context::Writers`] counts.
+//! Whether a shard takes more messages, and which calls count against their subject's quotas and share of the disks.
+//! The node's [`Ledger`](crate::context::Ledger) counts.
 
+use prost::Message;
 use runnel_model::channel::Key;
 use runnel_model::command::{Action, Change};
-use runnel_model::ids::{ConnectionId, TopicId};
+use runnel_model::ids::{ConnectionId, SubjectId, TopicId};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
-use runnel_proto::grants::{Action as Right, Scope};
-use runnel_proto::wire::{Call, call};
+use runnel_proto::wire::{Call, Payer, Topic, call};
 use runnel_proto::{Code, Error, limits, wire};
 
 use super::context::LeaderContext;
-use crate::context::{Bulk, Clients, Stock};
+use crate::context::{Bulk, Clients, Spend, Stock, Terms};
 
 /// About what a message takes in the log and the index, beside its content and its channel's name.
 const MESSAGE_BYTES: u64 = 40;
+/// About what the index takes to say where a message lies.
+pub const LOCATION_BYTES: u64 = 16;
 /// About what a record remembers of one producer.
 const PRODUCER_BYTES: u64 = 32;
 /// About what a call takes to upload, beside its messages and its channel's name.
 const UPLOAD_BYTES: u64 = 128;
 
-/// What a call that has been let into the log may do.
-pub enum Leave {
-    ToStore,
-    ToStoreNothingNew,
+/// How a call that has been let into the log is to be applied.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Leave {
+    pub stores_nothing_new: bool,
+    /// The subject that it counts against, if that is not its session's.
+    pub on_behalf_of: Option<SubjectId>,
 }
 
-/// The subject that a call counts for. Callers without a token have none, and nor have the cluster's operators.
+/// The subject that a call counts against. Callers without a token have none, and nor have the cluster's operators.
 #[inline]
-fn subject<'a>(clients: &'a Clients, from: ConnectionId, call: &'a Call) -> Option<&'a str> {
-    match clients.all.get(&from)?.grants.as_deref() {
-        Some(grants) => (!grants.allows(Right::Admin, Scope::Cluster)).then_some(&grants.subject),
-        None => {
-            let is_valid = |name: &&str| (1..=limits::MAX_NAME_BYTES).contains(&name.len());
-            str::from_utf8(&call.on_behalf_of).ok().filter(is_valid)
-        }
-    }
+fn payer(clients: &Clients, from: ConnectionId, call: &Call) -> Option<(Payer, Leave)> {
+    let connection = clients.all.get(&from)?;
+    let Some(grants) = &connection.grants else {
+        let payer = Payer::decode(&call.on_behalf_of[..]).ok().filter(|payer| payer.subject != 0)?;
+        let leave = Leave { on_behalf_of: Some(SubjectId(payer.subject)), ..Leave::default() };
+        return Some((payer, leave));
+    };
+    let payer = Payer { subject: connection.subject.0, quota: Some(grants.quota), name: String::new() };
+    (!grants.is_unlimited()).then_some((payer, Leave::default()))
 }
 
 fn bulk_of(name: &[u8], append: &wire::Append) -> Bulk {
@@ -69,12 +74,17 @@ pub fn pace_append(
     append: &wire::Append,
     cx: &mut LeaderContext,
 ) -> Result<(), Error> {
-    let Some(subject) = subject(&cx.local.clients, from, call) else { return Ok(()) };
-    cx.quotas.writers.pace(subject, bulk_of(&call.channel, append), cx.now)
+    let Some((payer, _)) = payer(&cx.local.clients, from, call) else { return Ok(()) };
+    let cost = bulk_of(&call.channel, append).excess_cost();
+    if cost.is_zero() {
+        return Ok(());
+    }
+    let result = cx.quotas.subjects.ledger.lock().appends.admit(SubjectId(payer.subject), cost, cx.now);
+    result.inspect_err(|error| warn(from, &payer, error, cx))
 }
 
-/// Counts a call that is about to be logged against its subject's share of the disks. Beyond that share, messages
-/// are refused here. Whether any other call would make a record is known only when it is applied.
+/// Counts a call that is about to be logged against its subject's quotas and share of the disks. Beyond that share,
+/// messages are refused here. Whether any other call would make a record is known only when it is applied.
 #[inline]
 pub fn take_share(
     from: ConnectionId,
@@ -83,26 +93,61 @@ pub fn take_share(
     cx: &mut LeaderContext,
 ) -> Result<Leave, Error> {
     // On full disks, the log itself refuses all that would store something new.
-    if !cx.view.config.needs_tokens || cx.rate_limit.is_disk_full() {
-        return Ok(Leave::ToStore);
+    if !cx.view.config.needs_tokens && call.on_behalf_of.is_empty() || cx.rate_limit.is_disk_full() {
+        return Ok(Leave::default());
     }
-    let Some((stock, bytes)) = growth(call, action, cx) else { return Ok(Leave::ToStore) };
-    let Some(subject) = subject(&cx.local.clients, from, call) else { return Ok(Leave::ToStore) };
-    match (cx.quotas.writers.admit(subject, (stock, bytes), cx.voters.subject_share, cx.now), stock) {
-        (Ok(()), _) => Ok(Leave::ToStore),
-        (Err(_), Stock::Records) => Ok(Leave::ToStoreNothingNew),
-        (Err(error), Stock::Messages) => {
-            cx.local.counters.shed += 1;
-            Err(error)
+    let Some(topic) = cx.topic_named(&call.topic) else { return Ok(Leave::default()) };
+    let Some((stock, spend)) = spend_of(call, action, topic, cx) else { return Ok(Leave::default()) };
+    let Some((payer, leave)) = payer(&cx.local.clients, from, call) else { return Ok(Leave::default()) };
+    let terms = Terms {
+        subject: SubjectId(payer.subject),
+        topic: TopicId(topic.id),
+        of_token: payer.quota.unwrap_or_default(),
+        of_topic: topic.quota(),
+        share: cx.voters.subject_share,
+    };
+    let Err(error) = cx.quotas.subjects.admit(&terms, stock, spend, cx.now) else { return Ok(leave) };
+    warn(from, &payer, &error, cx);
+    let is_for_share = error.code() == Code::DiskFull;
+    if stock == Stock::Notes || stock == Stock::Records && is_for_share {
+        return Ok(Leave { stores_nothing_new: true, ..leave });
+    }
+    cx.local.counters.shed += u64::from(is_for_share);
+    Err(error)
+}
+
+#[cold]
+fn warn(from: ConnectionId, payer: &Payer, error: &Error, cx: &LeaderContext) {
+    let Some(stored_bytes) =
+        cx.quotas.subjects.ledger.lock().take_warning(SubjectId(payer.subject), error.code(), cx.now)
+    else {
+        return;
+    };
+    let grants = cx.local.clients.all.get(&from).and_then(|connection| connection.grants.as_ref());
+    let subject = grants.map_or(&payer.name, |grants| &grants.subject);
+    match error.code() {
+        Code::DiskFull => tracing::warn!(
+            subject,
+            stored_bytes,
+            share_bytes = cx.voters.subject_share,
+            "the disks are getting short, and a subject that has stored its share is refused; make room"
+        ),
+        Code::LimitReached => {
+            tracing::warn!(subject, "a subject appends tiny messages faster than it may, and is refused")
         }
+        _ => tracing::info!(subject, "{}", error.message),
     }
 }
 
-/// The most that a call can add to the disks, unless it only changes some numbers in a record that is there.
+/// About what a record takes in the index, with its unread keys.
+pub fn new_record_bytes(name: &[u8], topic: &Topic) -> u64 {
+    INDEX_ENTRY_BYTES + unread_key_bytes(name, 1 + topic.groups.len())
+}
+
+/// What a call uses, unless it only changes some numbers in a record that is there.
 #[inline]
-fn growth(call: &Call, action: Action, cx: &LeaderContext) -> Option<(Stock, u64)> {
+fn spend_of(call: &Call, action: Action, topic: &Topic, cx: &LeaderContext) -> Option<(Stock, Spend)> {
     let for_record = || {
-        let topic = cx.topic_named(&call.topic)?;
         let table = &cx.state.table;
         let slot = table.peek(Key { topic: TopicId(topic.id), name: &call.channel });
         let is_stored = slot.is_some_and(|slot| table.is_loaded(slot) && table.has_record(slot));
@@ -111,26 +156,42 @@ fn growth(call: &Call, action: Action, cx: &LeaderContext) -> Option<(Stock, u64
             Action::Send(_) => is_stored,
             _ => is_stored && cx.state.record(slot?).exists(),
         };
-        (!exists).then(|| INDEX_ENTRY_BYTES + unread_key_bytes(&call.channel, 1 + topic.groups.len()))
+        (!exists).then(|| new_record_bytes(&call.channel, topic))
     };
+    let only_stored = |stock, stored_bytes| Some((stock, Spend { stored_bytes, ..Spend::default() }));
     match (action, call.kind.as_ref()?) {
-        (Action::Send(message), _) => {
-            Some((Stock::Messages, message.len() as u64 + INDEX_ENTRY_BYTES + for_record().unwrap_or(0)))
+        (Action::Send(message), call::Kind::Send(send)) => {
+            let bytes = limits::message_bytes(&send.body, &send.headers) as u64;
+            let stored_bytes = message.len() as u64 + LOCATION_BYTES + for_record().unwrap_or(0);
+            Some((Stock::Messages, Spend { messages: 1, bytes, stored_bytes }))
         }
         (Action::Append(_), call::Kind::Append(append)) => {
             let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
             let for_producer = if append.producer.is_some() { PRODUCER_BYTES } else { 0 };
             let for_record = for_record().map_or(0, |bytes| bytes + content_type as u64) + for_producer;
-            let bytes = for_record + append.order.len() as u64 + bulk_of(&call.channel, append).stored_bytes;
-            let is_close = append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed);
-            let stock = if is_close { Stock::Records } else { Stock::Messages };
-            (bytes != 0).then_some((stock, bytes))
+            let stored_bytes =
+                for_record + append.order.len() as u64 + bulk_of(&call.channel, append).stored_bytes;
+            if append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed) {
+                return only_stored(
+                    if append.order.is_empty() { Stock::Records } else { Stock::Notes },
+                    stored_bytes,
+                );
+            }
+            let (messages, bytes) = (
+                append.messages.len().max(1) as u64,
+                append
+                    .messages
+                    .iter()
+                    .map(|send| limits::message_bytes(&send.body, &send.headers) as u64)
+                    .sum(),
+            );
+            Some((Stock::Messages, Spend { messages, bytes, stored_bytes }))
         }
         (Action::Change(.., Change::Fail { reason, .. }), _) if !reason.is_empty() => {
-            Some((Stock::Records, reason.len() as u64))
+            only_stored(Stock::Notes, reason.len() as u64)
         }
         (Action::Change(.., token, change), _) if change.can_create_record(token) => {
-            Some((Stock::Records, for_record()?))
+            only_stored(Stock::Records, for_record()?)
         }
         _ => None,
     }

@@ -22,6 +22,7 @@ use super::query::{JoinCall, Query};
 use super::recount::Recounts;
 use super::reply_to::FollowId;
 use super::restamp::Restamps;
+use super::stored_count::StoredCount;
 use super::topics::Topics;
 use crate::state::{HoldId, SlotId};
 
@@ -45,6 +46,7 @@ pub struct Parts {
     pub departures: Departures,
     pub recounts: Recounts,
     pub restamps: Restamps,
+    pub stored_count: StoredCount,
     pub deaths: DeathCount,
     pub deferred: DeferredCalls,
     pub held_back: Vec<HeldBack>,
@@ -61,6 +63,7 @@ impl Parts {
             invitations: Invitations::default(),
             pages: Pages::default(),
             pools: Pools::default(),
+            stored_count: StoredCount::default(),
             departures: Departures::default(),
             recounts: Recounts::default(),
             restamps: Restamps::default(),
@@ -169,6 +172,12 @@ impl Leading<'_> {
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
     pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool) {
         self.parts.topics.set_full(topic, full, is_sure, &mut self.cx);
+    }
+
+    /// Begins the shard's part in the node's count of what each subject has stored.
+    pub fn count_stored(&mut self) {
+        self.parts.stored_count.begin(&mut self.cx);
+        self.cx.timers.arm(super::timer_queue::Timer::StoredCount);
     }
 
     /// Tells the control group's leader that every shard has the topics of `version`, or later ones.

@@ -8,7 +8,7 @@
 //! | Layer | Files |
 //! |---|---|
 //! | [`Leading`] takes the inputs, and owns nothing. | `calls` and `connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `recalls` |
-//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp` |
+//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp`, `stored_count` |
 //! | Every part may use what is in the `context`. | `term`, `proposals`, `rate_limit`, `reads` |
 
 mod abandonment;
@@ -47,6 +47,7 @@ mod restamp;
 mod rights;
 mod service;
 mod stopwatch;
+mod stored_count;
 mod sweep;
 mod target;
 mod term;
@@ -170,6 +171,11 @@ impl Leader {
 
     pub fn reads(&self) -> &Reads {
         &self.reads
+    }
+
+    /// Whether it has yet to finish its part in the node's count of stored bytes.
+    pub fn is_counting_stored(&self) -> bool {
+        self.parts.stored_count.is_under_way()
     }
 
     pub fn has_pools(&self) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_model::command::{Action, Change, Command, Origin, TIME_BYTES};
-use runnel_model::ids::LogTime;
+use runnel_model::ids::{LogTime, SubjectId};
 use runnel_model::storage::MAX_ENTRY_BYTES;
 use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
@@ -115,22 +115,32 @@ impl Proposals {
 
     /// Adds commands that must be in one entry.
     #[inline]
-    fn push_together<const N: usize>(&mut self, commands: [Command; N], due: Instant) {
+    fn push_together<'a>(&mut self, commands: impl IntoIterator<Item = Command<'a>>, due: Instant) {
         let data = &mut self.open(due).data;
         let before = data.len();
         commands.into_iter().for_each(|command| command.encode(data));
         self.bytes += (data.len() - before) as u64;
     }
 
-    /// Logs a call so that it alone is applied as on full disks. A `fail` must go on, but does so without its reason.
-    #[cold]
-    pub fn push_as_if_full(&mut self, origin: Origin, mut action: Action, due: Instant) {
-        if let Action::Change(.., Change::Fail { reason, .. }) = &mut action {
-            *reason = "";
+    /// Logs a call that counts against another subject than its session's, or that alone is applied as on full disks.
+    /// A `fail` must then go on, but does so without its reason.
+    pub fn push_limited(
+        &mut self,
+        origin: Origin,
+        mut action: Action,
+        on_behalf_of: Option<SubjectId>,
+        as_if_full: bool,
+        due: Instant,
+    ) {
+        if as_if_full {
+            self.logged_disk_full = Some(false);
+            if let Action::Change(.., Change::Fail { reason, .. }) = &mut action {
+                *reason = "";
+            }
         }
-        let call = Command::Call(origin, action);
-        self.push_together([Command::DiskFull(true), call, Command::DiskFull(false)], due);
-        self.logged_disk_full = Some(false);
+        let disk_full = |is_full| as_if_full.then_some(Command::DiskFull(is_full));
+        let (subject, call) = (on_behalf_of.map(Command::OnBehalfOf), Some(Command::Call(origin, action)));
+        self.push_together([disk_full(true), subject, call, disk_full(false)].into_iter().flatten(), due);
     }
 
     /// Says in the log whether a replica's disk is nearly full, if that is news. Whether a call would create a record is

@@ -64,6 +64,11 @@ impl Sweep {
         Sweep::new(topic, Bytes::new(), Some(unread_by), state)
     }
 
+    /// A sweep of all records that the index has, for a caller that looks through the table by itself.
+    pub fn of_saved(topic: TopicId, state: &State) -> Sweep {
+        Sweep::new(topic, Bytes::new(), None, state)
+    }
+
     fn new(topic: TopicId, prefix: Bytes, unread_by: Option<GroupId>, state: &State) -> Sweep {
         let last_life = state.summary.lives;
         Sweep { topic, prefix, unread_by, last_life, after: Bytes::new(), asked: None, is_over: false }

@@ -26,6 +26,7 @@ pub enum Timer {
     Pools,
     Recount,
     Restamp,
+    StoredCount,
     DeathCount,
     Sessions,
     TimeEntry,
@@ -33,7 +34,7 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Timer; 21] = {
+    pub const ALL: [Timer; 22] = {
         use Timer::*;
         [
             Topics,
@@ -53,6 +54,7 @@ impl Timer {
             Pools,
             Recount,
             Restamp,
+            StoredCount,
             DeathCount,
             Sessions,
             TimeEntry,

@@ -71,6 +71,7 @@ impl Standing<'_> {
             Timer::Pools => parts.pools.due(),
             Timer::Recount => parts.recounts.due(&state.summary),
             Timer::Restamp => parts.restamps.due(),
+            Timer::StoredCount => Due::urgent_if(parts.stored_count.is_under_way()),
             Timer::DeathCount => parts.deaths.due(),
             Timer::TimeEntry => self.time_entry_due(state),
         }
@@ -163,6 +164,7 @@ impl Leading<'_> {
             }
             Timer::Recount => parts.recounts.tick(cx),
             Timer::Restamp => parts.restamps.tick(cx),
+            Timer::StoredCount => parts.stored_count.tick(cx),
             Timer::DeathCount => parts.deaths.update(cx),
             Timer::Sessions => self.review_sessions(),
             Timer::TimeEntry => cx.proposals.hurry(cx.now),

@@ -28,6 +28,7 @@ impl State {
     #[inline]
     pub(super) fn send(
         &mut self,
+        session: SessionId,
         topic: TopicId,
         record: &mut Record,
         location: Location,
@@ -38,6 +39,7 @@ impl State {
         let run = record.send(eras.topic(), (time, self.latest), location, &mut lives)?;
         self.summary.lives = lives;
         self.place(topic, record, location, run);
+        self.note_writer(session, record, location.length.into());
         Ok(Outcome::Sent(record.position(record.last)))
     }
 
@@ -66,10 +68,12 @@ impl State {
             if let Some(message) = append.messages().next().filter(|_| !record.is_closed()) {
                 let run = record.push(history, time, entry.locate(message));
                 self.place(topic, record, entry.locate(message), run);
+                self.note_writer(session, record, message.len() as u64);
             }
             record.take_effects(group, &effects, self.latest);
             return Ok(Outcome::Done);
         }
+        let is_absent = !record.exists();
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
             // The leader has checked the disks for an append with messages.
@@ -97,12 +101,17 @@ impl State {
             counters.bulk += terms.count.saturating_sub(1);
             let history = eras.topic().history;
             self.summary.lives = lives;
+            let mut bytes = 0;
             for location in append.messages().map(|message| entry.locate(message)) {
+                bytes += u64::from(location.length);
                 if has_headroom {
                     record.count_borrowed(location.length);
                 }
                 let run = record.push(history, time, location);
                 self.place(topic, record, location, run);
+            }
+            if bytes > 0 || is_absent {
+                self.note_writer(session, record, bytes);
             }
             if let Some((group, effects)) = &append.effects {
                 let had_deaths = record.cursor(*group).is_some_and(|cursor| cursor.worker_deaths > 0);
@@ -113,6 +122,15 @@ impl State {
             }
         }
         Ok(Outcome::Appended(Receipt::new(record.appended(terms, verdict), terms.count != 0)))
+    }
+
+    /// Has a call's messages count against its subject, or the record that it has made without any.
+    #[inline]
+    pub(super) fn note_writer(&self, session: SessionId, record: &mut Record, bytes: u64) {
+        let writer = self.on_behalf_of.unwrap_or_else(|| self.sessions.subject(session));
+        if !record.is_written_only_by(writer) {
+            record.note_writer(writer, bytes);
+        }
     }
 
     /// Notes for the next checkpoint where a record's last message lies, and the run that it completed.

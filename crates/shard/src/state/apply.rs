@@ -327,6 +327,7 @@ impl State {
                     self.latest = self.latest.max(time.saturating_add(millis));
                     self.summary.note_doubt(Doubt { until: self.latest, width: millis });
                 }
+                Command::OnBehalfOf(subject) => self.on_behalf_of = Some(subject),
                 Command::DiskFull(is_full) => self.summary.disk_full = is_full,
                 Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
                     let result =
@@ -358,6 +359,7 @@ impl State {
                         }
                         _ => self.apply_call(origin, action, (slot, topic, record), entry, observer),
                     }
+                    self.on_behalf_of = None;
                     if let Some(record) = lent {
                         self.table.give_back(slot, record);
                     }
@@ -389,7 +391,7 @@ impl State {
     ) {
         let before = if cfg!(debug_assertions) { self.counted(topic, record).1 } else { None };
         let result = match self.sessions.may_follow(origin) {
-            true => self.send(topic, record, entry.locate(message)),
+            true => self.send(origin.session, topic, record, entry.locate(message)),
             false => Err(Code::EarlierSendRefused),
         };
         if let (Ok(_), Some(eras)) = (result, self.summary.eras_mut(topic)) {
@@ -442,7 +444,7 @@ impl State {
         let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
-            Action::Send(message) => self.send(topic, record, entry.locate(message)),
+            Action::Send(message) => self.send(origin.session, topic, record, entry.locate(message)),
             Action::Append(append) => {
                 let append = Append::decode(append).expect(CHECKED);
                 let (has_effects, bytes_before) = (append.effects.is_some(), record.producer_bytes());
@@ -468,6 +470,9 @@ impl State {
                 }
                 if result.is_ok() {
                     self.count_holds(topic, change, attached, session);
+                }
+                if is_absent && result.is_ok() && change.can_create_record(token) {
+                    self.note_writer(origin.session, record, 0);
                 }
                 if session == NO_SESSION && result.is_ok() {
                     record.renew(group, token, self.latest, 0);

@@ -29,7 +29,7 @@ pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
 use runnel_model::codec::Malformed;
 use runnel_model::command::{self, Command, Membership};
-use runnel_model::ids::{LogTime, ReplicaId, SpaceId};
+use runnel_model::ids::{LogTime, ReplicaId, SpaceId, SubjectId};
 use runnel_model::message::{Address, Location};
 use runnel_model::storage::{
     Changes, EntryHeader, INDEX_ENTRY_BYTES, Placed, Records, Saved, unread_key_bytes,
@@ -62,6 +62,8 @@ pub struct State {
     /// The latest that the true time can have been at the entry that is being applied. Whatever lasts for a span is
     /// counted from this, and ends by the log's time, so that doubt about the time makes nothing end early.
     latest: LogTime,
+    /// The subject that the next call of the entry counts against, if that is not its session's.
+    on_behalf_of: Option<SubjectId>,
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
@@ -91,6 +93,7 @@ impl State {
             recent: Recent::default(),
             unreadable: None,
             latest: 0,
+            on_behalf_of: None,
             pending: VecDeque::new(),
             unprepared: 0,
             pending_bytes: 0,

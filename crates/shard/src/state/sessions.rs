@@ -251,6 +251,12 @@ impl Sessions {
         &self.sums
     }
 
+    /// Whose a session is.
+    #[inline]
+    pub fn subject(&self, id: SessionId) -> SubjectId {
+        self.by_id.get(&id).map_or(SubjectId::NO_TOKEN, |session| session.subject)
+    }
+
     /// Whose a session is, and what it takes up.
     pub fn usage(&self, id: SessionId) -> Option<(SubjectId, Usage)> {
         self.by_id.get(&id).map(|session| (session.subject, session.usage()))

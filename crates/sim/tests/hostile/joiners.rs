@@ -13,6 +13,7 @@ use crate::requests::{BYSTANDER, assert_serves};
 use crate::strategies::{self, label, number, small_number};
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "there are few")]
 enum Step {
     /// From the node's own driver.
     Join(Applicant),

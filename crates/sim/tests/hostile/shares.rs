@@ -65,7 +65,13 @@ fn connect_with(node: &mut Node, id: u8, subject: u8, actions: &[Action]) {
     let grant =
         |&action| Grant { action, topic: "*".into(), names: Names::Prefix(String::new()), group: None };
     let all = actions.iter().map(grant).collect();
-    let grants = Grants { subject: subject.to_string(), expires_at: u64::MAX, key: String::new(), all };
+    let grants = Grants {
+        subject: subject.to_string(),
+        expires_at: u64::MAX,
+        key: String::new(),
+        all,
+        quota: Default::default(),
+    };
     let verified = Verified { grants, client: Some(client), subject: SubjectId(subject.into()) };
     node.broker.handle_verified(connection, Ok(verified));
     node.request(
@@ -190,6 +196,29 @@ fn the_subject_that_fills_the_disk_is_refused_while_others_still_have_room() {
     assert!(!node.broker.status().shows("refuses_subjects"));
 }
 
+fn delete_chat(node: &mut Node) {
+    let delete = Kind::Delete(wire::Delete { force: true });
+    assert_eq!(refusal(node.call(OPERATOR, "", "chat", delete)), None);
+}
+
+#[test]
+fn what_a_subject_stored_long_ago_counts_against_it_once_the_disk_is_short() {
+    let mut node = node_with_writers();
+    for name in 0..10 {
+        node.call(MALLORY, "", &name.to_string(), Kind::Send(message(500 << 10)));
+    }
+    let mut node = node.restart_with(Config { needs_tokens: true, ..Config::default() });
+    node.run(10_000);
+    for subject in [1, 2] {
+        connect_with(&mut node, 10 + subject, subject, &[Action::Send]);
+    }
+    report_room(&mut node, 11 << 19);
+    node.run(100);
+    let refusals =
+        [11, 12].map(ConnectionId).map(|from| refusal(node.call(from, "", "0", Kind::Send(message(1)))));
+    assert_eq!(refusals, [Some(Code::DiskFull), None]);
+}
+
 #[test]
 fn a_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
     let mut node = node_with_writers();
@@ -197,6 +226,7 @@ fn a_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
         report_room(&mut node, 11 << 19);
         let answer = node.call(ALICE, "", "chat", Kind::Send(message(500 << 10)));
         assert_eq!(refusal(answer), None, "after {step} steps of half a minute");
+        delete_chat(&mut node);
         node.run(3_000);
     }
 }
@@ -210,6 +240,7 @@ fn a_fast_subject_is_not_refused_on_a_well_filled_disk_that_gets_no_fuller() {
             assert!(step > 0, "the disk is too full for this test");
             panic!("send {step} is refused with {code:?} although the disk is no fuller");
         }
+        delete_chat(&mut node);
     }
 }
 

@@ -75,7 +75,7 @@ prop_compose! {
         wire::TopicChange {
             name, idle, history, add_groups, remove_groups, max_attempts, backoff, max_backoff,
             max_message_bytes, max_unread_messages, max_unread_bytes, max_channels, max_topic_unread_bytes,
-            holds_turns,
+            holds_turns, ..Default::default()
         }
     }
 }

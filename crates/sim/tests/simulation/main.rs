@@ -27,6 +27,7 @@ mod old_news;
 mod pipelines;
 mod pools;
 mod quiet;
+mod quotas;
 mod recent;
 mod relays;
 mod replicas;

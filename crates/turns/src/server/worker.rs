@@ -49,6 +49,7 @@ const SETBACKS: &[Code] = &[
     Code::Overloaded,
     Code::DiskFull,
     Code::TopicFull,
+    Code::QuotaExceeded,
     Code::LimitReached,
     Code::TooManyChannels,
     Code::Damaged,

@@ -93,7 +93,7 @@ class Shard(_message.Message):
     def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ..., doubted_version: _Optional[int] = ...) -> None: ...
 
 class Topic(_message.Message):
-    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns")
+    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     IDLE_FIELD_NUMBER: _ClassVar[int]
@@ -108,6 +108,10 @@ class Topic(_message.Message):
     MAX_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     MAX_TOPIC_UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
     HOLDS_TURNS_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_MESSAGES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_CONNECTIONS_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     id: int
     name: str
     idle: int
@@ -122,7 +126,33 @@ class Topic(_message.Message):
     max_channels: int
     max_topic_unread_bytes: int
     holds_turns: bool
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ...) -> None: ...
+    quota_messages_per_second: int
+    quota_bytes_per_second: int
+    quota_connections: int
+    quota_stored_bytes: int
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ..., quota_messages_per_second: _Optional[int] = ..., quota_bytes_per_second: _Optional[int] = ..., quota_connections: _Optional[int] = ..., quota_stored_bytes: _Optional[int] = ...) -> None: ...
+
+class Quota(_message.Message):
+    __slots__ = ("messages_per_second", "bytes_per_second", "connections", "stored_bytes")
+    MESSAGES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    CONNECTIONS_FIELD_NUMBER: _ClassVar[int]
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    messages_per_second: int
+    bytes_per_second: int
+    connections: int
+    stored_bytes: int
+    def __init__(self, messages_per_second: _Optional[int] = ..., bytes_per_second: _Optional[int] = ..., connections: _Optional[int] = ..., stored_bytes: _Optional[int] = ...) -> None: ...
+
+class Payer(_message.Message):
+    __slots__ = ("subject", "quota", "name")
+    SUBJECT_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    subject: int
+    quota: Quota
+    name: str
+    def __init__(self, subject: _Optional[int] = ..., quota: _Optional[_Union[Quota, _Mapping]] = ..., name: _Optional[str] = ...) -> None: ...
 
 class Group(_message.Message):
     __slots__ = ("id", "name")
@@ -161,7 +191,7 @@ class Admin(_message.Message):
     def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ..., backed_up_at: _Optional[int] = ..., drain_zone: _Optional[str] = ..., undrain_zone: _Optional[str] = ...) -> None: ...
 
 class TopicChange(_message.Message):
-    __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns")
+    __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes")
     NAME_FIELD_NUMBER: _ClassVar[int]
     IDLE_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
@@ -176,6 +206,10 @@ class TopicChange(_message.Message):
     MAX_CHANNELS_FIELD_NUMBER: _ClassVar[int]
     MAX_TOPIC_UNREAD_BYTES_FIELD_NUMBER: _ClassVar[int]
     HOLDS_TURNS_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_MESSAGES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_CONNECTIONS_FIELD_NUMBER: _ClassVar[int]
+    QUOTA_STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
     name: str
     idle: int
     history: int
@@ -190,7 +224,11 @@ class TopicChange(_message.Message):
     max_channels: int
     max_topic_unread_bytes: int
     holds_turns: bool
-    def __init__(self, name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., add_groups: _Optional[_Iterable[str]] = ..., remove_groups: _Optional[_Iterable[str]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ...) -> None: ...
+    quota_messages_per_second: int
+    quota_bytes_per_second: int
+    quota_connections: int
+    quota_stored_bytes: int
+    def __init__(self, name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., add_groups: _Optional[_Iterable[str]] = ..., remove_groups: _Optional[_Iterable[str]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ..., quota_messages_per_second: _Optional[int] = ..., quota_bytes_per_second: _Optional[int] = ..., quota_connections: _Optional[int] = ..., quota_stored_bytes: _Optional[int] = ...) -> None: ...
 
 class Salvage(_message.Message):
     __slots__ = ("cluster_id", "cluster_version", "lost", "sources", "doubted", "salvaged", "surviving_disks")

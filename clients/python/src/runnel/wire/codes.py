@@ -53,3 +53,4 @@ class Code(enum.IntEnum):
     GAP = 64
     WRONG_POSITION = 65
     CHANNEL_EXISTS = 66
+    QUOTA_EXCEEDED = 80

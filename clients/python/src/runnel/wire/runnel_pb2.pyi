@@ -56,6 +56,7 @@ class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     GAP: _ClassVar[Code]
     WRONG_POSITION: _ClassVar[Code]
     CHANNEL_EXISTS: _ClassVar[Code]
+    QUOTA_EXCEEDED: _ClassVar[Code]
 UNSPECIFIED: Code
 BAD_REQUEST: Code
 BAD_NAME: Code
@@ -103,6 +104,7 @@ EPOCH_BEGUN_LATE: Code
 GAP: Code
 WRONG_POSITION: Code
 CHANNEL_EXISTS: Code
+QUOTA_EXCEEDED: Code
 
 class ClientFrame(_message.Message):
     __slots__ = ("requests",)

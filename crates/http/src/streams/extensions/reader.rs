@@ -27,7 +27,7 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
     let action = if is_holder { Action::Consume } else { Action::Read };
     let (client, channel) = (&streams.client(asked)?, hold::channel(asked, action)?);
     let attaches = has_group && matches!(offset, None | Some("-1"));
-    let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(asked)?);
+    let (lists_messages, live) = (shapes::lists_messages(asked)?, Live::begin(streams, asked)?);
     let live = match live {
         Some(live) if lists_messages && !is_holder => {
             let (first, reader) = live::open(streams, asked, &channel, Offset::parse(offset)?, &live).await?;

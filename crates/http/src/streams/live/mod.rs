@@ -37,7 +37,7 @@ pub struct Live {
 
 impl Live {
     /// `None` if the request is not for a live read.
-    pub fn begin(asked: &Asked) -> Result<Option<Live>, Problem> {
+    pub fn begin(streams: &Streams, asked: &Asked) -> Result<Option<Live>, Problem> {
         let awaits_creation = asked.flag("await_creation")?;
         let is_sse = match asked.parameter("live")? {
             None if awaits_creation => return Err(Problem::bad_request("`await_creation` needs `live`")),
@@ -47,7 +47,14 @@ impl Live {
             Some(_) => return Err(Problem::bad_request("`live` must be long-poll or sse")),
         };
         let (cursor, caller) = (Cursor::after(asked.parameter("cursor")?), asked.caller.clone());
-        asked.exchange.keep(caller.subject_id(), move || caller.confirm())?;
+        let counted = match caller.payer() {
+            Some(payer) => streams.config.vitals.ledger().admit_live_read(&payer, asked.topic())?,
+            None => None,
+        };
+        asked.exchange.keep(caller.subject_id(), move || {
+            caller.confirm()?;
+            counted.as_ref().map_or(Ok(()), |read| read.confirm())
+        })?;
         Ok(Some(Live { is_sse, cursor, awaits_creation }))
     }
 
@@ -89,7 +96,11 @@ pub async fn resume(
         None => read.await,
     };
     match answer {
-        Err(problem) if problem.status.is_server_error() => Ok(events::only_end(&problem, id)),
+        Err(problem)
+            if problem.status.is_server_error() || problem.code == Code::QuotaExceeded.as_str_name() =>
+        {
+            Ok(events::only_end(&problem, id))
+        }
         answer => answer,
     }
 }

@@ -1,0 +1,123 @@
+//! Quotas for each subject, as native clients and browsers meet them.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use runnel_auth::{Action, Quota};
+use runnel_bench::cluster::http_addresses;
+use runnel_bench::cluster::streams::{Events, Route};
+use runnel_client::{Channel, Code, TopicChange};
+
+use crate::harness::guarded::{Guarded, LONG, on_prefix, sign, talk};
+use crate::harness::program::{Running, runnel};
+use crate::harness::web::{code, expect};
+use crate::harness::*;
+
+const TEXT: (&str, &str) = ("Content-Type", "text/plain");
+
+fn with_http(nodes: usize) -> (Guarded, Vec<SocketAddr>) {
+    let guarded =
+        Guarded::start_with(nodes, |options| options.http = http_addresses(&options.addresses).unwrap());
+    let http = guarded.cluster.nodes().filter_map(|node| guarded.cluster.http(node)).collect();
+    (guarded, http)
+}
+
+fn browser(guarded: &Guarded, subject: &str, quota: Quota) -> String {
+    let grants = [Action::Send, Action::Read].map(|action| on_prefix(action, "streams", ""));
+    sign(&guarded.signer.clone().with_quota(quota), subject, LONG, &grants)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_s_rate_is_shared_by_its_clients_and_its_requests_and_refusals_say_when_to_return() {
+    let (guarded, http) = with_http(1);
+    let mut create = runnel("token create alice --send --read --topic streams --quota-bytes-per-second 100B");
+    let token =
+        Running::start(create.current_dir(guarded.folder.path())).end_by_itself().ok().trim().to_owned();
+    let (alice, channel) = (guarded.client(&token).await, Channel::new("notes").in_topic("streams"));
+    let [first, second, third] = [6_000, 1, 0].map(|bytes| alice.send(&channel, vec![b'x'; bytes]));
+    first.await.unwrap();
+    for (send, expected) in [(second, Code::QuotaExceeded), (third, Code::EarlierSendRefused)] {
+        let failure = send.await.unwrap_err();
+        assert_eq!(failure.code(), expected);
+        assert!(failure.error().retry_delay().is_some_and(|delay| delay > Duration::from_secs(1)));
+    }
+
+    let refused = expect(429, http[0], &format!("PUT /v1/stream/other?access_token={token}"), &[TEXT], "x");
+    assert!((2..=60).contains(&refused.header("retry-after").unwrap().parse::<u32>().unwrap()));
+    assert_eq!(code(refused), "QUOTA_EXCEEDED");
+    expect(200, http[0], &format!("GET /v1/stream/notes?access_token={token}"), &[], "");
+    let bob = browser(&guarded, "bob", Quota { bytes_per_second: 100, ..Quota::default() });
+    expect(201, http[0], &format!("PUT /v1/stream/other?access_token={bob}"), &[TEXT], "x");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_bytes_survive_a_restart_and_come_back_when_they_are_deleted() {
+    let (mut guarded, http) = with_http(1);
+    let token = browser(&guarded, "alice", Quota { stored_bytes: 1_000_000, ..Quota::default() });
+    let channel = |name| Channel::new(name).in_topic("streams");
+    expect(
+        201,
+        http[0],
+        &format!("PUT /v1/stream/posted?access_token={token}"),
+        &[TEXT],
+        &"x".repeat(495_000),
+    );
+    let alice = guarded.client(&token).await;
+    alice.send(channel("sent"), vec![0; 495_000]).await.unwrap();
+    guarded.cluster.kill_all();
+    guarded.cluster.start_all();
+    guarded.cluster.until_whole();
+
+    // The log refuses this if the quota does not, so trying it stores nothing. It fits if either half is not counted.
+    let operator = guarded.cluster.client().await;
+    operator.send(channel("closed"), "x").await.unwrap();
+    operator.close_channel(channel("closed")).await.unwrap();
+    let is_refused = async || {
+        tokio::time::sleep(QUIET).await;
+        alice.send(channel("closed"), vec![0; 12_000]).await.unwrap_err().code() == Code::QuotaExceeded
+    };
+    until("the node has counted", &is_refused).await;
+    operator.delete(channel("posted"), true).await.unwrap();
+    until("the room has come back", async || !is_refused().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_topic_s_quota_limits_each_subject_s_clients() {
+    let guarded = Guarded::start(1, &[]);
+    let change = TopicChange { name: "default".into(), quota_connections: Some(1), ..TopicChange::default() };
+    guarded.cluster.client().await.set_topic(change).await.unwrap();
+    let [alice, bob] = ["alice", "bob"].map(|subject| guarded.token(subject, &talk("")));
+    let first = guarded.client(&alice).await;
+    let refusal = guarded.stranger().token(&alice).connect().await.unwrap_err();
+    assert_eq!((refusal.code(), refusal.retry_after), (Code::QuotaExceeded, Some(1_000)));
+    guarded.client(&bob).await.send("chat", "x").await.unwrap();
+    first.send("chat", "x").await.unwrap();
+    first.close().await;
+    until("its place is free", async || guarded.stranger().token(&alice).connect().await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subject_cannot_keep_more_live_reads_by_going_to_other_nodes() {
+    let (guarded, http) = with_http(3);
+    guarded.cluster.client().await.send(("streams", "news"), "x").await.unwrap();
+    let token = browser(&guarded, "alice", Quota { connections: 1, ..Quota::default() });
+    let read = format!("GET /v1/stream/news?offset=-1&live=sse&access_token={token}");
+    let begin = async |address| {
+        let mut connection =
+            Route { address, tls: guarded.cluster.tls(), http2: true }.connect().await.unwrap();
+        (connection.ask(&read, &[], "").await.unwrap(), connection)
+    };
+    let (first, _kept) = begin(http[0]).await;
+    assert_eq!([first.status(), begin(http[0]).await.0.status()], [200, 429]);
+
+    // The other node may not have heard of the first read yet. Then one of the two is ended.
+    let (second, _kept) = begin(http[1]).await;
+    if second.status() != 429 {
+        let ending = async |response| {
+            let mut events = Events::of(response).await.unwrap();
+            while !events.next().await.unwrap().unwrap().data.contains("QUOTA_EXCEEDED") {}
+        };
+        let either = futures_util::future::select(Box::pin(ending(first)), Box::pin(ending(second)));
+        in_time("a read is ended", either).await;
+    }
+}
