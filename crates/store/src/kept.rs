@@ -111,8 +111,10 @@ impl Kept {
             full => full.insert(begin(parts, segments_begun)?),
         };
 
-        for (at, piece) in haul.bytes.chunks(PIECE_BYTES).enumerate() {
-            file.write_at(piece, u64::from(*length) + (at * PIECE_BYTES) as u64)?;
+        // Only a restore has larger chunks, and no log waits for its syncs.
+        let piece_bytes = PIECE_BYTES.max(parts.options.chunk_bytes);
+        for (at, piece) in haul.bytes.chunks(piece_bytes).enumerate() {
+            file.write_at(piece, u64::from(*length) + (at * piece_bytes) as u64)?;
             file.sync()?;
         }
         let mut packer = Packer::default();
