@@ -60,6 +60,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [250](250-repairing-in-place.md) A damaged replica keeps its vote and its recent log, and is repaired from any good replica while another node is down.
 - [251](251-a-summary-in-pieces.md) A transfer sends a shard's summary in pieces, so that no number of group changes makes it too large.
 - [1320](1320-backups-in-packs.md) A backup reads stopped folders through an overlay, takes what an election would, and a restore founds a new cluster.
+- [1740](1740-a-cut-without-clocks.md) An online backup pauses the leaders' applying for one round trip, and reads that checkpoint while the nodes have cores to spare.
+- [1741](1741-a-key-for-each-blob.md) Backups share extents, a key for each blob checks, encrypts and erases, and later backups say what a restore leaves out.
 - [1321](1321-generations-in-offsets.md) Offsets carry a generation, so that no reader skips the messages that reuse its positions.
 - [1420](1420-a-doubted-shard-s-first-entry.md) A doubted shard's first entry redates the messages that were in doubt.
 - [1421](1421-a-leader-s-parts.md) A leader is made of parts with private state, and holds and follows share one delivery path.

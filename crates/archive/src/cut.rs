@@ -167,7 +167,9 @@ impl Attempt<'_> {
             let before = self.nodes.len();
             self.step(kind, self.answer_time()).await?;
             // Nobody waits for a node that is lost, nor for another backup, which may be waiting for this one's nodes.
-            let available = self.nodes.iter().filter(|node| node.status.stage() != Stage::Busy).count();
+            let is_available =
+                |stage| stage != Stage::Busy && (stage != Stage::None || kind == Kind::Prepare);
+            let available = self.nodes.iter().filter(|node| is_available(node.status.stage())).count();
             let is_hopeful = available == before && available > 0 && Instant::now() < deadline;
             match judge(self) {
                 Err(_) if is_hopeful => sleep(POLL_GAP).await,

@@ -9,6 +9,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use runnel_engine::offline;
@@ -25,6 +27,7 @@ use crate::{Archive, Error};
 
 /// The store commits eight times this at once. Each commit is a table of the index, and merging those is most of a restore's work.
 const CHUNK_BYTES: usize = 4 << 20;
+const MERGE_POLL_GAP: Duration = Duration::from_millis(10);
 const UNFINISHED: &str = "restoring";
 /// What a finished folder consists of, in the order in which it is moved into place.
 const PARTS: [&str; 3] = ["log", "index", "identity"];
@@ -169,10 +172,25 @@ fn build(
 
     let is_here =
         |shard: &&ShardManifest| cluster.shard(ShardId(shard.shard)).is_some_and(|it| it.is_on(node));
-    let shards = manifest.shards.par_iter().with_max_len(1).filter(is_here);
-    crate::with_threads(crate::READING_THREADS, || {
-        shards.try_for_each(|shard| load(archive, shard, &selection, cluster, &store, data))
+    // In order, so that each table of the index overlaps only a few others.
+    let shards = manifest.shards.iter().filter(is_here).par_bridge();
+    std::thread::scope(|scope| {
+        let (loading, loaded) = mpsc::channel();
+        let merging = scope.spawn(|| merge_index_until(&store, loaded));
+        let result = crate::with_threads(crate::READING_THREADS, || {
+            shards.try_for_each(|shard| load(archive, shard, &selection, cluster, &store, data))
+        });
+        drop(loading);
+        result.and(merging.join().expect("the store catches its index's panics").map_err(&failed))
     })
+}
+
+/// Without this, all loading would stop for one long merge whenever the index has too many tables.
+fn merge_index_until(store: &Store, ended: mpsc::Receiver<()>) -> Result<(), runnel_store::Error> {
+    while ended.recv_timeout(MERGE_POLL_GAP) == Err(mpsc::RecvTimeoutError::Timeout) {
+        store.compact()?;
+    }
+    Ok(())
 }
 
 fn load(

@@ -84,6 +84,9 @@ pub struct Page {
     /// Why the message after those is not given.
     #[prost(enumeration = "Stop", tag = "5")]
     pub stop: i32,
+    /// For how many microseconds the thread that read the page had to wait for a core.
+    #[prost(uint64, tag = "6")]
+    pub core_wait_micros: u64,
 }
 
 /// Why a page of messages ends.

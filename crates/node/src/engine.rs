@@ -130,7 +130,8 @@ pub fn run(
 ) -> Result<(), Error> {
     let clock = StepClock::start();
     let node = membership.node;
-    let options = Options { clock: process_age, ..Options::default() };
+    let core_wait = || crate::scheduling::Scheduling::of_this_thread().map_or(Duration::ZERO, |it| it.waited);
+    let options = Options { clock: process_age, core_wait, ..Options::default() };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);

@@ -19,44 +19,62 @@ use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::{MAX_NAME_BYTES, PAGE_BYTES};
 
+use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
 use crate::keys::{self, IndexKey};
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::Finder;
 
-/// A page that has anything ends after this long, so that other reads get their turns on a slow disk.
-const PAGE_TIME: Duration = Duration::from_millis(100);
+/// A page that has anything ends after this long, so that other reads get their turns.
+const PAGE_TIME: Duration = Duration::from_millis(20);
 /// The clock is read once for so many messages.
 const MESSAGES_PER_CLOCK_READING: u64 = 16;
 
-/// The checkpoint that is kept for a backup, with that backup's id.
+/// The checkpoint that is kept for a backup.
 #[derive(Default)]
-pub struct BackupPin(Mutex<Option<(u64, Option<View>)>>);
+pub struct BackupPin(Mutex<Pinned>);
+
+#[derive(Default)]
+struct Pinned {
+    backup: Option<u64>,
+    view: Option<View>,
+    /// The catalog as of reclaiming's first step after the checkpoint.
+    kept_segments: Option<Arc<Catalog>>,
+}
 
 impl BackupPin {
     /// Call when a checkpoint has been stored, with its [`backup`](runnel_model::storage::Checkpoint::backup).
     pub fn follow(&self, backup: Option<u64>, parts: &Parts) {
         let mut pinned = self.0.lock();
-        if pinned.as_ref().map(|(id, _)| *id) != backup {
+        if pinned.backup != backup {
+            let view = backup.map(|_| parts.ledger.view());
             // Dropping a view may delete files, which must not happen under the lock.
-            let _old = std::mem::replace(&mut *pinned, backup.map(|id| (id, Some(parts.ledger.view()))));
+            let _old = std::mem::replace(&mut *pinned, Pinned { backup, view, kept_segments: None });
             drop(pinned);
         }
     }
 
     /// Fails the backup. Its id stays, so that no later checkpoint takes this one's place.
     pub fn release(&self) {
-        let _old = self.0.lock().as_mut().and_then(|(_, view)| view.take());
+        let _old = self.0.lock().view.take();
     }
 
-    /// The checkpoint, if one is kept.
-    pub fn view(&self) -> Option<View> {
-        self.0.lock().as_ref()?.1.clone()
+    pub fn is_held(&self) -> bool {
+        self.0.lock().view.is_some()
+    }
+
+    /// A catalog of the segments that the backup may need. Call before each step of reclaiming. The checkpoint's own would
+    /// not do, because the step that was under way then may have moved messages to a newer segment.
+    pub fn segments_to_keep(&self, parts: &Parts) -> Option<Arc<Catalog>> {
+        let pinned = &mut *self.0.lock();
+        pinned.view.as_ref()?;
+        Some(pinned.kept_segments.get_or_insert_with(|| parts.ledger.view().catalog).clone())
     }
 
     fn view_of(&self, backup: u64) -> Option<View> {
-        self.0.lock().as_ref().filter(|(id, _)| *id == backup)?.1.clone()
+        let pinned = self.0.lock();
+        pinned.view.clone().filter(|_| pinned.backup == Some(backup))
     }
 }
 
@@ -66,7 +84,10 @@ pub fn read(parts: &Arc<Parts>, read: BackupRead) -> Result<Option<Bytes>, Fault
     let reader = view.and_then(|view| SpaceReader::new(parts.clone(), view, read.space));
     match (reader, Query::decode(read.query)) {
         (Some(reader), Ok(Query { wanted: Some(wanted) })) if is_within_limits(&wanted) => {
-            Ok(Some(reader.page(&wanted)?.encode_to_vec().into()))
+            let (waited_before, page) = ((parts.options.core_wait)(), reader.page(&wanted)?);
+            let core_wait_micros =
+                (parts.options.core_wait)().saturating_sub(waited_before).as_micros() as u64;
+            Ok(Some(Page { core_wait_micros, ..page }.encode_to_vec().into()))
         }
         _ => Ok(None),
     }

@@ -12,6 +12,8 @@ pub struct Options {
     /// A monotonic clock, by which a chunk ends and a read pauses once it has taken long. The default stands still, so that a
     /// simulation repeats.
     pub clock: fn() -> Duration,
+    /// For how long the calling thread has waited for a core, in all. A backup slows down by that.
+    pub core_wait: fn() -> Duration,
     /// The most memory for the index's cached blocks, its Bloom filters included.
     pub index_cache_bytes: u64,
     /// The disk is nearly full when less than this is free, beside what a compaction may need.
@@ -31,6 +33,7 @@ impl Default for Options {
             segment_bytes: 32 << 20,
             chunk_bytes: 1 << 20,
             clock: Duration::default,
+            core_wait: Duration::default,
             index_cache_bytes: 64 << 20,
             min_free_bytes: 256 << 20,
         }

@@ -155,9 +155,8 @@ impl Node {
         if backup.deadline.take_if(|deadline| *deadline <= now).is_some() {
             match backup.phase {
                 Phase::Preparing => {}
-                Phase::Paused => self.end_backup(),
-                // The command notices if a shard has gone on before the checkpoint came to it.
-                Phase::Resumed => self.with_shards(|replica, _| replica.cancel_pause()),
+                Phase::Resumed if !self.workers.shards().any(|replica| replica.awaits_checkpoint()) => {}
+                Phase::Paused | Phase::Resumed => self.end_backup(),
             }
         }
     }

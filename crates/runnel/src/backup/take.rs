@@ -16,7 +16,7 @@ use crate::output::note;
 use crate::serve::raise_open_file_limit;
 use crate::units;
 
-const DEFAULT_STREAMS: u8 = 2;
+const DEFAULT_STREAMS: u8 = 4;
 const DEFAULT_PATIENCE: &str = "1m";
 /// How often the progress is printed.
 const REMARK_GAP: Duration = Duration::from_secs(10);
@@ -34,7 +34,7 @@ pub struct Args {
     /// Copy every message, also those that the archive has already
     #[arg(long)]
     full: bool,
-    /// How many shards to read from each node at once. Each can keep one of the node's cores busy
+    /// How many shards to read from each node at once. They rest while the node has no core to spare
     #[arg(long, value_name = "N", default_value_t = DEFAULT_STREAMS, value_parser = clap::value_parser!(u8).range(1..=32))]
     streams: u8,
     /// How long to wait for every shard to have a leader, and for another backup to end

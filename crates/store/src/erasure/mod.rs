@@ -184,7 +184,7 @@ impl Pass {
                     self.stage = Stage::Segments;
                 }
             }
-            Stage::Segments if cx.parts.backup_pin.view().is_some() => return Ok(Obstacle::Transfer),
+            Stage::Segments if cx.parts.backup_pin.is_held() => return Ok(Obstacle::Transfer),
             Stage::Segments => return self.clean_segments(cx, done),
             Stage::Index => return self.clean_index(cx.parts),
             Stage::Spares => return Ok(self.finish(cx)?),

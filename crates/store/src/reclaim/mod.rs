@@ -83,7 +83,7 @@ impl Reclaimer {
         let wanted =
             exports.log_wanted_from(&catalog).filter(|_| self.has_room_for_transfers).map(SegmentId::of);
         // A backup must not be the reason why sends are refused.
-        let backed_up = parts.backup_pin.view().filter(|_| !self.pressure.is_short).map(|view| view.catalog);
+        let backed_up = parts.backup_pin.segments_to_keep(parts).filter(|_| !self.pressure.is_short);
         let (mut emptied, mut haul) = (Vec::new(), Haul::default());
         for _ in 0..SEGMENTS_PER_STEP {
             let Some(segment) = self.agenda.pop() else { break };

@@ -29,6 +29,7 @@ pub const TINY: Options = Options {
     chunk_bytes: 600,
     clock: Duration::default,
     index_cache_bytes: 1 << 20,
+    core_wait: Default::default,
     min_free_bytes: 0,
 };
 
