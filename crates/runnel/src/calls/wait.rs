@@ -36,7 +36,8 @@ pub struct Args {
 
 /// What every member that is not dead said, of a cluster in which nothing moves.
 struct Look {
-    version: u64,
+    /// The description, less what a backup changes.
+    description: Cluster,
     /// Every shard has three copies, so it keeps its majority without any one node.
     can_spare_a_node: bool,
     /// By shard: how far its leader has applied, and its slowest replica with that one's node.
@@ -52,7 +53,7 @@ pub async fn wait(Args { timeout, allow_small }: Args, connection: &Connection) 
         let obstacle = match found {
             Err(obstacle) => obstacle,
             Ok(look) => {
-                let earlier = earlier.filter(|(earlier, _)| earlier.version == look.version);
+                let earlier = earlier.filter(|(earlier, _)| earlier.description == look.description);
                 let since = earlier.as_ref().map_or_else(Instant::now, |(_, since)| *since);
                 let lag = earlier.and_then(|(earlier, _)| look.lag_behind(&earlier));
                 if lag.is_none() && since.elapsed() >= STEADY {
@@ -162,7 +163,8 @@ impl Look {
                     .into(),
             );
         }
-        Ok(Look { version: cluster.version, can_spare_a_node: copies > 2, applied })
+        let description = Cluster { version: 0, backed_up_at: 0, ..cluster.clone() };
+        Ok(Look { description, can_spare_a_node: copies > 2, applied })
     }
 
     /// Names a replica that has not yet applied what its leader had at an earlier look.

@@ -190,6 +190,20 @@ async fn a_damaged_message_is_backed_up_once_it_is_repaired_or_else_reported() {
     assert_eq!(cluster.description().await.backed_up_at, 0, "an incomplete backup must not quiet the alert");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn frequent_backups_do_not_keep_a_cluster_from_being_at_rest() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    let recording = tokio::spawn(async move {
+        while client.record_backup(now_millis()).await.is_ok() {
+            tokio::time::sleep(QUIET).await;
+        }
+    });
+    cluster.run("cluster wait --allow-small").await.ok();
+    assert!(!recording.is_finished());
+    recording.abort();
+}
+
 /// Takes the command's steps by hand, on one node.
 struct ByHand(BackupConnection);
 
