@@ -22,6 +22,8 @@ pub struct BackupRead {
     pub space: SpaceId,
     /// An encoded [`Query`]. It comes from the network, and is decoded on the disk's thread.
     pub query: Bytes,
+    /// Whether the node has so many live messages that the read could delay some.
+    pub is_node_busy: bool,
 }
 
 /// One question. It is answered by a [`Page`].
@@ -84,7 +86,7 @@ pub struct Page {
     /// Why the message after those is not given.
     #[prost(enumeration = "Stop", tag = "5")]
     pub stop: i32,
-    /// For how many microseconds the thread that read the page had to wait for a core.
+    /// For how many microseconds the thread that read the page had to wait for a core. 0 unless the node is busy.
     #[prost(uint64, tag = "6")]
     pub core_wait_micros: u64,
 }

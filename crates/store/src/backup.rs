@@ -85,8 +85,8 @@ pub fn read(parts: &Arc<Parts>, read: BackupRead) -> Result<Option<Bytes>, Fault
     match (reader, Query::decode(read.query)) {
         (Some(reader), Ok(Query { wanted: Some(wanted) })) if is_within_limits(&wanted) => {
             let (waited_before, page) = ((parts.options.core_wait)(), reader.page(&wanted)?);
-            let core_wait_micros =
-                (parts.options.core_wait)().saturating_sub(waited_before).as_micros() as u64;
+            let waited = (parts.options.core_wait)().saturating_sub(waited_before);
+            let core_wait_micros = if read.is_node_busy { waited.as_micros() as u64 } else { 0 };
             Ok(Some(Page { core_wait_micros, ..page }.encode_to_vec().into()))
         }
         _ => Ok(None),
