@@ -440,15 +440,25 @@ export class Client implements AsyncDisposable {
     };
     if (!list.unread && options.group !== undefined)
       throw new Refused("BAD_REQUEST", "`group` selects channels only together with `unread`");
-    const dataShards = (await this.#ready(options)).shards.slice(1).map(({ id }) => id);
+    const { shards } = await this.#ready(options);
+    const dataShards = shards.filter(({ id, isPending }) => id !== 0 && !isPending).map(({ id }) => id);
     if (options.shard !== undefined && !dataShards.includes(options.shard))
       throw new Refused("WRONG_SHARD", "the cluster has no such shard of channels");
-    for (const shard of options.shard === undefined ? dataShards : [options.shard]) {
-      let after: Uint8Array = limits.name("a name", options.after ?? "", 0);
+    const start: Uint8Array = limits.name("a name", options.after ?? "", 0);
+    const remaining = (options.shard === undefined ? dataShards : [options.shard]).map((shard) => ({
+      shard,
+      start,
+    }));
+    for (const { shard, start } of remaining) {
+      let after = start;
       do {
         const call = new Call(subject, { $case: "list", value: { ...list, after } });
         call.wire.shard = shard;
         const listing: wire.Listing = await this.#engine.ask(call, (answer) => answer, options);
+        for (const child of listing.children.filter((id) => !dataShards.includes(id))) {
+          dataShards.push(child);
+          remaining.push({ shard: child, start: after });
+        }
         yield* listing.channels.map(channelFrom);
         after = listing.next;
       } while (after.length);

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use runnel_engine::offline::{LogOutline, StoppedNode};
 use runnel_model::storage::{Checkpoint, Done, Job, Mark};
 use runnel_model::summary::{LogEnd, Summary};
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::StartError;
 use runnel_store::{Identity, Opened, Options, SpaceReader, StoppedFolder};
@@ -134,8 +134,12 @@ impl<'a> Gathered<'a> {
             let Some(Done::Loaded(_, records)) = done.pop() else { unreachable!("a load gives records") };
             let unreadable =
                 |_| failed(runnel_store::Error::Unreadable(format!("a record of shard {shard}")));
-            checkpoint.changes.push(replica.apply(committed, last, &records, now).map_err(unreadable)?);
-            applied.push((shard, space));
+            let changes = replica
+                .apply(committed, last, &records, now, &mut checkpoint.next_space)
+                .map_err(unreadable)?;
+            applied.extend(changes.iter().map(|it| (it.fork.map_or(shard, |fork| fork.shard), it.space)));
+            checkpoint.spaces.extend(changes[1..].iter().map(|child| child.space));
+            checkpoint.changes.extend(changes);
         }
         store.run(Job::Checkpoint(checkpoint), &mut Vec::new()).map_err(&failed)?;
         for (shard, space) in applied {
@@ -154,6 +158,15 @@ impl<'a> Gathered<'a> {
             }
         }
         summaries.for_each(|summary| adopt_newer_topics(&mut self.cluster, summary));
+        // A child that has no copy of its own may be in an ancestor's, and is then split off after the restore.
+        for place in 0..self.cluster.shards.len() {
+            let shard = &self.cluster.shards[place];
+            let copy = |it: &Shard| Some((it.id, &self.copies(ShardId(it.id)).first()?.reader.summary));
+            let nearest = self.cluster.lineage(shard).find_map(copy);
+            let is_pending =
+                nearest.is_some_and(|(id, summary)| id != shard.id && summary.covers(shard.first_hash));
+            self.cluster.shards[place].is_pending = is_pending;
+        }
     }
 
     /// A shard's copies, the most complete first. A position means the same message in all of them.
@@ -163,11 +176,15 @@ impl<'a> Gathered<'a> {
 
     /// Whether the replicas that are not among the sources may have committed more than the most complete copy has.
     pub fn may_be_behind(&self, shard: ShardId) -> bool {
-        let (Some(copy), Some(placed)) = (self.copies(shard).first(), self.cluster.shard(shard)) else {
-            return true;
+        let Some(placed) = self.cluster.shard(shard) else { return true };
+        let Some(copy) = self.copies(shard).first() else {
+            return !placed.is_pending || self.may_be_behind(ShardId(placed.parent));
         };
-        let (summary, logs): (&Summary, _) = (&copy.reader.summary, &self.logs[&shard]);
-        let is_given = |voter: &u64| logs.iter().any(|log| log.replica.0 == *voter);
+        let logs_of = |it: &Shard| self.logs.get(&ShardId(it.id)).map_or(&[][..], Vec::as_slice);
+        let (summary, logs): (&Summary, _) = (&copy.reader.summary, logs_of(placed));
+        // A voter that has not been split off yet has its parent's id, and nothing that its parent lacks.
+        let is_given =
+            |voter: &u64| self.cluster.lineage(placed).flat_map(logs_of).any(|log| log.replica.0 == *voter);
         // A copy from before the shard grew knows of too few voters.
         let settled = placed.nodes.len() + placed.leaving.len() - placed.joining.len();
         let absent_are_majority = summary.majorities().into_iter().any(|voters| {

@@ -127,6 +127,8 @@ fn admin_operation(admin: wire::Admin) -> Result<Operation, Malformed> {
         Some(admin::Kind::UndrainNode(node)) => Operation::UndrainNode(NodeId(node)),
         Some(admin::Kind::RemoveNode(node)) => Operation::RemoveNode(NodeId(node)),
         Some(admin::Kind::HealAfter(span)) => Operation::SetHealAfter(millis(span)),
+        Some(admin::Kind::SplitShard(shard)) => Operation::SplitShard(ShardId(shard)),
+        Some(admin::Kind::AutoSplit(is_on)) => Operation::SetAutoSplit(is_on),
         Some(admin::Kind::EraseWithin(span)) => Operation::SetEraseWithin(millis(span)),
         Some(admin::Kind::Erase(_)) => Operation::Erase,
         _ => return Err(NOT_FOR_HOSTS),
@@ -175,8 +177,8 @@ pub(crate) fn write_reply(call: u64, expected: Expected, reply: Reply, events: &
             end: Some(page.end),
         }),
         (Expected::Channel, Reply::Channel(info)) => answer::Kind::Channel(*info),
-        (Expected::Listing, Reply::Listing { channels, next }) => {
-            answer::Kind::Listing(wire::Listing { channels, next })
+        (Expected::Listing, Reply::Listing { channels, next, children }) => {
+            answer::Kind::Listing(wire::Listing { channels, next, children })
         }
         (Expected::Cluster, Reply::Cluster(cluster)) => answer::Kind::Cluster(Arc::unwrap_or_clone(cluster)),
         _ => return write_failure(call, Failure::unfitting_answer(), events),

@@ -174,6 +174,18 @@ impl Member {
         }
     }
 
+    /// A call has gone to another shard in a split, and may be one of this member's borrows.
+    pub fn move_borrow(&mut self, from: (ShardId, CallNumber), to: (ShardId, CallNumber)) {
+        for borrows in [&mut self.borrows, &mut self.late_borrows] {
+            if let Some(asked) = borrows.remove(&from) {
+                borrows.insert(to, asked);
+            }
+        }
+        if let Some((call, _)) = self.isolated_borrow.as_mut().filter(|(call, _)| *call == from) {
+            *call = to;
+        }
+    }
+
     /// The kind of isolated loan that it has asked for, if the answer is not late yet.
     pub fn expected_isolation(&self) -> Option<Isolation> {
         self.isolated_borrow

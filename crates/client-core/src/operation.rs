@@ -89,6 +89,10 @@ pub enum Operation {
     SetHealAfter(Duration),
     /// Sets how long deleted and expired data may stay in the nodes' files.
     SetEraseWithin(Duration),
+    /// Orders a shard of channels to be split in two.
+    SplitShard(ShardId),
+    /// Sets whether shards split by themselves.
+    SetAutoSplit(bool),
     /// Has every node begin to erase what has been deleted or has expired.
     Erase,
     /// Records the moment of a backup that has been completed, in milliseconds since the Unix epoch.
@@ -232,6 +236,8 @@ impl Operation {
             Operation::RemoveNode(node) => return administer(admin::Kind::RemoveNode(node.0)),
             Operation::SetHealAfter(span) => return administer(admin::Kind::HealAfter(millis(span))),
             Operation::SetEraseWithin(span) => return administer(admin::Kind::EraseWithin(millis(span))),
+            Operation::SplitShard(shard) => return administer(admin::Kind::SplitShard(shard.0)),
+            Operation::SetAutoSplit(is_on) => return administer(admin::Kind::AutoSplit(is_on)),
             Operation::Erase => return administer(admin::Kind::Erase(true)),
             Operation::RecordBackup(time) => return administer(admin::Kind::BackedUpAt(time)),
             Operation::Describe => return Ok(in_shard(ShardId::CONTROL, Kind::Describe(Empty {}))),

@@ -66,6 +66,8 @@ pub enum Reply {
         channels: Vec<ChannelInfo>,
         /// The next page starts after this name. Empty at the shard's end.
         next: Bytes,
+        /// The shards that had been split from this one. Any that is new to the caller has the rest of some names.
+        children: Vec<u32>,
     },
     /// To the calls that describe the cluster.
     Cluster(Arc<Cluster>),
@@ -98,6 +100,7 @@ impl Reply {
             Some(answer::Kind::Listing(listing)) => Reply::Listing {
                 channels: listing.channels.into_iter().map(own).collect(),
                 next: Bytes::copy_from_slice(&listing.next),
+                children: listing.children,
             },
             Some(answer::Kind::Cluster(cluster)) => Reply::Cluster(Arc::new(cluster)),
             Some(answer::Kind::Refused(error)) => return Err(Failure::Refused(error)),

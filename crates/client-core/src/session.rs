@@ -162,6 +162,12 @@ impl Session {
         Some(next)
     }
 
+    /// The same session in a shard that has been split from this one, so far without calls or holds.
+    pub fn fork(&self) -> Session {
+        let Session { id, last_number, last_sent, neglected, needs_release, .. } = *self;
+        Session { id, last_number, last_sent, neglected, needs_release, ..Session::default() }
+    }
+
     pub fn close(&mut self) {
         self.state = State::Closed;
         self.deferred.clear();
@@ -177,6 +183,11 @@ impl Session {
         let number = self.next_number();
         self.last_number = number.0;
         call.wire.number = number.0;
+        self.insert(number, call)
+    }
+
+    /// Adds a call that has its number, which is above those of the others of its kind.
+    pub fn insert(&mut self, number: CallNumber, call: Box<Call>) -> &mut Call {
         self.sends += usize::from(call.is_pipelined);
         if call.is_follow() { &mut self.follows } else { &mut self.calls }.push(number, call)
     }

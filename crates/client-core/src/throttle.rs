@@ -95,6 +95,11 @@ impl<T> Throttle<T> {
         self.is_active() || self.is_slowed(now) && in_flight >= self.window
     }
 
+    /// Some of the waiting sends, in the order in which the application made them.
+    pub fn ids_where(&self, wanted: impl Fn(&T) -> bool) -> Vec<CallId> {
+        self.waiting.iter().filter(|(_, it)| wanted(&it.send)).map(|(&id, _)| id).collect()
+    }
+
     /// Has a new send wait. `previous` is the send before it in its channel. Ids must rise.
     pub fn insert(&mut self, now: Instant, id: CallId, previous: Option<CallId>, send: T) {
         let previous = previous.and_then(|id| self.waiting.get(&id));

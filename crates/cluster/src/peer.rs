@@ -373,6 +373,9 @@ pub struct ShardRoom {
     /// That replica is a voter without which the shard can commit nothing.
     #[prost(bool, tag = "4")]
     pub is_blocking: bool,
+    /// It is too large or too busy, with the hashes that end here. That tells a report from before a split.
+    #[prost(uint32, optional, tag = "450")]
+    pub outgrown_end: Option<u32>,
 }
 
 /// A move that is over.

@@ -174,14 +174,15 @@ impl StoppedReplica {
     }
 
     /// Applies the entries up to `last`, and gives what a checkpoint must store. Those after `committed` are in a generation
-    /// that begins `now`.
+    /// that begins `now`. The children of any splits among them follow the replica itself.
     pub fn apply(
         mut self,
         committed: u64,
         last: u64,
         wanted: &Records,
         now: LogTime,
-    ) -> Result<Changes, Malformed> {
+        next_space: &mut SpaceId,
+    ) -> Result<Vec<Changes>, Malformed> {
         self.state.loaded(wanted)?;
         while self.state.apply_next(committed.min(last), &mut Counters::default()).is_some() {}
         let summary = &mut self.state.summary;
@@ -189,7 +190,13 @@ impl StoppedReplica {
             summary.generations.push(generation_above(highest_number(summary), now));
         }
         while self.state.apply_next(last, &mut Counters::default()).is_some() {}
-        if self.state.summary.index < last { Err(Malformed) } else { Ok(self.state.take_changes()) }
+        if self.state.summary.index < last {
+            return Err(Malformed);
+        }
+        let mut changes = vec![self.state.take_changes()];
+        changes
+            .extend(self.state.take_offspring(|| std::mem::replace(next_space, SpaceId(next_space.0 + 1))));
+        Ok(changes)
     }
 }
 
@@ -208,7 +215,14 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
     let generation = generation_above(highest, now);
     let mut cluster = control::found(id, founders, before.shards.len() as u32 - 1);
     for (shard, earlier) in cluster.shards.iter_mut().zip(&before.shards) {
-        shard.first_hash = earlier.first_hash;
+        (shard.id, shard.first_hash, shard.parent) = (earlier.id, earlier.first_hash, earlier.parent);
+    }
+    cluster.shard_places.clone_from(&before.shard_places);
+    // Its parent's copy still has its channels. A parent comes before its children, and splits them off before it serves.
+    for (place, child) in before.shards.iter().enumerate().filter(|(_, shard)| shard.is_pending) {
+        let nodes = cluster.shard(ShardId(child.parent)).map(|it| it.nodes.clone()).unwrap_or_default();
+        let child = &mut cluster.shards[place];
+        (child.nodes, child.founders, child.is_pending) = (nodes, Vec::new(), true);
     }
     Cluster {
         version: generation,
@@ -217,6 +231,7 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         // The backup may lack the control group's last entries, and a shard may still have records of what they created.
         last_id: before.last_id.saturating_add(salvage::IDS),
         heal_after: before.heal_after,
+        splits_by_order_only: before.splits_by_order_only,
         ..cluster
     }
 }
@@ -259,7 +274,11 @@ pub fn note_refounded_replicas(cluster: &Cluster, node: NodeId, log: &mut impl L
         is_saved: shard != ShardId::CONTROL,
         ..Identity::default()
     };
-    let replicas = cluster.shards_on(node).map(|shard| identity(ShardId(shard.id))).collect();
+    let replicas = cluster
+        .shards_on(node)
+        .filter(|shard| !shard.is_pending)
+        .map(|shard| identity(ShardId(shard.id)))
+        .collect();
     Note { replicas, ..Note::default() }.append(refounded_space(ShardId(cluster.shards.len() as u32)), log);
 }
 
@@ -310,8 +329,10 @@ mod tests {
         replicas.map(|mut replica| {
             let last = replica.follow(newest, &mut Counted::default())?;
             let wanted = replica.wanted();
-            let sessions =
-                Sessions::restore(&replica.apply(last, last, &wanted, 0).unwrap().sessions).unwrap();
+            let sessions = Sessions::restore(
+                &replica.apply(last, last, &wanted, 0, &mut SpaceId(9)).unwrap()[0].sessions,
+            )
+            .unwrap();
             Some((0..=u8::MAX).filter(|&name| sessions.of_client(&[name; 16]).is_some()).collect())
         })
     }

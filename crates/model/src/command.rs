@@ -11,7 +11,7 @@
 //! An entry without any bytes is the one with which Raft begins a term.
 
 use runnel_proto::wire::LeaseCondition;
-use runnel_proto::{Position, Token};
+use runnel_proto::{Position, ShardId, Token};
 
 use crate::append::Append;
 use crate::channel::{Evidence, Extent, Key};
@@ -580,6 +580,17 @@ pub enum Membership {
     Complete,
     /// Ends an exchange, and removes those that were coming.
     Revert,
+    /// Changes no member, but founds another shard with the same ones.
+    Split(Split),
+}
+
+/// Gives the upper part of a shard's hashes to a new shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Split {
+    pub child: ShardId,
+    pub first_hash: u32,
+    /// A salvage or a restore has taken the shard back to before this split, and the child may have gone on elsewhere.
+    pub is_repeat: bool,
 }
 
 impl Membership {
@@ -596,6 +607,7 @@ impl Membership {
             }
             Membership::Complete => (7, Vec::new()),
             Membership::Revert => (8, Vec::new()),
+            Membership::Split(it) => (9, vec![it.child.0.into(), it.first_hash.into(), it.is_repeat.into()]),
         };
         let mut out = vec![kind];
         numbers.into_iter().for_each(|number| out.number(number));
@@ -617,6 +629,11 @@ impl Membership {
             6 => Ok(Membership::Exchange { coming: list(reader)?, going: list(reader)? }),
             7 => Ok(Membership::Complete),
             8 => Ok(Membership::Revert),
+            9 => Ok(Membership::Split(Split {
+                child: ShardId(reader.number()?),
+                first_hash: reader.number()?,
+                is_repeat: reader.number::<u8>()? != 0,
+            })),
             _ => Err(Malformed),
         }
     }

@@ -119,6 +119,14 @@ pub struct Config {
     pub resume_interval: Duration,
     /// Replicas are evened out only when no node has come or gone for this long.
     pub calm: Duration,
+    /// A shard is split when it takes more room than this.
+    pub split_bytes: u64,
+    /// Or when it has applied more calls a second than this, which is about half of what one core can lead.
+    pub split_rate: u64,
+    /// Both are judged over spans of this length, so that a burst splits nothing.
+    pub split_after: Duration,
+    /// Shards are split until each node of a large cluster can lead so many.
+    pub shards_per_node: usize,
     /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
     /// A shorter time would let more brief outages leave the node dependent on the other half.
     pub excuse_after: Duration,
@@ -163,6 +171,10 @@ impl Default for Config {
             invited_tokens: 1 << 16,
             resume_interval: Duration::from_micros(25),
             calm: Duration::from_secs(3),
+            split_bytes: 32 << 30,
+            split_rate: 200_000,
+            split_after: Duration::from_secs(30),
+            shards_per_node: 4,
             excuse_after: Duration::from_secs(7),
             waits_when_alone: false,
             http_address: String::new(),

@@ -102,7 +102,9 @@ counters! {
     deposed_in_flight,
     /// Changes of a shard's members, on the leader.
     member_changes,
-    /// Shards received whole.
+    /// Splits that a replica has applied.
+splits,
+/// Shards received whole.
     transfers,
     /// Replicas deleted because their shards have moved away.
     replicas_deleted,

@@ -112,6 +112,9 @@ pub struct Identity {
     /// It is damaged, and must not vote or answer before it has a good copy.
     #[prost(bool, tag = "120")]
     pub is_repairing: bool,
+    /// The newest shard that has been split from this one, and to which this replica has passed its id on.
+    #[prost(uint32, tag = "450")]
+    pub last_child: u32,
     // Format 5 used the tag 976 for a damaged message in an only copy. Such damage is found again.
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
-use runnel_proto::{Position, id, wire};
+use runnel_proto::{Position, ShardId, id, wire};
 
 use crate::backup::BackupRead;
 use crate::channel::{Extent, Key, Run};
@@ -116,6 +116,17 @@ pub struct Saved {
     pub sessions: Vec<(SessionId, Bytes)>,
     /// How many of its messages have [tombstones](crate::message).
     pub missing_messages: u64,
+    /// As its first [`Changes`] had it.
+    pub fork: Option<Fork>,
+}
+
+/// How a space began in a split. It has the records and messages of `parent` that its own summary [owns](Summary::owns).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fork {
+    /// The space of the replica that has split.
+    pub parent: SpaceId,
+    /// The new shard.
+    pub shard: ShardId,
 }
 
 /// One append, read back.
@@ -501,6 +512,9 @@ pub struct Changes {
     pub space: SpaceId,
     /// Replaces the last one.
     pub summary: Summary,
+    /// For a space that begins with this checkpoint, in a split. It then has only a summary and sessions, and comes after
+    /// its parent's changes, which reflect the split.
+    pub fork: Option<Fork>,
     /// Each name at most once, in no order. A record with no bytes is removed.
     pub records: Records,
     /// Which of those have unread messages or had some when they were last stored, by rising place.

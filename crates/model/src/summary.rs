@@ -5,7 +5,7 @@
 
 use prost::Message;
 use runnel_proto::wire::Cluster;
-use runnel_proto::{Position, Token};
+use runnel_proto::{Position, Token, name};
 
 use crate::channel::{Cursor, Eras, Key, Record};
 use crate::codec::Malformed;
@@ -92,6 +92,15 @@ pub struct Summary {
     /// The latest deaths that were counted, oldest first, in case their workers come back under another leader.
     #[prost(message, repeated, tag = "180")]
     pub verdicts: Vec<Verdict>,
+    /// The hashes below this one stayed with the shard that this one was split from.
+    #[prost(fixed32, tag = "450")]
+    pub first_hash: u32,
+    /// The hashes from this one on have been split off, unless it is 0.
+    #[prost(fixed32, tag = "451")]
+    pub end_hash: u32,
+    /// The entries at which this shard has split, oldest first.
+    #[prost(message, repeated, tag = "452")]
+    pub splits: Vec<LogEnd>,
 }
 
 /// A summary remembers so many doubts about the time. Beyond that, the two that are most alike become one.
@@ -181,11 +190,27 @@ impl Summary {
             doubts: self.doubts.clone(),
             generations: self.generations.clone(),
             ended_terms: self.ended_terms.clone(),
+            splits: self.splits.clone(),
             topics: Vec::new(),
             cluster: None,
             verdicts: Vec::new(),
             ..*self
         }
+    }
+
+    /// Whether no split has given a hash to another shard. Only the cluster's description has the founding ranges.
+    #[inline]
+    pub fn covers(&self, hash: u32) -> bool {
+        (self.first_hash..=self.end_hash.wrapping_sub(1)).contains(&hash)
+    }
+
+    /// Whether a name that this shard or one of its ancestors has had is still this shard's.
+    #[inline]
+    pub fn owns(&self, key: Key) -> bool {
+        (self.first_hash, self.end_hash) == (0, 0)
+            || self
+                .eras(key.topic)
+                .is_some_and(|it| self.covers(name::hash(it.topic().name.as_bytes(), key.name)))
     }
 
     pub fn add_verdict(&mut self, verdict: Verdict) {

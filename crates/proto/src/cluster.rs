@@ -1,5 +1,7 @@
 //! Questions that nodes and clients ask of the cluster's description.
 
+use std::ops::Range;
+
 use crate::wire::{Cluster, Group, Member, NodeStatus, ReplicaStatus, Shard, Topic};
 use crate::{Code, Error, NodeId, ShardId, name};
 
@@ -20,28 +22,76 @@ impl Cluster {
         self.drained_zones.iter().any(|zone| self.member(node).is_some_and(|member| member.zone == *zone))
     }
 
-    /// The shard that owns a channel. `None` only if the description is malformed.
+    /// The shard that owns a channel, unless a pending split has happened. `None` only if the description is malformed.
     pub fn shard_of(&self, topic: &[u8], channel: &[u8]) -> Option<ShardId> {
-        let hash = name::hash(topic, channel);
+        self.owner_of(name::hash(topic, channel))
+    }
+
+    /// [`Cluster::shard_of`], for a channel's hash.
+    pub fn owner_of(&self, hash: u32) -> Option<ShardId> {
+        self.lineage(self.shard_at(hash)?).find(|shard| !shard.is_pending).map(|shard| ShardId(shard.id))
+    }
+
+    /// The shard that owns a hash once every pending split has happened.
+    #[inline]
+    pub fn shard_at(&self, hash: u32) -> Option<&Shard> {
         let owners = self.shards.get(1..)?;
-        let after = owners.partition_point(|shard| shard.first_hash <= hash);
-        Some(ShardId(owners.get(after.checked_sub(1)?)?.id))
+        owners.get(owners.partition_point(|shard| shard.first_hash <= hash).checked_sub(1)?)
+    }
+
+    /// The hashes that a shard of channels owns once every pending split has happened.
+    pub fn hashes_of(&self, shard: &Shard) -> Range<u64> {
+        let next = self.shards.get(self.shards.partition_point(|it| it.first_hash <= shard.first_hash));
+        shard.first_hash.into()..next.map_or(1 << 32, |next| next.first_hash.into())
+    }
+
+    /// The shards that own channels, unless a pending split has happened.
+    pub fn owners(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().skip(1).filter(|shard| !shard.is_pending).map(|shard| ShardId(shard.id))
+    }
+
+    /// The [owners](Self::owners), each with its hashes.
+    pub fn hash_ranges(&self) -> impl Iterator<Item = (ShardId, Range<u64>)> {
+        let owners = || self.shards.iter().skip(1).filter(|shard| !shard.is_pending);
+        let ends = owners().skip(1).map(|next| next.first_hash.into()).chain([1 << 32]);
+        owners().zip(ends).map(|(shard, end)| (ShardId(shard.id), shard.first_hash.into()..end))
+    }
+
+    /// A shard, the one that it was split from, and so on.
+    #[inline]
+    pub fn lineage<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Shard> {
+        std::iter::successors(Some(shard), |child| match child.parent {
+            parent if (1..child.id).contains(&parent) => self.shard(ShardId(parent)),
+            _ => None,
+        })
+    }
+
+    /// The shards that were split from one, or are to be, in the order of those splits.
+    pub fn children_of(&self, id: ShardId) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().rev().filter(move |shard| shard.parent == id.0 && id != ShardId::CONTROL)
+    }
+
+    /// Adds a shard of channels in its place among the others.
+    pub fn insert_shard(&mut self, shard: Shard) {
+        self.shards.insert(self.shards.partition_point(|it| it.first_hash <= shard.first_hash), shard);
+        self.index_shards();
+    }
+
+    /// Call when shards have changed their places, so that [`Cluster::shard`] need not search.
+    pub fn index_shards(&mut self) {
+        self.shard_places = vec![0; self.shards.len()];
+        for (place, shard) in (0..).zip(&self.shards) {
+            if let Some(entry) = self.shard_places.get_mut(shard.id as usize) {
+                *entry = place;
+            }
+        }
     }
 
     /// A shard's range and placement.
     pub fn shard(&self, id: ShardId) -> Option<&Shard> {
         let is_it = |shard: &&Shard| shard.id == id.0;
-        self.shards.get(id.0 as usize).filter(is_it).or_else(|| self.shards.iter().find(is_it))
-    }
-
-    /// Each shard but the control group, with the hashes that it owns.
-    pub fn hash_ranges(&self) -> impl Iterator<Item = (ShardId, std::ops::Range<u64>)> {
-        let ends = self.shards.iter().skip(2).map(|next| next.first_hash.into()).chain([1 << 32]);
-        self.shards
-            .iter()
-            .skip(1)
-            .zip(ends)
-            .map(|(shard, end)| (ShardId(shard.id), shard.first_hash.into()..end))
+        let place = self.shard_places.get(id.0 as usize).copied().unwrap_or(id.0);
+        self.shards.get(place as usize).filter(is_it).or_else(|| self.shards.iter().find(is_it))
     }
 
     /// A member by its id.
@@ -92,9 +142,9 @@ impl Cluster {
         self.shards_on(node).next().is_none() && self.witnessed_by(node).next().is_none()
     }
 
-    /// Whether no shard is being moved, and no node is changing its witnesses.
+    /// Whether no shard is being moved or split, and no node is changing its witnesses.
     pub fn is_at_rest(&self) -> bool {
-        !self.shards.iter().any(Shard::is_moving)
+        !self.shards.iter().any(|shard| shard.is_moving() || shard.is_pending)
             && self.members.iter().all(|member| member.next_witnesses.is_empty())
     }
 

@@ -166,13 +166,12 @@ impl World {
         };
         let (mut leaders, mut all_lendable_at, mut counted_from) = (Vec::new(), self.now(), 0);
         // Shards take turns, and in each a channel may just miss one sweep and wait for most of the next.
-        let most = 4 * self.setup().shards as usize * (subjects.len() + room as usize);
+        let most = 4 * self.shard_count() as usize * (subjects.len() + room as usize);
         let (mut limit, mut seen) = (self.now(), 0);
         loop {
             self.serve_loans(LOOK, refill);
             // Each new leader waits afresh for the dead holder.
-            let present: Vec<_> =
-                (1..=self.setup().shards).map(|shard| self.leader(ShardId(shard))).collect();
+            let present: Vec<_> = (1..=self.shard_count()).map(|shard| self.leader(ShardId(shard))).collect();
             if std::mem::replace(&mut leaders, present) != leaders {
                 all_lendable_at = self.now() + self.setup().config.absence * 3 / 2;
                 limit = all_lendable_at + PATIENCE;

@@ -127,7 +127,7 @@ impl World {
         let others = self.open_members().filter(|other| other.id != member.id).count();
         if status.cluster_version != cluster.version {
             Some("a member has an old description")
-        } else if !placed.eq(held) {
+        } else if !BTreeSet::from_iter(placed).into_iter().eq(held) {
             Some("a member's replicas or their voters are not as described")
         } else if !self.zone_of(id).is_empty() && self.zone_of(id) != member.zone {
             Some("a member's zone is not known")

@@ -149,13 +149,17 @@ impl SpaceReader {
     }
 
     fn channels_after(&self, after: &MessageRange) -> Result<Page, Fault> {
-        let start = [IndexKey::Record(self.space, after.key()).to_vec(), vec![0]].concat();
+        let keyspace = self.view.catalog.keyspace(self.space);
+        let start = [IndexKey::Record(keyspace, after.key()).to_vec(), vec![0]].concat();
         let (mut page, mut bytes, due) = (Page::default(), 0, self.now() + PAGE_TIME);
-        for entry in self.view.index.range(start..keys::replicated(self.space).end) {
+        for entry in self.view.index.range(start..keys::records(keyspace).end) {
             let (key, value) = entry?;
             let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else {
                 return Err(Error::malformed("key").into());
             };
+            if !self.summary.owns(key) {
+                continue;
+            }
             let settled = self.summary.record(key.topic, &value).map_err(|_| self.malformed_record())?;
             if settled.is_vacant() {
                 continue;
@@ -186,7 +190,8 @@ impl SpaceReader {
         let (mut page, mut room, mut now) = (Page::default(), PAGE_BYTES, self.now());
         let due = now + PAGE_TIME;
         for range in ranges {
-            let record = index.get(&IndexKey::Record(self.space, range.key()).to_vec())?;
+            let record =
+                self.view.stored_record(self.space, range.key())?.filter(|_| self.summary.owns(range.key()));
             let record =
                 Record::decode(record.as_deref().unwrap_or_default()).map_err(|_| self.malformed_record())?;
             if record.life != range.life
@@ -198,7 +203,7 @@ impl SpaceReader {
             }
             let tail = Vec::from_iter(record.tail());
             let (mut finder, mut bytes, mut count) =
-                (Finder::new(self.space, range.key(), &tail), Vec::new(), 0);
+                (Finder::new(&self.view.catalog, self.space, range.key(), &tail), Vec::new(), 0);
             for position in (range.first..=range.last).map(|seq| Position::new(range.life, seq)) {
                 finder.plan(parts, index, position, range.last, (room - bytes.len()) as u64)?;
                 match finder.find_planned(parts, index, position, now)?.as_ref().map(|it| it.stored()) {

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
+use runnel_model::channel::Key;
 use runnel_model::codec::{Put, Reader};
-use runnel_model::ids::{LogTime, SessionId, SpaceId};
+use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use runnel_model::message::Address;
 use runnel_model::storage::Saved;
 use runnel_model::summary::{Fate, Summary};
@@ -20,6 +21,9 @@ use crate::erasure::ErasureState;
 use crate::error::Error;
 use crate::index::{Snapshot, Verdict};
 use crate::keys::{self, IndexKey, Writes};
+use crate::ledger::View;
+use crate::lineage::{Descendants, Lineage};
+use crate::repair::decode_tombstone;
 use crate::scrub::ScrubPlace;
 use crate::segments::SegmentId;
 use crate::unread::UnreadLives;
@@ -44,6 +48,9 @@ pub struct Standing {
     pub erasure: ErasureState,
     #[prost(message, required, tag = "21")]
     pub scrub: ScrubPlace,
+    /// By rising space.
+    #[prost(message, repeated, tag = "450")]
+    pub lineages: Vec<Lineage>,
 }
 
 /// See the module.
@@ -56,6 +63,7 @@ pub struct Catalog {
     pub segments: BTreeMap<SegmentId, u32>,
     /// As of each space's summary. Not stored.
     pub unread: BTreeMap<SpaceId, Arc<UnreadLives>>,
+    pub descendants: Descendants,
     /// Rises with each change in this run. Not stored.
     pub version: u64,
 }
@@ -90,6 +98,7 @@ impl Catalog {
             };
             catalog.segments.insert(segment, length);
         }
+        catalog.settle_lineages();
         Ok(Some(catalog))
     }
 
@@ -128,10 +137,14 @@ impl Catalog {
 
     /// What has become of a piece's messages. `None` while their space is being imported.
     pub fn fate(&self, label: &Label) -> Option<Fate> {
-        match self.summaries.get(&label.space) {
-            Some(summary) => Some(summary.fate(label.topic, label.earliest, label.latest, label.unread)),
-            None => self.is_retired(label.space).then_some(Fate::Gone),
-        }
+        let Label { topic, earliest, latest, unread, .. } = *label;
+        let fates = self.heirs_of_piece(label).map(|heir| heir.summary.fate(topic, earliest, latest, unread));
+        let fate = fates.reduce(|one, other| match (one, other) {
+            (Fate::Gone, fate) | (fate, Fate::Gone) => fate,
+            (Fate::RecentUntil(one), Fate::RecentUntil(other)) => Fate::RecentUntil(one.max(other)),
+            (Fate::Ask, _) | (_, Fate::Ask) => Fate::Ask,
+        });
+        fate.or_else(|| self.is_retired(label.space).then_some(Fate::Gone))
     }
 
     /// Judges an entry that is no newer than this catalog. What makes no sense is kept.
@@ -140,22 +153,40 @@ impl Catalog {
     /// kinds is garbage for the same reason as the newer one.
     pub fn verdict(&self, key: &[u8], value: &[u8]) -> Verdict {
         let Ok(key) = IndexKey::decode(key) else { return Verdict::Keep };
-        if key.space().is_some_and(|space| self.is_retired(space)) {
+        if key.space().is_some_and(|space| self.is_abandoned(space)) {
             return Verdict::Forget;
         }
         let is_gone = |address| !self.segments.contains_key(&SegmentId::of(address));
         match key {
+            IndexKey::Summary(space) | IndexKey::SummaryPart(space, _) | IndexKey::Session(space, _)
+                if self.is_retired(space) =>
+            {
+                Verdict::Forget
+            }
+            // It is being imported.
+            IndexKey::Record(space, _) | IndexKey::Unread(space, ..)
+                if self.heirs(space).next().is_none() =>
+            {
+                Verdict::Keep
+            }
             IndexKey::Record(space, key) => {
-                let record =
-                    self.summaries.get(&space).and_then(|summary| summary.record(key.topic, value).ok());
-                if record.is_some_and(|record| record.is_vacant()) { Verdict::Remove } else { Verdict::Keep }
+                let is_vacant =
+                    |summary: &Summary| summary.record(key.topic, value).is_ok_and(|it| it.is_vacant());
+                if self.owner(space, key).is_none_or(|it| is_vacant(it.summary)) {
+                    Verdict::Remove
+                } else {
+                    Verdict::Keep
+                }
+            }
+            IndexKey::Tombstone(space, _)
+                if self.heirs(space).next().is_some()
+                    && decode_tombstone(value).is_ok_and(|it| self.owner(space, it.key()).is_none()) =>
+            {
+                Verdict::Forget
             }
             IndexKey::Run(..) | IndexKey::Moved(..) if runs::lies_only_in(value, is_gone) => Verdict::Forget,
-            IndexKey::Unread(space, group, _)
-                if self
-                    .summaries
-                    .get(&space)
-                    .is_some_and(|summary| summary.groups().all(|kept| kept != group)) =>
+            IndexKey::Unread(space, group, name)
+                if !self.heirs(space).any(|it| may_list(it.summary, group, name)) =>
             {
                 Verdict::Forget
             }
@@ -165,15 +196,22 @@ impl Catalog {
     }
 }
 
+/// Whether a shard has the group of an unread key, and owns its name.
+fn may_list(summary: &Summary, group: GroupId, name: &[u8]) -> bool {
+    let mut topics = summary.topics.iter().map(|eras| eras.topic());
+    let topic = topics.find(|topic| topic.groups.iter().any(|it| it.id == group.0));
+    topic.is_some_and(|topic| summary.owns(Key { topic: TopicId(topic.id), name }))
+}
+
 /// A space's summary with its sessions. Nearly every checkpoint has a version of each, and a scan
 /// would read them all, where a lookup stops at the newest.
-pub fn saved(index: &dyn Snapshot, space: SpaceId, summary: &Summary) -> Result<Saved, Error> {
+pub fn saved(view: &View, space: SpaceId, summary: &Summary) -> Result<Saved, Error> {
     let mut sessions = Vec::with_capacity(summary.sessions.len());
     for session in summary.sessions.iter().copied().map(SessionId) {
-        let value = index.get(&IndexKey::Session(space, session).to_vec())?;
+        let value = view.index.get(&IndexKey::Session(space, session).to_vec())?;
         sessions.extend(value.map(|value| (session, Bytes::copy_from_slice(&value))));
     }
-    let mut tombstones = index.range(keys::tombstones(space, Position::START));
+    let mut tombstones = view.tombstones(space, Position::START);
     let missing_messages = tombstones.try_fold(0, |count, entry| entry.map(|_| count + 1))?;
-    Ok(Saved { space, summary: summary.clone(), sessions, missing_messages })
+    Ok(Saved { space, summary: summary.clone(), sessions, missing_messages, fork: view.catalog.fork(space) })
 }

@@ -8,6 +8,7 @@ use runnel_model::channel::{Key, Record};
 use runnel_model::ids::GroupId;
 use runnel_model::message::Location;
 use runnel_model::storage::{Changes, Checkpoint, Placed, Unread};
+use runnel_model::summary::Summary;
 
 use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};
@@ -26,12 +27,14 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
     let mut writes = room_for(&changes);
     let earlier = parts.ledger.view().catalog;
     let effects = CheckpointEffects::of(&changes, &spaces, &earlier);
-    let (mut summaries, mut unread) = (Vec::new(), Vec::new());
     changes.sort_unstable_by_key(|changes| changes.space);
-    for changes in changes {
-        unread.push((changes.space, Arc::new(add(&changes, &earlier, &mut writes))));
-        summaries.push((changes.space, Arc::new(changes.summary)));
-    }
+    let forks = Vec::from_iter(changes.iter().filter_map(|it| Some((it.space, it.fork?))));
+    let unread = Vec::from_iter(changes.iter().map(|own| {
+        let offspring = changes.iter().filter(|it| it.fork.is_some_and(|fork| fork.parent == own.space));
+        let offspring = Vec::from_iter(offspring.take(forks.len()).map(|it| &it.summary));
+        (own.space, Arc::new(add(own, &offspring, &earlier, &mut writes)))
+    }));
+    let summaries = Vec::from_iter(changes.into_iter().map(|it| (it.space, Arc::new(it.summary))));
     spaces.sort_unstable();
 
     parts.ledger.commit(writes, |catalog| {
@@ -54,10 +57,12 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
 
         let mut all = std::mem::take(&mut catalog.summaries);
         all.extend(summaries.iter().cloned());
+        forks.iter().for_each(|&(space, fork)| catalog.add_fork(space, fork, &all[&space]));
         all.retain(|&space, _| !catalog.is_retired(space));
         catalog.unread.extend(unread.iter().cloned());
         catalog.unread.retain(|space, _| all.contains_key(space));
         catalog.summaries = all;
+        catalog.settle_lineages();
         effects.apply(catalog, erasure, log_reaches);
     })?;
     parts.counters.checkpoints.add(1);
@@ -84,9 +89,9 @@ fn room_for(all: &[Changes]) -> Writes {
     Writes::with_room(count, bytes)
 }
 
-/// Adds all of a space's changes but its summary.
-fn add(changes: &Changes, earlier: &Catalog, writes: &mut Writes) -> UnreadLives {
-    let space = changes.space;
+/// Adds all of a space's changes but its summary. Some records may be those of the `offspring` that it has just split off.
+fn add(changes: &Changes, offspring: &[&Summary], earlier: &Catalog, writes: &mut Writes) -> UnreadLives {
+    let (space, keyspace) = (changes.space, earlier.keyspace(changes.space));
     // A group that is new has no unread keys to remove, and the broker has set no room aside for removing them.
     let earlier_groups: BTreeSet<GroupId> =
         earlier.summaries.get(&space).into_iter().flat_map(|summary| summary.groups()).collect();
@@ -95,7 +100,7 @@ fn add(changes: &Changes, earlier: &Catalog, writes: &mut Writes) -> UnreadLives
     }
     let records = Vec::from_iter(changes.records.iter());
     for (key, record) in sorted_by_key(&records) {
-        writes.put_or_remove(IndexKey::Record(space, key), record);
+        writes.put_or_remove(IndexKey::Record(keyspace, key), record);
     }
     let mut lives = match earlier.unread.get(&space) {
         Some(lives) => UnreadLives::clone(lives),
@@ -105,10 +110,11 @@ fn add(changes: &Changes, earlier: &Catalog, writes: &mut Writes) -> UnreadLives
         let (key, record) = records[place as usize];
         let record = Record::decode(record).expect("the broker has just encoded it");
         let listed_group = lives.update(&record).filter(|_| was_listed);
-        let groups = changes.summary.eras(key.topic).into_iter().flat_map(|eras| &eras.topic().groups);
+        let owner = offspring.iter().copied().find(|it| it.owns(key)).unwrap_or(&changes.summary);
+        let groups = owner.eras(key.topic).into_iter().flat_map(|eras| &eras.topic().groups);
         for group in groups.map(|group| GroupId(group.id)) {
             let is_unread = record.unread_groups().any(|unread| unread == group);
-            let key = IndexKey::Unread(space, group, key.name);
+            let key = IndexKey::Unread(keyspace, group, key.name);
             if is_unread && listed_group != Some(group) {
                 writes.put_or_remove(key, LISTED);
             } else if !is_unread && was_listed && earlier_groups.contains(&group) {
@@ -116,7 +122,7 @@ fn add(changes: &Changes, earlier: &Catalog, writes: &mut Writes) -> UnreadLives
             }
         }
     }
-    runs::write(space, &changes.runs, writes);
+    runs::write(|life| earlier.home(space, life), &changes.runs, writes);
     let mut packer = Packer::default();
     for &Placed { topic, position, address, length, time } in &changes.placed {
         let label = Label { space, topic, unread: lives.has(position), earliest: time, latest: time };

@@ -117,10 +117,11 @@ impl Kept {
             file.write_at(piece, u64::from(*length) + (at * piece_bytes) as u64)?;
             file.sync()?;
         }
-        let mut packer = Packer::default();
+        let (mut packer, catalog) = (Packer::default(), parts.ledger.view().catalog);
         for (label, position, bytes) in haul.messages {
             let location = Location { address: segment.at(*length), length: bytes };
-            writes.put_with(IndexKey::Moved(label.space, position), |out| encode_run(out, &[location]));
+            let home = catalog.home(label.space, position.life);
+            writes.put_with(IndexKey::Moved(home, position), |out| encode_run(out, &[location]));
             packer.add(label, Item { position, location }, &mut writes);
             *length += bytes;
         }

@@ -16,6 +16,8 @@
 //! NODE  | 6 | segment           a segment that is needed, and how much of it
 //! NODE  | 7 | address           a piece of a segment's contents, by its first message
 //! ```
+//!
+//! After a split, the kinds from 2 to 9 may lie under [an ancestor](crate::lineage) of the space that they belong to.
 
 use std::ops::Range;
 
@@ -204,9 +206,14 @@ pub fn summary_parts(space: SpaceId) -> Range<Vec<u8>> {
     IndexKey::SummaryPart(space, SummaryPart::Cluster).to_vec()..kinds(space, SUMMARY..SUMMARY + 1).end
 }
 
-/// What all replicas of a shard have alike beside the summary: the sessions and the records.
-pub fn replicated(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SESSION..RECORD + 1)
+/// Every session of a space.
+pub fn sessions(space: SpaceId) -> Range<Vec<u8>> {
+    kinds(space, SESSION..SESSION + 1)
+}
+
+/// Every record of a keyspace.
+pub fn records(keyspace: SpaceId) -> Range<Vec<u8>> {
+    kinds(keyspace, RECORD..RECORD + 1)
 }
 
 /// The keys of the names that start with `prefix` and lie above `after`.

@@ -19,6 +19,7 @@ mod index;
 mod kept;
 mod keys;
 mod ledger;
+mod lineage;
 mod listing;
 mod log;
 pub mod memory;

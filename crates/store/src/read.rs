@@ -16,6 +16,7 @@ use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Reco
 use runnel_proto::limits::window_cost;
 use runnel_proto::{Position, wire};
 
+use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
 use crate::index::Snapshot;
 use crate::keys::{self, IndexKey};
@@ -63,11 +64,11 @@ impl Slice {
 
 /// See [`runnel_model::storage::Job::Load`].
 pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, Error> {
-    let index = parts.ledger.view().index;
-    let (mut records, mut bytes) = (Records::default(), Vec::new());
+    let View { catalog, index } = parts.ledger.view();
+    let (keyspace, mut records, mut bytes) = (catalog.keyspace(space), Records::default(), Vec::new());
     for (key, _) in names.iter() {
         bytes.clear();
-        IndexKey::Record(space, key).encode(&mut bytes);
+        IndexKey::Record(keyspace, key).encode(&mut bytes);
         records.push(key, index.get(&bytes)?.as_deref().unwrap_or_default());
     }
     Ok(records)
@@ -75,27 +76,27 @@ pub fn load(parts: &Parts, space: SpaceId, names: &Records) -> Result<Records, E
 
 /// See [`List`]. `None` if it has paused, and `list` is the rest.
 pub fn list(parts: &Parts, list: &mut List) -> Result<Option<Records>, Error> {
-    let (&mut List { space, topic, unread_by, .. }, index) = (&mut *list, parts.ledger.view().index);
+    let (&mut List { space, topic, unread_by, .. }, view) = (&mut *list, parts.ledger.view());
+    let (keyspace, summary) = (view.catalog.keyspace(space), view.catalog.summaries.get(&space));
     let key = |name| match unread_by {
-        Some(group) => IndexKey::Unread(space, group, name),
-        None => IndexKey::Record(space, Key { topic, name }),
+        Some(group) => IndexKey::Unread(keyspace, group, name),
+        None => IndexKey::Record(keyspace, Key { topic, name }),
     };
     let (mut records, mut slice) = (take(&mut list.so_far), Slice::begin(parts));
-    for entry in index.range(keys::names(key, &list.prefix, &list.after)).take(list.limit as usize) {
-        let (key, value) = entry?;
-        let name = match IndexKey::decode(&key) {
-            Ok(IndexKey::Record(_, key)) => {
-                records.push(key, &value);
-                key.name
-            }
-            Ok(IndexKey::Unread(.., name)) => {
-                let record = index.get(&IndexKey::Record(space, Key { topic, name }).to_vec())?;
-                records.push(Key { topic, name }, record.as_deref().unwrap_or_default());
-                name
-            }
-            _ => return Err(Error::malformed("key")),
+    let mut entries = view.index.range(keys::names(key, &list.prefix, &list.after));
+    while list.limit > 0
+        && let Some((key, value)) = entries.next().transpose()?
+    {
+        let Ok(IndexKey::Record(_, Key { name, .. }) | IndexKey::Unread(.., name)) = IndexKey::decode(&key)
+        else {
+            return Err(Error::malformed("key"));
         };
-        list.limit -= 1;
+        let key = Key { topic, name };
+        if summary.is_none_or(|summary| summary.owns(key)) {
+            let record = if unread_by.is_some() { view.stored_record(space, key)? } else { Some(value) };
+            records.push(key, record.as_deref().unwrap_or_default());
+            list.limit -= 1;
+        }
         if slice.has_lasted(SLICE) {
             (list.after, list.so_far) = (Bytes::copy_from_slice(name), records);
             return Ok(None);
@@ -140,8 +141,9 @@ pub fn messages(
     parts: &Parts,
     read: &mut Read,
 ) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
-    let index = parts.ledger.view().index;
-    let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
+    let View { catalog, index } = parts.ledger.view();
+    let mut finder =
+        Finder::new(&catalog, read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let mut message = |seq| finder.find(parts, &*index, Position::new(read.first.life, seq));
 
     // Times rise with seq, so the first that is late enough is found by halving.
@@ -212,8 +214,9 @@ pub fn messages(
 
 /// See [`runnel_model::storage::Job::Measure`].
 pub fn measure(parts: &Parts, read: &Read) -> Result<Extent, Error> {
-    let index = parts.ledger.view().index;
-    let mut finder = Finder::new(read.space, Key { topic: read.topic, name: &read.name }, &read.known);
+    let View { catalog, index } = parts.ledger.view();
+    let mut finder =
+        Finder::new(&catalog, read.space, Key { topic: read.topic, name: &read.name }, &read.known);
     let (mut extent, mut slice) = (Extent::default(), Slice::begin(parts));
     for seq in read.first.seq..=read.last {
         let Some(length) = finder.length(parts, &*index, Position::new(read.first.life, seq))? else { break };
@@ -265,14 +268,21 @@ fn damage(parts: &Parts, what: &str, location: Location) -> Fault {
 /// A name's record, settled by its space's summary. `None` if the view has no such space.
 pub fn record(view: &View, space: SpaceId, key: Key) -> Result<Option<Record>, Fault> {
     let Some(summary) = view.catalog.summaries.get(&space) else { return Ok(None) };
-    let bytes = view.index.get(&IndexKey::Record(space, key).to_vec())?;
+    let bytes = if summary.owns(key) { view.stored_record(space, key)? } else { None };
     let record = summary.record(key.topic, bytes.as_deref().unwrap_or_default());
     record.map(Some).map_err(|_| Fault::Space(space, "a record is malformed".into()))
+}
+
+/// The record that may hold a message which a space has listed in a segment's contents, in whichever heir has it now.
+pub fn inherited_record(view: &View, space: SpaceId, key: Key) -> Result<Record, Fault> {
+    let Some(heir) = view.catalog.owner(space, key) else { return Ok(Record::default()) };
+    Ok(record(view, heir.space, key)?.filter(|it| it.life <= heir.parting.last_life).unwrap_or_default())
 }
 
 /// Finds the messages of one channel.
 pub struct Finder<'a> {
     space: SpaceId,
+    catalog: &'a Catalog,
     key: Key<'a>,
     known: &'a [(u64, Location)],
     run: RunReader,
@@ -291,9 +301,15 @@ struct Plan {
 
 impl<'a> Finder<'a> {
     /// `known` has the locations that are in no run, by rising seq.
-    pub fn new(space: SpaceId, key: Key<'a>, known: &'a [(u64, Location)]) -> Finder<'a> {
+    pub fn new(
+        catalog: &'a Catalog,
+        space: SpaceId,
+        key: Key<'a>,
+        known: &'a [(u64, Location)],
+    ) -> Finder<'a> {
         Finder {
             space,
+            catalog,
             key,
             known,
             run: Default::default(),
@@ -319,7 +335,7 @@ impl<'a> Finder<'a> {
             let at = Position::new(first.life, seq);
             let location = match self.first_written(runs, at)? {
                 Some(location) if parts.segments.has(location) => Some(location),
-                _ => moved_to(runs, self.space, at)?.inspect(|_| parts.counters.moved_reads.add(1)),
+                _ => moved_to(runs, self.home(at), at)?.inspect(|_| parts.counters.moved_reads.add(1)),
             };
             self.plan.locations.push_back(location);
             self.plan.looked_up += 1;
@@ -375,16 +391,20 @@ impl<'a> Finder<'a> {
             // A segment goes only after the view shows where its survivors went. They may have moved
             // again by the time that they are read, so this ends only when the answer stays the same.
             let index = parts.ledger.view().index;
-            let moved = moved_to(&*index, self.space, at)?;
+            let moved = moved_to(&*index, self.home(at), at)?;
             if moved.is_none() || moved == location {
                 // One commit replaces a tombstone by a moved entry, so both must be looked up in one view.
-                let known = repair::tombstone(&*index, self.space, at)?;
+                let known = repair::tombstone(&*index, self.home(at), at)?;
                 let suspect = || spoilt.inspect(|it| parts.suspects.note(self.space, at, it.clone()));
                 return Ok(known.or_else(suspect));
             }
             parts.counters.moved_reads.add(1);
             location = moved;
         }
+    }
+
+    fn home(&self, at: Position) -> SpaceId {
+        self.catalog.home(self.space, at.life)
     }
 
     /// Whether a read has failed, so that a message for which a tombstone was given may yet be here.
@@ -395,7 +415,7 @@ impl<'a> Finder<'a> {
     /// A message's length, which a move does not change. A run is dropped once all its messages have moved.
     fn length(&mut self, parts: &Parts, runs: &dyn Snapshot, at: Position) -> Result<Option<u32>, Error> {
         let location = match self.first_written(runs, at)? {
-            None => moved_to(&*parts.ledger.view().index, self.space, at)?,
+            None => moved_to(&*parts.ledger.view().index, self.home(at), at)?,
             found => found,
         };
         Ok(location.map(|it| it.length))
@@ -405,11 +425,11 @@ impl<'a> Finder<'a> {
         if let Ok(found) = self.known.binary_search_by_key(&at.seq, |&(seq, _)| seq) {
             return Ok(Some(self.known[found].1));
         }
-        self.run.find(runs, self.space, at)
+        self.run.find(runs, self.home(at), at)
     }
 }
 
 /// Where a message's moved entry says that it lies. Such an entry is a run of one.
-pub fn moved_to(index: &dyn Snapshot, space: SpaceId, at: Position) -> Result<Option<Location>, Error> {
-    Ok(run_at(index, IndexKey::Moved(space, at))?.pop())
+pub fn moved_to(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Location>, Error> {
+    Ok(run_at(index, IndexKey::Moved(home, at))?.pop())
 }

@@ -99,8 +99,8 @@ fn standing(view: &View, space: SpaceId, key: Key, position: Position) -> Result
 }
 
 /// The tombstone that the index has for a message.
-pub fn tombstone(index: &dyn Snapshot, space: SpaceId, at: Position) -> Result<Option<Verified>, Error> {
-    index.get(&IndexKey::Tombstone(space, at).to_vec())?.map(|bytes| decode_tombstone(&bytes)).transpose()
+pub fn tombstone(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Verified>, Error> {
+    index.get(&IndexKey::Tombstone(home, at).to_vec())?.map(|bytes| decode_tombstone(&bytes)).transpose()
 }
 
 pub fn decode_tombstone(bytes: &[u8]) -> Result<Verified, Error> {
@@ -128,14 +128,15 @@ fn add_tombstones(parts: &Parts, space: SpaceId, result: &mut Repaired) -> Resul
     let (view, mut writes) = (parts.ledger.view(), Writes::default());
     let (mut judged, mut added) = (Vec::new(), Vec::new());
     for (position, suspect) in parts.suspects.of(space) {
+        let home = view.catalog.home(space, position.life);
         match standing(&view, space, suspect.key(), position)? {
             Standing::Unsaved => {
                 result.awaits_checkpoint = true;
                 continue;
             }
-            Standing::Held(_) if tombstone(&*view.index, space, position)?.is_none() => {
+            Standing::Held(_) if tombstone(&*view.index, home, position)?.is_none() => {
                 let bytes = suspect.no_later_than(view.catalog.summaries[&space].time).0;
-                writes.put_or_remove(IndexKey::Tombstone(space, position), &bytes);
+                writes.put_or_remove(IndexKey::Tombstone(home, position), &bytes);
                 added.push((position, suspect));
             }
             Standing::Held(_) | Standing::Gone => {}
@@ -162,13 +163,14 @@ fn store_copies(parts: &Parts, kept: &Kept, job: &Repair, result: &mut Repaired)
     let (mut haul, mut writes, mut stored) = (Haul::default(), Writes::default(), BTreeMap::new());
     for &Positioned { position, ref bytes } in &job.copies {
         let Some(copy) = Verified::check(bytes.clone()) else { continue };
-        let is_wanted = tombstone(&*view.index, space, position)?.is_some_and(|it| it.key() == copy.key())
+        let home = view.catalog.home(space, position.life);
+        let is_wanted = tombstone(&*view.index, home, position)?.is_some_and(|it| it.key() == copy.key())
             && copy.stored().to_wire(position, bytes).is_ok()
             && !stored.contains_key(&position);
         if is_wanted && let Standing::Held(record) = standing(&view, space, copy.key(), position)? {
             let summary = &view.catalog.summaries[&space];
             haul.push(Label::of_copy(space, summary, copy.key().topic, &record, position), position, bytes);
-            writes.put_or_remove(IndexKey::Tombstone(space, position), &[]);
+            writes.put_or_remove(IndexKey::Tombstone(home, position), &[]);
             stored.insert(position, copy);
         }
     }
@@ -184,7 +186,7 @@ fn store_copies(parts: &Parts, kept: &Kept, job: &Repair, result: &mut Repaired)
     // On a disk that fails every read, each repair would otherwise be followed at once by the next.
     let view = parts.ledger.view();
     for (position, copy) in stored {
-        let found = Finder::new(space, copy.key(), &[]).find(parts, &*view.index, position)?;
+        let found = Finder::new(&view.catalog, space, copy.key(), &[]).find(parts, &*view.index, position)?;
         match found.is_some_and(|it| !it.stored().is_tombstone()) {
             true => result.repaired += 1,
             false => result.has_failed_to_store = true,
@@ -197,14 +199,11 @@ fn store_copies(parts: &Parts, kept: &Kept, job: &Repair, result: &mut Repaired)
 fn list_tombstones(parts: &Parts, job: &Repair, result: &mut Repaired) -> Result<(), Fault> {
     let (view, space) = (parts.ledger.view(), job.space);
     let (mut writes, mut gone) = (Writes::default(), 0);
-    for entry in view.index.range(keys::tombstones(space, job.after)).take(REPAIR_BATCH) {
-        let (key, value) = entry?;
-        let Ok(IndexKey::Tombstone(_, position)) = IndexKey::decode(&key) else {
-            return Err(Error::malformed("key").into());
-        };
-        let tombstone = decode_tombstone(&value)?;
+    for entry in view.tombstones(space, job.after).take(REPAIR_BATCH) {
+        let (position, tombstone) = entry?;
+        let home = view.catalog.home(space, position.life);
         if let Standing::Gone = standing(&view, space, tombstone.key(), position)? {
-            writes.put_or_remove(IndexKey::Tombstone(space, position), &[]);
+            writes.put_or_remove(IndexKey::Tombstone(home, position), &[]);
             gone += 1;
         } else {
             result.tombstones.push(Positioned { position, bytes: tombstone.0 });
@@ -269,7 +268,7 @@ fn own_copy(
     position: Position,
 ) -> Result<Result<Verified, Remainder>, Fault> {
     let tail = Vec::from_iter(record.tail());
-    let mut finder = Finder::new(space, key, &tail);
+    let mut finder = Finder::new(&view.catalog, space, key, &tail);
     let copy = finder.find(parts, &*view.index, position)?.filter(|it| !it.stored().is_tombstone());
     Ok(copy.ok_or(if finder.has_met_bad_sector() { Remainder::Unreadable } else { Remainder::Absent }))
 }
@@ -308,14 +307,21 @@ impl Listed {
 pub fn suspect_those_held(parts: &Parts, spoilt: Vec<Spoilt>) -> Result<bool, Fault> {
     let (view, mut must_stay) = (parts.ledger.view(), false);
     let mut nameless = BTreeMap::<(SpaceId, TopicId), BTreeSet<Position>>::new();
-    for Spoilt { label: Label { space, topic, .. }, item, stored_tombstone } in spoilt {
-        if read::moved_to(&*view.index, space, item.position)?.is_some_and(|to| to != item.location) {
+    let inherited = spoilt.iter().flat_map(|spoilt| {
+        let heirs = view.catalog.heirs_of_piece(&spoilt.label);
+        heirs
+            .filter(|heir| spoilt.item.position.life <= heir.parting.last_life)
+            .map(move |heir| (heir.space, spoilt))
+    });
+    for (space, &Spoilt { label: Label { topic, .. }, item, ref stored_tombstone }) in inherited {
+        let home = view.catalog.home(space, item.position.life);
+        if read::moved_to(&*view.index, home, item.position)?.is_some_and(|to| to != item.location) {
             continue;
         }
         let is_held = |tombstone: &Verified| {
             standing(&view, space, tombstone.key(), item.position).map(|it| matches!(it, Standing::Held(_)))
         };
-        match (tombstone(&*view.index, space, item.position)?, stored_tombstone) {
+        match (tombstone(&*view.index, home, item.position)?, stored_tombstone.clone()) {
             (Some(_), Some(_)) => {}
             (Some(tombstone), None) => must_stay |= is_held(&tombstone)?,
             (None, Some(tombstone)) if is_held(&tombstone)? => {
@@ -346,7 +352,9 @@ fn suspect_by_life(
         return Ok(!view.catalog.is_retired(space));
     };
     let mut is_any_held = false;
-    for entry in view.index.range(keys::names(|name| IndexKey::Record(space, Key { topic, name }), &[], &[]))
+    let keyspace = view.catalog.keyspace(space);
+    for entry in
+        view.index.range(keys::names(|name| IndexKey::Record(keyspace, Key { topic, name }), &[], &[]))
     {
         let (key, value) = entry?;
         let (Ok(IndexKey::Record(_, key)), Ok(record)) =
@@ -354,6 +362,9 @@ fn suspect_by_life(
         else {
             return Err(Fault::Space(space, "a record is malformed".into()));
         };
+        if !summary.owns(key) {
+            continue;
+        }
         let of_life = record.position(0)..=record.position(u64::MAX);
         for position in positions.extract_if(of_life, |_| true).filter(|&it| record.retains(it)) {
             is_any_held = true;

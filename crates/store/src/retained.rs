@@ -10,13 +10,15 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 use runnel_model::channel::{Key, Record};
 use runnel_model::ids::{LogTime, SpaceId, TopicId};
-use runnel_model::summary::{Fate, Summary};
+use runnel_model::summary::Fate;
 use runnel_proto::Position;
 
+use crate::catalog::Catalog;
 use crate::contents::Label;
-use crate::error::Fault;
+use crate::error::{Error, Fault};
 use crate::keys::{self, IndexKey};
 use crate::ledger::View;
+use crate::lineage::Parting;
 
 /// Lives are numbered in turn, so two bits for each take far less memory than an entry for each.
 const LIVES_PER_WORD: u64 = 32;
@@ -38,8 +40,9 @@ pub enum Retention {
 
 /// See the module.
 pub struct Retained {
-    /// The log's time and the newest life at the checkpoint that was scanned.
-    time: LogTime,
+    /// For each heir, the time of its log at the checkpoint that was scanned.
+    times: Vec<(Parting, LogTime)>,
+    /// The space's newest life at that checkpoint.
     last_life: u64,
     states: HashMap<u64, u64, FixedState>,
     /// Only for the lives that have lost a part of their messages, or have been read in part.
@@ -68,29 +71,40 @@ impl Bounds {
 
 /// Whether those of a piece's messages have gone that every group had read at some time since they were sent. They are
 /// then like the ones that were read by their first checkpoint.
-pub fn goes_if_read(label: &Label, summary: &Summary) -> bool {
-    summary.fate(label.topic, label.earliest, label.latest, false) == Fate::Gone
+pub fn goes_if_read(label: &Label, catalog: &Catalog) -> bool {
+    catalog
+        .heirs_of_piece(label)
+        .all(|it| it.summary.fate(label.topic, label.earliest, label.latest, false) == Fate::Gone)
 }
 
 impl Retained {
-    /// Scans the records, and shows each to `visit`, settled. The view must have the space.
+    /// Scans the records of a space's heirs, and shows each of its own to `visit`, settled.
     pub fn scan(
         view: &View,
         space: SpaceId,
         topic: TopicId,
         mut visit: impl FnMut(&Record),
     ) -> Result<Retained, Fault> {
-        let summary = &view.catalog.summaries[&space];
-        let (states, bounds, mut record) = Default::default();
-        let mut retained = Retained { time: summary.time, last_life: summary.lives, states, bounds };
+        let (catalog, (states, bounds, mut record)) = (&view.catalog, Default::default());
+        let times = catalog.heirs(space).map(|heir| (heir.parting, heir.summary.time)).collect();
+        let last_life = catalog.summaries.get(&space).map_or(u64::MAX, |summary| summary.lives);
+        let (mut retained, keyspace) =
+            (Retained { times, last_life, states, bounds }, catalog.keyspace(space));
         for entry in
-            view.index.range(keys::names(|name| IndexKey::Record(space, Key { topic, name }), &[], &[]))
+            view.index.range(keys::names(|name| IndexKey::Record(keyspace, Key { topic, name }), &[], &[]))
         {
-            summary
-                .read_record(topic, &entry?.1, &mut record)
-                .map_err(|_| Fault::Space(space, "a record is malformed".into()))?;
-            visit(&record);
-            if record.exists() {
+            let (key, value) = entry?;
+            let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else {
+                return Err(Error::malformed("key").into());
+            };
+            let Some(heir) = catalog.owner(space, key) else { continue };
+            heir.summary
+                .read_record(topic, &value, &mut record)
+                .map_err(|_| Fault::Space(heir.space, "a record is malformed".into()))?;
+            if heir.space == space {
+                visit(&record);
+            }
+            if record.exists() && record.life <= heir.parting.last_life {
                 retained.add(&record);
             }
         }
@@ -112,10 +126,11 @@ impl Retained {
         }
     }
 
-    /// Gives the judge of one piece's messages. `summary` is the space's, and no older than the scan.
-    pub fn judge(&self, label: &Label, summary: &Summary) -> impl Fn(Position) -> Retention + use<'_> {
-        let precedes_scan = label.latest < self.time;
-        let goes_if_read = precedes_scan && goes_if_read(label, summary);
+    /// Gives the judge of one piece's messages. `catalog` is no older than the scan.
+    pub fn judge(&self, label: &Label, catalog: &Catalog) -> impl Fn(Position) -> Retention + use<'_> {
+        let precedes_scan =
+            self.times.iter().all(|&(parting, time)| parting.time < label.earliest || label.latest < time);
+        let goes_if_read = precedes_scan && goes_if_read(label, catalog);
         move |Position { life, seq }| {
             let word = self.states.get(&(life / LIVES_PER_WORD)).copied().unwrap_or(0);
             let is_gone = match word >> shift(life) & 3 {

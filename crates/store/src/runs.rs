@@ -37,7 +37,7 @@ pub fn changed_length(previous: u32, change: u32) -> u32 {
 }
 
 /// Adds a checkpoint's runs, each of which comes with the position of its last message.
-pub fn write(space: SpaceId, runs: &[(Position, Run)], writes: &mut Writes) {
+pub fn write(home_of: impl Fn(u64) -> SpaceId, runs: &[(Position, Run)], writes: &mut Writes) {
     let mut runs = Vec::from_iter(runs.iter().map(|(last, run)| (*last, &run[..])));
     runs.sort_unstable_by_key(|&(last, _)| last);
     // A run is short if its first messages had left the history before it was complete.
@@ -45,7 +45,8 @@ pub fn write(space: SpaceId, runs: &[(Position, Run)], writes: &mut Writes) {
         *last == Position::new(end.life, end.seq + run.len() as u64) && !end.seq.is_multiple_of(LONGEST)
     };
     for joined in runs.chunk_by(goes_on) {
-        writes.put_with(IndexKey::Run(space, joined[joined.len() - 1].0), |out| {
+        let last = joined[joined.len() - 1].0;
+        writes.put_with(IndexKey::Run(home_of(last.life), last), |out| {
             out.push(0);
             let mut previous = Location::default();
             for &location in joined.iter().flat_map(|&(_, run)| run) {
@@ -146,10 +147,10 @@ mod tests {
                 expected.extend((1..=last.seq).rev().map(|seq| Position::new(life, seq)).zip(run.iter().rev().copied()));
                 unsaved.extend((length > 0).then_some((last, run)));
                 if until_checkpoint == 0 {
-                    write(SpaceId(1), &std::mem::take(&mut unsaved), &mut writes);
+                    write(|_| SpaceId(1), &std::mem::take(&mut unsaved), &mut writes);
                 }
             }
-            write(SpaceId(1), &unsaved, &mut writes);
+            write(|_| SpaceId(1), &unsaved, &mut writes);
             let folder = tempfile::tempdir().unwrap();
             let index = Lsm::open(folder.path(), 1 << 20).unwrap();
             index.ingest(&mut writes.sorted()).unwrap();

@@ -78,8 +78,8 @@ impl Store {
             log::create(&disk)?;
         }
         let catalog = catalog.unwrap_or_default();
-        let spaces =
-            catalog.summaries.iter().map(|(&space, summary)| catalog::saved(&*snapshot, space, summary));
+        let view = View { catalog: Arc::new(catalog.clone()), index: snapshot.clone() };
+        let spaces = catalog.summaries.iter().map(|(&space, summary)| catalog::saved(&view, space, summary));
         let spaces = spaces.collect::<Result<_, _>>()?;
         let replay = log::recover(&disk, &catalog, secret)?;
 

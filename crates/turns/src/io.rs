@@ -1,6 +1,6 @@
 //! What a task can ask of the world. Each request is queued, and the [`Engine`](crate::Engine) carries it out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -199,34 +199,30 @@ impl Io {
     /// Lists all shards at once. With `is_unread`, only the channels that the group `default` has yet to read.
     pub async fn channels(&self, topic: &str, prefix: &str, is_unread: bool) -> Outcome<Vec<ChannelInfo>> {
         let cluster = self.cluster(Operation::Ready).await?;
-        let shards =
-            cluster.shards.iter().map(|shard| ShardId(shard.id)).filter(|&id| id != ShardId::CONTROL);
-        let listings: Vec<_> =
-            shards.map(|shard| self.channels_in(shard, topic, prefix, is_unread)).collect();
-        Ok(try_join_all(listings).await?.concat())
-    }
-
-    async fn channels_in(
-        &self,
-        shard: ShardId,
-        topic: &str,
-        prefix: &str,
-        is_unread: bool,
-    ) -> Outcome<Vec<ChannelInfo>> {
-        let (mut found, mut after) = (Vec::new(), bytes::Bytes::new());
-        loop {
-            let (topic, prefix) = (topic.to_owned().into(), prefix.to_owned().into());
-            let list =
-                Operation::List { shard, topic, prefix, after, unread_by: is_unread.then(Default::default) };
-            let Reply::Listing { channels, next, .. } = self.call(list).await? else {
-                return Err(Failure::unfitting_answer());
-            };
-            found.extend(channels);
-            if next.is_empty() {
-                return Ok(found);
+        let page = |shard, after| Operation::List {
+            shard,
+            topic: topic.to_owned().into(),
+            prefix: prefix.to_owned().into(),
+            after,
+            unread_by: is_unread.then(Default::default),
+        };
+        let (mut found, mut known) = (Vec::new(), BTreeSet::from_iter(cluster.owners()));
+        let mut pages = Vec::from_iter(known.iter().map(|&shard| (shard, bytes::Bytes::new())));
+        while !pages.is_empty() {
+            let calls =
+                Vec::from_iter(pages.iter().map(|(shard, after)| self.call(page(*shard, after.clone()))));
+            let replies = try_join_all(calls).await?;
+            for ((shard, after), reply) in std::mem::take(&mut pages).into_iter().zip(replies) {
+                let Reply::Listing { channels, next, children } = reply else {
+                    return Err(Failure::unfitting_answer());
+                };
+                found.extend(channels);
+                pages.extend((!next.is_empty()).then_some((shard, next)));
+                let split_off = children.into_iter().map(ShardId).filter(|&child| known.insert(child));
+                pages.extend(split_off.map(|child| (child, after.clone())));
             }
-            after = next;
         }
+        Ok(found)
     }
 
     pub fn join(&self, pool: Pool) -> Member {

@@ -35,9 +35,9 @@ def as_channel(answer: pb.Answer) -> ChannelInfo:
     return channel_from(answer.channel)
 
 
-def as_listing(answer: pb.Answer) -> tuple[list[ChannelInfo], bytes]:
-    """The channels, and the name after which the next page starts."""
-    return [*map(channel_from, answer.listing.channels)], answer.listing.next
+def as_listing(answer: pb.Answer) -> tuple[list[ChannelInfo], bytes, list[int]]:
+    """The channels, the name after which the next page starts, and the shards that were split off."""
+    return [*map(channel_from, answer.listing.channels)], answer.listing.next, [*answer.listing.children]
 
 
 def as_cluster(answer: pb.Answer) -> Cluster:

@@ -519,18 +519,23 @@ class Client:
         """
         if not limits.flag("unread", unread) and group is not None:
             raise Refused(Code.BAD_REQUEST, "`group` selects channels only together with `unread`")
-        shards = [each.id for each in (await self.ready(timeout=timeout)).shards[1:]]
+        shards = [each.id for each in (await self.ready(timeout=timeout)).shards[1:] if not each.is_pending]
         if shard is not None and shard not in shards:
             raise Refused(Code.WRONG_SHARD, "the cluster has no such shard of channels")
-        for each in shards if shard is None else [shard]:
-            cursor = limits.text("a name", after, 0)
+        start = limits.text("a name", after, 0)
+        remaining = [(each, start) for each in (shards if shard is None else [shard])]
+        for each, cursor in remaining:
             while True:
                 wire = limits.call_in(topic, group)
                 wire.shard = each
                 wire.list.CopyFrom(
                     pb.List(prefix=limits.text("a prefix", prefix, 0), after=cursor, unread=unread)
                 )
-                channels, cursor = await self._engine.ask(Call(wire, as_listing), timeout)
+                channels, next_cursor, children = await self._engine.ask(Call(wire, as_listing), timeout)
+                split_off = [child for child in children if child not in shards]
+                shards += split_off
+                remaining += [(child, cursor) for child in split_off]
+                cursor = next_cursor
                 yield channels
                 if not cursor:
                     break

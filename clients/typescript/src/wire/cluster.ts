@@ -22,6 +22,8 @@ export interface Cluster {
   eraseBefore: bigint;
   backedUpAt: bigint;
   drainedZones: string[];
+  shardPlaces: number[];
+  splitsByOrderOnly: boolean;
 }
 
 export interface Member {
@@ -48,6 +50,8 @@ export interface Shard {
   salvagedVersion: bigint;
   salvagedDisk: bigint;
   doubtedVersion: bigint;
+  parent: number;
+  isPending: boolean;
 }
 
 export interface Topic {
@@ -103,6 +107,8 @@ export interface Admin {
     | { $case: "backedUpAt"; value: bigint }
     | { $case: "drainZone"; value: string }
     | { $case: "undrainZone"; value: string }
+    | { $case: "splitShard"; value: number }
+    | { $case: "autoSplit"; value: boolean }
     | undefined;
 }
 
@@ -306,6 +312,8 @@ function createBaseCluster(): Cluster {
     eraseBefore: 0n,
     backedUpAt: 0n,
     drainedZones: [],
+    shardPlaces: [],
+    splitsByOrderOnly: false,
   };
 }
 
@@ -406,6 +414,16 @@ export const Cluster: MessageFns<Cluster> = {
     }
     for (const v of message.drainedZones) {
       writer.uint32(1362).string(v!);
+    }
+    if (message.shardPlaces.length !== 0) {
+      writer.uint32(362).fork();
+      for (const v of message.shardPlaces) {
+        writer.uint32(v);
+      }
+      writer.join();
+    }
+    if (message.splitsByOrderOnly !== false) {
+      writer.uint32(368).bool(message.splitsByOrderOnly);
     }
     return writer;
   },
@@ -587,6 +605,32 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.drainedZones.push(reader.string());
+            continue;
+          }
+          case 45: {
+            if (tag === 360) {
+              message.shardPlaces.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 362) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.shardPlaces.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 46: {
+            if (tag !== 368) {
+              break;
+            }
+
+            message.splitsByOrderOnly = reader.bool();
             continue;
           }
         }
@@ -807,6 +851,8 @@ function createBaseShard(): Shard {
     salvagedVersion: 0n,
     salvagedDisk: 0n,
     doubtedVersion: 0n,
+    parent: 0,
+    isPending: false,
   };
 }
 
@@ -869,6 +915,12 @@ export const Shard: MessageFns<Shard> = {
         throw new globalThis.Error("value provided for field message.doubtedVersion of type uint64 too large");
       }
       writer.uint32(80).uint64(message.doubtedVersion);
+    }
+    if (message.parent !== 0) {
+      writer.uint32(88).uint32(message.parent);
+    }
+    if (message.isPending !== false) {
+      writer.uint32(96).bool(message.isPending);
     }
     return writer;
   },
@@ -1004,6 +1056,22 @@ export const Shard: MessageFns<Shard> = {
             }
 
             message.doubtedVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.parent = reader.uint32();
+            continue;
+          }
+          case 12: {
+            if (tag !== 96) {
+              break;
+            }
+
+            message.isPending = reader.bool();
             continue;
           }
         }
@@ -1578,6 +1646,12 @@ export const Admin: MessageFns<Admin> = {
       case "undrainZone":
         writer.uint32(1370).string(message.kind.value);
         break;
+      case "splitShard":
+        writer.uint32(360).uint32(message.kind.value);
+        break;
+      case "autoSplit":
+        writer.uint32(368).bool(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -1689,6 +1763,22 @@ export const Admin: MessageFns<Admin> = {
             }
 
             message.kind = { $case: "undrainZone", value: reader.string() };
+            continue;
+          }
+          case 45: {
+            if (tag !== 360) {
+              break;
+            }
+
+            message.kind = { $case: "splitShard", value: reader.uint32() };
+            continue;
+          }
+          case 46: {
+            if (tag !== 368) {
+              break;
+            }
+
+            message.kind = { $case: "autoSplit", value: reader.bool() };
             continue;
           }
         }

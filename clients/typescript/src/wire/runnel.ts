@@ -473,6 +473,7 @@ export interface Opened {
   attempt: bigint;
   lastCall: bigint;
   invites: boolean;
+  endHash: number;
 }
 
 export interface Call {
@@ -940,6 +941,7 @@ export interface List {
 export interface Listing {
   channels: ChannelInfo[];
   next: Uint8Array;
+  children: number[];
 }
 
 export interface StatusRequest {
@@ -1210,6 +1212,7 @@ export interface ReplicaStatus {
   service: ReplicaStatus_Service;
   lacksRoom: boolean;
   repair: ReplicaStatus_Repair;
+  endHash: number;
 }
 
 export const ReplicaStatus_Role = {
@@ -2588,7 +2591,7 @@ export const Open: MessageFns<Open> = {
 };
 
 function createBaseOpened(): Opened {
-  return { shard: 0, term: 0n, session: 0n, attempt: 0n, lastCall: 0n, invites: false };
+  return { shard: 0, term: 0n, session: 0n, attempt: 0n, lastCall: 0n, invites: false, endHash: 0 };
 }
 
 export const Opened: MessageFns<Opened> = {
@@ -2622,6 +2625,9 @@ export const Opened: MessageFns<Opened> = {
     }
     if (message.invites !== false) {
       writer.uint32(800).bool(message.invites);
+    }
+    if (message.endHash !== 0) {
+      writer.uint32(125).fixed32(message.endHash);
     }
     return writer;
   },
@@ -2685,6 +2691,14 @@ export const Opened: MessageFns<Opened> = {
             }
 
             message.invites = reader.bool();
+            continue;
+          }
+          case 15: {
+            if (tag !== 125) {
+              break;
+            }
+
+            message.endHash = reader.fixed32();
             continue;
           }
         }
@@ -6562,7 +6576,7 @@ export const List: MessageFns<List> = {
 };
 
 function createBaseListing(): Listing {
-  return { channels: [], next: new Uint8Array(0) };
+  return { channels: [], next: new Uint8Array(0), children: [] };
 }
 
 export const Listing: MessageFns<Listing> = {
@@ -6572,6 +6586,13 @@ export const Listing: MessageFns<Listing> = {
     }
     if (message.next.length !== 0) {
       writer.uint32(18).bytes(message.next);
+    }
+    if (message.children.length !== 0) {
+      writer.uint32(122).fork();
+      for (const v of message.children) {
+        writer.uint32(v);
+      }
+      writer.join();
     }
     return writer;
   },
@@ -6604,6 +6625,24 @@ export const Listing: MessageFns<Listing> = {
 
             message.next = reader.bytes();
             continue;
+          }
+          case 15: {
+            if (tag === 120) {
+              message.children.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 122) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.children.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {
@@ -7609,6 +7648,7 @@ function createBaseReplicaStatus(): ReplicaStatus {
     service: ReplicaStatus_Service.UNREPORTED,
     lacksRoom: false,
     repair: ReplicaStatus_Repair.NONE,
+    endHash: 0,
   };
 }
 
@@ -7682,6 +7722,9 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
     }
     if (message.repair !== ReplicaStatus_Repair.NONE) {
       writer.uint32(960).int32(replicaStatus_RepairToNumber(message.repair));
+    }
+    if (message.endHash !== 0) {
+      writer.uint32(3605).fixed32(message.endHash);
     }
     return writer;
   },
@@ -7847,6 +7890,14 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
             }
 
             message.repair = replicaStatus_RepairFromJSON(reader.int32());
+            continue;
+          }
+          case 450: {
+            if (tag !== 3605) {
+              break;
+            }
+
+            message.endHash = reader.fixed32();
             continue;
           }
         }

@@ -110,6 +110,7 @@ impl Routing {
             ..Hello::default()
         };
         let hellos: Vec<Hello> = share.items(stage.scenario.agents as u64).map(hello).collect();
+        ensure!(stage.description.shards.iter().all(|it| !it.is_pending), "a shard is being split");
         let shards = stage.description.shards.len();
         let state = State::Closed { retry_at: Moment(0) };
         let closed = Binding { state, term: 0, session: None, attempt: 0, failures: 0, holds: 0 };
@@ -240,7 +241,7 @@ impl Routing {
                 self.push_on(link, request::Kind::Cluster(Empty {}));
             }
             event::Kind::Placed(placed) => {
-                if let Some(shard) = self.cluster.shards.get_mut(placed.shard as usize) {
+                if let Some(shard) = self.cluster.shards.iter_mut().find(|shard| shard.id == placed.shard) {
                     shard.nodes = placed.nodes;
                 }
             }
@@ -336,6 +337,10 @@ impl Routing {
             self.close(link, shard, now);
             return Ok(None);
         }
+        ensure!(
+            opened.end_hash == 0 || self.stage.description.owner_of(opened.end_hash) != Some(ShardId(shard)),
+            "shard {shard} has split, which the light generator does not follow"
+        );
         let is_remembered = *binding.session.get_or_insert(opened.session) == opened.session;
         ensure!(
             is_remembered,

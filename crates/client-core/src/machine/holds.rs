@@ -331,7 +331,7 @@ impl Machine {
     }
 
     /// The table of a hold's session, and the holds that it refers to.
-    fn tokens_for(&mut self, id: HoldId) -> (&mut Tokens, &Slab<Hold>) {
+    pub(super) fn tokens_for(&mut self, id: HoldId) -> (&mut Tokens, &Slab<Hold>) {
         let shard = self.hold(id).shard;
         (&mut self.sessions.get_mut(&shard).expect("a live hold has a session").holds, &self.holds)
     }

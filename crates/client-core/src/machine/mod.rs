@@ -15,6 +15,7 @@ mod pools;
 mod room;
 mod routing;
 mod sends;
+mod splits;
 mod transport;
 
 use std::collections::BTreeMap;

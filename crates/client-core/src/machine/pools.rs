@@ -67,10 +67,8 @@ impl Machine {
     pub(super) fn spread_members(&mut self, now: Instant) {
         let members = self.live_members();
         let Some(cluster) = self.cluster.clone().filter(|_| !members.is_empty()) else { return };
-        for shard in cluster.shards.iter().map(|shard| ShardId(shard.id)) {
-            if shard != ShardId::CONTROL
-                && !std::mem::replace(&mut self.sessions.get_or_begin(shard).has_members, true)
-            {
+        for shard in cluster.owners() {
+            if !std::mem::replace(&mut self.sessions.get_or_begin(shard).has_members, true) {
                 members.iter().for_each(|&id| self.ask_to_join(now, id, shard));
             }
         }

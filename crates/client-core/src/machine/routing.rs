@@ -62,7 +62,7 @@ impl Machine {
             self.connections.want(node, &cluster, &mut self.agenda);
         }
         let removed = self.connections.forget_removed(&cluster, &mut self.agenda);
-        self.cluster = Some(cluster);
+        self.adopt_shards(now, cluster);
         for id in removed {
             self.handle_disconnected(now, id, REMOVED);
         }
@@ -189,6 +189,14 @@ impl Machine {
             return self.pause(now, shard, false);
         }
         self.leaders.insert(shard, Leader { term: opened.term, node });
+        if self.is_unknown_split(shard, opened.end_hash) {
+            if !self.learn_split(now, shard, opened.end_hash) {
+                let connection = self.connections.get_mut(id).expect("it has just answered");
+                connection.send(request::Kind::Cluster(wire::Empty {}), &mut self.agenda);
+                self.pause(now, shard, false);
+            }
+            return;
+        }
         self.set_seek_timer(shard, None);
         let session = self.session(shard);
         (session.search.doubt, session.search.refusals) = (false, 0);

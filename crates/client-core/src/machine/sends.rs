@@ -149,6 +149,12 @@ impl Machine {
         call
     }
 
+    pub(super) fn move_throttled(&mut self, now: Instant, from: ShardId, to: ShardId, id: CallId) {
+        let call = self.take_throttled(from, id);
+        self.note_throttled(to, &call);
+        self.session(to).throttle.insert_again(now, id, call);
+    }
+
     /// Moves a send that the shard has refused, and those behind it, to the throttle. The first of them that may
     /// not be repeated is refused instead, and so are the rest.
     fn repeat_later(&mut self, now: Instant, shard: ShardId, call: Box<Call>, error: Error) {

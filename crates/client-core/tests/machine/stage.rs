@@ -228,6 +228,7 @@ impl Stage {
         self.tell(
             node,
             event::Kind::Opened(wire::Opened {
+                end_hash: 0,
                 shard: 1,
                 term,
                 session,

@@ -115,6 +115,13 @@ impl Diagnosis {
         for shard in &nodes.cluster.shards {
             let view = ShardView::new(shard, replicas.get(&shard.id).map_or(&[], Vec::as_slice));
             let health = view.health(nodes);
+            // Its parent has its channels until the split, and tells of any problem with them.
+            if shard.is_pending
+                && let Some(parent) = shards.iter().rfind(|it: &&ShardHealth| it.id == shard.parent)
+            {
+                shards.push(ShardHealth { id: shard.id, is_whole: false, ..parent.clone() });
+                continue;
+            }
             if health.state != ShardState::Serving {
                 let causes = nodes.explain(&view, &health);
                 let group = groups.entry((shard.id == 0, health.state, causes.keys().copied().collect()));

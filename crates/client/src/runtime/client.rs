@@ -11,7 +11,7 @@ use rand::rngs::SysRng;
 use runnel_proto::wire::{
     self, Append, Appended, ChannelInfo, Cluster, Follow, Followed, Header, Paused, Topic, TopicChange,
 };
-use runnel_proto::{Error, NodeId, Position, Token};
+use runnel_proto::{Error, NodeId, Position, ShardId, Token};
 use runnel_tls::Tls;
 
 use super::clock::{Patience, now};
@@ -436,6 +436,17 @@ impl Client {
     /// 5 s, and `Duration::MAX` means never.
     pub fn set_heal_after(&self, duration: Duration) -> Pending<()> {
         self.call(Operation::SetHealAfter(duration), DONE)
+    }
+
+    /// Orders a shard to be split in two. That is over once the [description](Self::describe) has a new shard with it as
+    /// `parent`, which is no longer pending. Refused with `UNSAFE` while the shard is being moved or split.
+    pub fn split_shard(&self, shard: ShardId) -> Pending<()> {
+        self.call(Operation::SplitShard(shard), DONE)
+    }
+
+    /// Sets whether shards split by themselves, which they do in a new cluster.
+    pub fn set_auto_split(&self, is_on: bool) -> Pending<()> {
+        self.call(Operation::SetAutoSplit(is_on), DONE)
     }
 
     /// Sets how long deleted and expired data may stay in the nodes' files. It must be at least 10 s, and

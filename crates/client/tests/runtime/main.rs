@@ -182,7 +182,7 @@ async fn a_listing_goes_through_every_page_of_every_shard() {
     let page = |names: &[&'static str], next: &'static str| {
         let channels =
             names.iter().map(|&name| ChannelInfo { name: name.into(), ..Default::default() }).collect();
-        answer::Kind::Listing(wire::Listing { channels, next: next.into() })
+        answer::Kind::Listing(wire::Listing { channels, next: next.into(), children: Vec::new() })
     };
     let script = async {
         for (shard, after, page) in

@@ -8,6 +8,7 @@ mod disks;
 mod members;
 mod review;
 pub mod salvage;
+mod splits;
 #[cfg(test)]
 mod tests;
 mod topics;
@@ -15,11 +16,12 @@ mod witnesses;
 
 use runnel_proto::erasure::MIN_ERASE_WITHIN;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
-use runnel_proto::{Code, Error, NodeId};
+use runnel_proto::{Code, Error, NodeId, ShardId};
 
 pub use disks::Disks;
 pub use members::{MAX_MEMBERS, check_applicant};
 pub use review::{News, Sighting, review};
+pub use splits::Growth;
 pub use topics::limit_reached;
 
 use crate::placement;
@@ -105,6 +107,8 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
         admin::Kind::DrainZone(zone) => members::drain_zone(&mut cluster, zone)?,
         admin::Kind::UndrainZone(zone) => members::undrain_zone(&mut cluster, zone)?,
         admin::Kind::RemoveNode(node) => members::remove(&mut cluster, NodeId(*node))?,
+        admin::Kind::SplitShard(shard) => splits::order(&mut cluster, ShardId(*shard))?,
+        admin::Kind::AutoSplit(is_on) => cluster.splits_by_order_only = !is_on,
         admin::Kind::HealAfter(millis) => members::set_heal_after(&mut cluster, *millis)?,
         admin::Kind::EraseWithin(millis @ MIN_ERASE_WITHIN..) => cluster.erase_within = *millis,
         admin::Kind::EraseWithin(_) => {

@@ -1,4 +1,4 @@
-//! What the control group's leader changes by itself: who is a member, who is dead, which shards move,
+//! What the control group's leader changes by itself: who is a member, who is dead, which shards split or move,
 //! and who is whose witness.
 //!
 //! Nothing is remembered between reviews but the description, so any leader can carry on.
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member, Shard};
 
-use super::{Disks, members, witnesses};
+use super::{Disks, Growth, members, splits, witnesses};
 use crate::placement::{self, Limits, Move, Placed, REPLICAS, Role};
 
 const LIMITS: Limits = Limits { per_node: 2, cluster: 32 };
@@ -17,7 +17,7 @@ const LIMITS: Limits = Limits { per_node: 2, cluster: 32 };
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct News {
     pub nodes: BTreeMap<NodeId, Sighting>,
-    /// Shards whose leaders say that a move is over, each with the version in which it began.
+    /// Shards whose move or pending split is over, each with its `moved_version`.
     pub moved: BTreeSet<(u32, u64)>,
     /// The same for moves that are over, except that the former nodes may have the last copy of a message.
     pub arrived: BTreeSet<(u32, u64)>,
@@ -26,6 +26,7 @@ pub struct News {
     /// No node has come or gone just now, so more may be done than what is urgent.
     pub is_calm: bool,
     pub disks: Disks,
+    pub growth: Growth,
 }
 
 /// How one node seems.
@@ -41,7 +42,7 @@ pub struct Sighting {
 }
 
 impl News {
-    fn of(&self, member: &Member) -> Sighting {
+    pub(super) fn of(&self, member: &Member) -> Sighting {
         self.nodes.get(&NodeId(member.id)).copied().unwrap_or_default()
     }
 }
@@ -59,12 +60,13 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
     }
     for shard in &mut cluster.shards {
         if news.moved.contains(&(shard.id, shard.moved_version)) {
-            (shard.joining, shard.leaving) = (Vec::new(), Vec::new());
+            (shard.joining, shard.leaving, shard.is_pending) = Default::default();
         } else if news.arrived.contains(&(shard.id, shard.moved_version)) {
             shard.joining.clear();
         }
     }
     if !awaits_second_witness(&cluster, news) {
+        splits::start_splits(&mut cluster, news);
         start_moves(&mut cluster, news);
     }
     change_witnesses(&mut cluster, before.last_node, news);
@@ -109,6 +111,8 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
     };
     let going = ids(&|member| member.dead || member.draining);
     let silent = ids(&|member| !news.of(member).is_serving);
+    let pending = cluster.shards.iter().filter(|shard| shard.is_pending);
+    let splitting: BTreeSet<u32> = pending.flat_map(|child| [child.id, child.parent]).collect();
     // A move ends only when all of its nodes have answered, so one that has such a node is begun again.
     let is_under_way = |shard: &Shard| {
         shard.is_moving() && !shard.nodes.iter().any(|id| going.contains(id) && silent.contains(id))
@@ -118,7 +122,7 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
         is_short && sites.len() - going.len() >= REPLICAS
     };
     // Nodes that are only restarting, or that join one after another, must not set replicas wandering.
-    let may_balance = news.is_calm && silent.is_subset(&going);
+    let may_balance = news.is_calm && silent.is_subset(&going) && splitting.is_empty();
     let version = cluster.version;
     let (control, data) = cluster.shards.split_first_mut().expect("there is a control group");
 
@@ -156,6 +160,7 @@ fn start_moves(cluster: &mut Cluster, news: &News) {
             let has_majority = 2 * had().filter(|node| silent.contains(&node.0)).count() < had().count();
             // One that is half moved may have a majority by its new node.
             !news.disks.blocked.contains(&shard.id)
+                && !splitting.contains(&shard.id)
                 && (has_majority || shard.is_moving() && !is_under_way(shard))
         };
         let mut movable: Vec<&mut Shard> = data.iter_mut().filter(can_move).collect();

@@ -16,8 +16,6 @@
 //! Each replica merely raises its term, which Raft allows at any time, and the next leader's first entry begins the generation
 //! and redates the messages that were in doubt.
 
-use std::collections::BTreeSet;
-
 use runnel_model::ids::LogTime;
 use runnel_proto::wire::node_status::State as NodeState;
 use runnel_proto::wire::replica_status::{Repair, Role};
@@ -69,7 +67,7 @@ impl Losses {
         let is_short = |set: &Vec<u32>| set.iter().filter(survives).count() < set.len().div_ceil(2);
         let members = cluster.members.iter().filter(|member| survives(&&member.id));
         Losses {
-            shards: cluster.shards.iter().filter_map(|shard| loss(shard, survivors)).collect(),
+            shards: cluster.shards.iter().filter_map(|shard| loss(cluster, shard, survivors)).collect(),
             unwitnessed: members
                 .filter(|member| is_short(&member.witnesses))
                 .map(|member| NodeId(member.id))
@@ -81,8 +79,11 @@ impl Losses {
 /// The shards that keep their majority, but have a replica on a node whose disk may be old.
 pub fn doubted(cluster: &Cluster, survivors: &[NodeStatus]) -> Vec<u32> {
     let waiting = survivors.iter().filter(|status| status.state() == NodeState::Waiting);
-    let unproven: BTreeSet<u32> = waiting.flat_map(|status| &status.replicas).map(|of| of.shard).collect();
-    let is_doubted = |shard: &&Shard| unproven.contains(&shard.id) && loss(shard, survivors).is_none();
+
+    let is_doubted = |shard: &&Shard| {
+        waiting.clone().any(|status| replica_of(cluster, shard, status).is_some())
+            && loss(cluster, shard, survivors).is_none()
+    };
     cluster.shards.iter().filter(|shard| shard.id != 0).filter(is_doubted).map(|shard| shard.id).collect()
 }
 
@@ -99,16 +100,24 @@ pub fn seat(survivors: &[NodeStatus]) -> Option<&NodeStatus> {
     })
 }
 
-fn loss(shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)> {
+/// A node's replica of a shard or, if that has nothing, the replica from which it has yet to be split off there.
+fn replica_of<'a>(cluster: &Cluster, shard: &Shard, status: &'a NodeStatus) -> Option<&'a ReplicaStatus> {
+    let own = |id| status.replicas.iter().find(|of| of.shard == id);
+    let has_it = |of: &&ReplicaStatus| of.last_index > 0 && shard.first_hash <= of.end_hash.wrapping_sub(1);
+    cluster.lineage(shard).filter_map(|it| own(it.id)).find(has_it).or_else(|| own(shard.id))
+}
+
+fn loss(cluster: &Cluster, shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)> {
     let replicas: Vec<(&NodeStatus, &ReplicaStatus)> = survivors
         .iter()
         .filter(|status| shard.is_on(NodeId(status.node)))
-        .filter_map(|status| Some((status, status.replicas.iter().find(|of| of.shard == shard.id)?)))
+        .filter_map(|status| Some((status, replica_of(cluster, shard, status)?)))
         .filter(|(_, replica)| replica.last_index > 0)
         .collect();
     // A replica that has lost its checkpoint knows no voters, and has nothing to go on from.
     let sources = replicas.iter().filter(|(_, of)| of.repair() == Repair::None || !of.voters.is_empty());
-    let rank = |of: &ReplicaStatus| (of.repair() == Repair::None, of.last_term, of.last_index);
+    // A child has a higher id than its parent, and all that the parent had of it.
+    let rank = |of: &ReplicaStatus| (of.repair() == Repair::None, of.shard, of.last_term, of.last_index);
     // Of two equal copies, a waiting node's may yet be proved old and set aside.
     let Some((holder, best)) =
         sources.max_by_key(|(status, of)| (rank(of), status.state() != NodeState::Waiting))
@@ -166,6 +175,8 @@ pub fn describe(before: &Cluster, salvage: &Salvage, now: LogTime, epoch: u64) -
             strike(shard, &salvage.lost);
             shard.moved_version = version;
         }
+        // Its split may have happened on the lost nodes, and must not found a second group.
+        shard.is_pending &= !salvage.sources.iter().any(|source| source.shard == shard.parent);
         if salvage.doubted.contains(&shard.id) {
             shard.doubted_version = version;
         }
@@ -239,7 +250,7 @@ mod tests {
                 replicas: vec![replica],
                 ..Default::default()
             };
-            loss(&snapshot().shards[1], &[status])
+            loss(&snapshot(), &snapshot().shards[1], &[status])
         };
         assert_eq!(losses(NodeState::Waiting), Some((1, Some(Source { shard: 1, node: 3, disk: 7 }))));
         assert_eq!(losses(NodeState::Serving), None);
@@ -257,10 +268,16 @@ mod tests {
             NodeStatus { node, disk: 7, state: state.into(), replicas: vec![replica], ..Default::default() }
         };
         let shard = &snapshot().shards[1];
-        assert_eq!(loss(shard, &[1, 2].map(|node| survivor(node, NodeState::Waiting, &[1, 2, 3]))), None);
+        assert_eq!(
+            loss(&snapshot(), shard, &[1, 2].map(|node| survivor(node, NodeState::Waiting, &[1, 2, 3]))),
+            None
+        );
         let of_four = [(2, NodeState::Serving), (3, NodeState::Waiting)]
             .map(|(node, state)| survivor(node, state, &[1, 2, 3, 4]));
-        assert_eq!(loss(shard, &of_four), Some((1, Some(Source { shard: 1, node: 2, disk: 7 }))));
+        assert_eq!(
+            loss(&snapshot(), shard, &of_four),
+            Some((1, Some(Source { shard: 1, node: 2, disk: 7 })))
+        );
     }
 
     fn survivor(node: u32, state: NodeState, last_index: u64) -> NodeStatus {
@@ -275,7 +292,7 @@ mod tests {
         let mut survivors = [survivor(2, NodeState::Serving, 5), survivor(3, NodeState::Waiting, 6)];
         survivors[0].replicas[1].role = Role::Learner.into();
         let source = Source { shard: 1, node: 3, disk: 7 };
-        assert_eq!(loss(&snapshot().shards[1], &survivors), Some((1, Some(source))));
+        assert_eq!(loss(&snapshot(), &snapshot().shards[1], &survivors), Some((1, Some(source))));
     }
 
     #[test]

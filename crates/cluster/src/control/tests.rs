@@ -187,3 +187,54 @@ fn two_lost_nodes_of_one_zone_can_be_removed_without_healing() {
     }
     lost.into_iter().for_each(|node| assert_eq!(administer(&mut cluster, Kind::RemoveNode(node)), Ok(())));
 }
+
+fn grow_to_rest(cluster: &mut Cluster, growth: impl Fn(&Cluster) -> Growth) {
+    for _ in 0..5_000 {
+        let Some(next) = review(cluster, &News { growth: growth(cluster), ..news(cluster, &[]) }) else {
+            return;
+        };
+        *cluster = next;
+    }
+    panic!("it does not come to rest");
+}
+
+#[test]
+fn a_cluster_that_grows_splits_its_widest_shards_until_each_node_leads_four() {
+    let mut cluster = founded(&["a", "b", "c"]);
+    let applicants = (3..45).map(|at| (format!("node:{at}"), ["a", "b", "c"][at % 3].to_owned())).collect();
+    cluster = review(&cluster, &News { applicants, ..news(&cluster, &[]) }).unwrap();
+    let growth = |_: &Cluster| Growth { shards_per_node: 4, ..Growth::default() };
+
+    administer(&mut cluster, Kind::AutoSplit(false)).unwrap();
+    grow_to_rest(&mut cluster, growth);
+    assert_eq!(cluster.owners().count(), 60);
+
+    administer(&mut cluster, Kind::AutoSplit(true)).unwrap();
+    grow_to_rest(&mut cluster, growth);
+    assert_eq!(cluster.owners().count(), 180);
+    assert!(cluster.hash_ranges().all(|(_, it)| (119..=240).contains(&((1 << 32) / (it.end - it.start)))));
+    for member in &cluster.members {
+        let led = cluster.shards[1..].iter().filter(|shard| shard.nodes[0] == member.id).count();
+        assert!((3..=5).contains(&led), "node {} leads {led}", member.id);
+    }
+}
+
+#[test]
+fn a_report_from_before_a_split_orders_no_second_one() {
+    let mut cluster = founded(&["a", "b", "c"]);
+    grow_to_rest(&mut cluster, |_| Growth { outgrown: [(ShardId(7), 0)].into(), ..Growth::default() });
+    assert_eq!(cluster.owners().count(), 61);
+}
+
+#[test]
+fn one_hot_channel_splits_its_shard_only_twice() {
+    let mut cluster = founded(&["a", "b", "c"]);
+    grow_to_rest(&mut cluster, |cluster| {
+        let hot = cluster.hash_ranges().filter(|(_, hashes)| hashes.contains(&1_234_567_890));
+        Growth {
+            outgrown: hot.map(|(shard, hashes)| (shard, hashes.end as u32)).collect(),
+            ..Growth::default()
+        }
+    });
+    assert_eq!(cluster.owners().count(), 62);
+}

@@ -139,6 +139,7 @@ impl Node {
             backup.phase == Phase::Preparing
                 && backup.deadline.is_some()
                 && self.counters().checkpoints >= backup.checkpoints
+                && self.workers.shards().all(|replica| replica.state.offspring.is_empty())
                 && !self.workers.quotas().room.is_running_out()
                 && self.checkpoints.work_since(&self.tally, self.counters())
                     < MAX_DEFERRED_WORK * self.view.config.checkpoint_bytes

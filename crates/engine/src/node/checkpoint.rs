@@ -164,9 +164,9 @@ impl Node {
         let mut checkpoint =
             Checkpoint { replay_from: self.checkpoints.last.address, ..Checkpoint::default() };
         let mut notes = Vec::new();
-        for Collected { note, changes, needs_log_from } in self.workers.take_collected() {
+        for Collected { note, changes, offspring, needs_log_from } in self.workers.take_collected() {
             notes.push(note);
-            checkpoint.changes.extend(changes);
+            checkpoint.changes.extend(changes.into_iter().chain(offspring));
             if let Some(address) = needs_log_from {
                 checkpoint.replay_from = checkpoint.replay_from.min(address);
             }

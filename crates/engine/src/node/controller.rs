@@ -94,6 +94,7 @@ impl Node {
         self.workers
             .shards()
             .filter_map(|replica| replica.finished_move(self.read_context(replica)))
+            .chain(self.finished_splits())
             .collect()
     }
 
@@ -254,6 +255,14 @@ impl Node {
         applicants.extend(
             zones.filter_map(|(node, zone)| Some((self.view.cluster.member(node)?.address.clone(), zone))),
         );
-        News { disks: self.disk_news(AWAY), nodes, moved, arrived, applicants, is_calm }
+        News {
+            disks: self.disk_news(AWAY),
+            growth: self.growth(AWAY),
+            nodes,
+            moved,
+            arrived,
+            applicants,
+            is_calm,
+        }
     }
 }

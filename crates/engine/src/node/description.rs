@@ -64,16 +64,19 @@ impl Node {
 
     /// Makes an empty replica of each shard that should be here, which its leader will then admit.
     pub(super) fn make_replicas(&mut self) {
-        let placed = self.view.cluster.shards_on(self.view.node).map(|shard| ShardId(shard.id));
+        let placed = self.view.cluster.shards_on(self.view.node).filter(|shard| !self.awaits_split(shard));
+        let placed = placed.map(|shard| ShardId(shard.id));
         for shard in placed.filter(|&shard| self.workers.shard(shard).is_none()).collect::<Vec<_>>() {
             self.add_empty_shard(shard);
         }
     }
 
     pub(super) fn delete_replicas(&mut self, log: &mut impl Log) {
+        self.start_missed_children(log);
         let is_placed =
             |shard| self.view.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.view.node));
-        let unplaced = self.workers.shards().map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
+        let childless = self.workers.shards().filter(|replica| replica.state.offspring.is_empty());
+        let unplaced = childless.map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
         for shard in unplaced.collect::<Vec<_>>() {
             tracing::info!(shard = shard.0, "the shard has moved away: deleting its replica");
             self.delete_replica(shard, log);
@@ -127,8 +130,10 @@ impl Node {
     }
 }
 
-/// Whether the topics have changed, or the members' addresses.
+/// Whether the topics have changed, the shards' ranges, or the members' addresses.
 fn concerns_clients(before: &Cluster, after: &Cluster) -> bool {
     let ids = |cluster: &Cluster| cluster.members.iter().map(|member| member.id).collect::<Vec<_>>();
-    before.topics != after.topics || ids(before) != ids(after)
+    let ranges =
+        |cluster: &Cluster| Vec::from_iter(cluster.shards.iter().map(|it| (it.first_hash, it.is_pending)));
+    before.topics != after.topics || ranges(before) != ranges(after) || ids(before) != ids(after)
 }

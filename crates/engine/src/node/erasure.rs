@@ -14,6 +14,7 @@ use runnel_model::time::Instant;
 use runnel_proto::wire::ErasureStatus;
 use runnel_proto::wire::erasure_status::Obstacle;
 use runnel_proto::{NEVER, ShardId};
+use runnel_shard::state::State;
 
 use super::Node;
 
@@ -81,7 +82,8 @@ impl Node {
     /// A shard whose replica here may not know of every death before `cutoff`. The control group has no channels.
     fn shard_behind(&self, cutoff: LogTime) -> Option<ShardId> {
         let mut replicas = self.workers.shards().filter(|it| it.shard != ShardId::CONTROL);
-        replicas.find(|it| it.state.summary.time < cutoff && !it.is_empty()).map(|it| it.shard)
+        let time = |state: &State| state.offspring.first().map_or(&state.summary, |it| &it.summary).time;
+        replicas.find(|it| time(&it.state) < cutoff && !it.is_empty()).map(|it| it.shard)
     }
 
     fn erasure_order(&self) -> ErasureOrder {

@@ -19,7 +19,6 @@ use runnel_model::storage::Mark;
 use runnel_model::time::Instant;
 use runnel_proto::wire;
 use runnel_proto::{NodeId, ShardId};
-use runnel_shard::shard::Shard;
 
 use super::Node;
 
@@ -109,9 +108,11 @@ impl Node {
         if !self.view.peers.all[&node].is_provisional || !is_accepted() {
             return Vec::new();
         }
-        let shared =
-            self.view.cluster.shards_on(node).filter_map(|shard| self.workers.shard(ShardId(shard.id)));
-        shared.filter_map(Shard::membership).collect()
+        let membership = |shard: &wire::Shard| match self.workers.shard(ShardId(shard.id)) {
+            Some(replica) => replica.membership(),
+            None => self.inherited_membership(shard),
+        };
+        self.view.cluster.shards_on(node).filter_map(membership).collect()
     }
 
     /// Whether the node's former disk may yet take this one's place. One that has missed a salvage would be refused.
@@ -124,7 +125,8 @@ impl Node {
         if !self.awaits_first_run() {
             return Vec::new();
         }
-        let placed = self.view.cluster.shards_on(self.view.node).map(|shard| ShardId(shard.id));
+        let placed = self.view.cluster.shards_on(self.view.node).filter(|shard| !shard.is_pending);
+        let placed = placed.map(|shard| ShardId(shard.id));
         placed.filter(|shard| *shard != ShardId::CONTROL && !self.first_run.led.contains(shard)).collect()
     }
 }

@@ -24,6 +24,7 @@ mod relayed_marks;
 mod requests;
 mod room;
 mod salvage;
+mod splits;
 mod stopping;
 mod subjects;
 mod symptom;
@@ -147,6 +148,7 @@ pub struct Node {
     must_note_founders: bool,
     /// The replicas are empty, and of the run before.
     must_drop_replicas: bool,
+    must_tend_splits: bool,
     /// The description that the log, the replicas and the witnessing know of.
     followed: Cluster,
     /// The version of the newest description in the log, from this run or an earlier one.
@@ -230,6 +232,7 @@ impl Node {
             node.drop_outrun_replicas(log);
             // The description goes into the log ahead of anything that is done because of it.
             node.follow_description(log);
+            node.tend_splits(log);
             node.write_notes(log);
             node.note_founders(log);
         })
@@ -303,6 +306,7 @@ impl Node {
     fn tick(&mut self, is_heartbeat: bool) {
         let now = self.now;
         self.workers.local_mut().counters.ticks += 1;
+        self.must_tend_splits |= is_heartbeat;
         self.tick_room();
         self.tick_peers();
         self.tick_backup();
@@ -451,7 +455,7 @@ impl Node {
         };
         let is_built =
             |replica: &&Shard| replica.is_rebuilt() || replica.was_rebuilt() && is_leaving(replica.shard);
-        self.workers.shards().filter(|replica| !is_built(replica)).count()
+        self.workers.shards().filter(|replica| !is_built(replica)).count() + self.unstarted_children()
     }
 
     /// The shards that it leads. The simulator checks these against those of other nodes.

@@ -9,13 +9,14 @@ use runnel_cluster::witness::Witnessing;
 use runnel_model::config::{Boot, Config};
 use runnel_model::ids::SpaceId;
 use runnel_model::notes::Note;
-use runnel_model::storage::{Log, Logged, Recovered};
+use runnel_model::storage::{Log, Logged, Recovered, Saved};
 use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::StartError;
 use runnel_shard::context::NodeView;
 use runnel_shard::shard::{Replay, Shard};
+use runnel_shard::state::Offspring;
 
 use super::{FirstRun, Node, Timekeeping};
 use crate::offline::{StoppedNode, StoppedReplica};
@@ -101,6 +102,14 @@ impl Node {
                 .into(),
             );
         }
+        // A checkpoint may have stored the child of a split that had not been started yet.
+        let parent_of = |it: &Saved| Some((replicas.of_space(it.fork?.parent)?, it.fork?.shard));
+        let unstarted = Vec::from_iter(saved.values().filter_map(|it| Some((it.space, parent_of(it)?))));
+        let has_garbage = !saved.is_empty();
+        for (space, (parent, child)) in unstarted {
+            let offspring = &mut replicas.get_mut(parent).expect("it has just been found").state.offspring;
+            offspring.extend(saved.remove(&space).map(|saved| Offspring::recover(child, saved)));
+        }
         // Only the disk that was there at the founding may make voters out of nothing, and only once.
         if !has_served
             && view.cluster.member(view.node).is_some_and(|member| member.founding_disk == start.disk)
@@ -137,6 +146,7 @@ impl Node {
             must_note_start: false,
             must_note_founders: has_replicas && !has_served,
             must_drop_replicas: false,
+            must_tend_splits: true,
             followed: Cluster::default(),
             noted_version,
             disk: start.disk,
@@ -160,7 +170,7 @@ impl Node {
         };
         broker.checkpoints.replayed_bytes = replayed_bytes;
         // A replica may have been deleted since the last checkpoint.
-        broker.checkpoints.has_garbage = !saved.is_empty();
+        broker.checkpoints.has_garbage = has_garbage;
         broker.witnessing.entrusted = entrusted.into_iter().map(|it| (NodeId(it.node), it.mark)).collect();
         broker.witnessing.follow(&broker.view.cluster, broker.view.node);
         broker.spread_cluster();
@@ -179,7 +189,12 @@ impl Node {
     }
 
     /// Takes apart a broker that has only been started.
-    pub(crate) fn into_stopped(self) -> StoppedNode {
+    pub(crate) fn into_stopped(mut self) -> StoppedNode {
+        for (_, child) in self.take_children() {
+            if child.has_voters() && self.workers.shard(child.shard).is_none() {
+                self.workers.insert(child);
+            }
+        }
         let next_space = self.workers.quotas().next_space();
         let replicas = self.workers.into_shards();
         let replicas =

@@ -297,7 +297,9 @@ impl Node {
     pub fn needs_room_to_rebuild(&self) -> bool {
         let is_stuck = |replica: &Shard| replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
         let may_need_it = |replica: &Shard| replica.may_need_set_aside_data(self.now);
-        self.workers.shards().any(is_stuck) && !self.workers.shards().any(may_need_it)
+        self.workers.shards().any(is_stuck)
+            && !self.workers.shards().any(may_need_it)
+            && self.unstarted_children() == 0
     }
 
     /// How many of the node's replicas cannot catch up for lack of room.
@@ -316,6 +318,7 @@ impl Node {
                 bytes,
                 is_stalled,
                 is_blocking,
+                outgrown_end: replica.outgrown_end(),
             })
         };
         self.workers.shards().filter_map(describe).collect()
@@ -335,7 +338,7 @@ impl Node {
             if is_full && health.serving && !health.declines_leadership {
                 disks.full.insert(node);
             }
-            for &ShardRoom { shard, bytes, is_stalled, is_blocking } in shards {
+            for &ShardRoom { shard, bytes, is_stalled, is_blocking, .. } in shards {
                 sizes.entry(shard).and_modify(|size| *size = bytes.max(*size)).or_insert(bytes);
                 if is_blocking {
                     disks.blocked.insert(shard);

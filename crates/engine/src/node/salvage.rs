@@ -124,24 +124,34 @@ impl Node {
             // Any other replica may hold entries that the source lacks, and that now count for nothing.
             // A source that has discarded or lost its copy starts the shard from nothing, as an empty replica does.
             let is_kept = |replica: &Shard| {
-                is_source && shard != ShardId::CONTROL && replica.has_copy() && !replica.has_lost_checkpoint()
+                is_source
+                    && shard != ShardId::CONTROL
+                    && replica.has_copy()
+                    && !replica.has_lost_checkpoint()
+                    && !(replica.is_empty() && self.will_split_off(shard))
             };
             if self.workers.shard(shard).is_some_and(|replica| !is_kept(replica)) {
                 self.delete_replica(shard, log);
             }
-            if is_source {
-                tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
-                if self.workers.shard(shard).is_none() {
-                    self.add_empty_shard(shard);
-                }
-                self.with_shard(shard, |replica, cx| replica.salvage(version, cx, log));
-                self.workers.of_mut(shard).await_sync(shard);
-                self.witnessing.gain_data();
-                // The operator has chosen this disk, knowing that the others have lost theirs.
-                self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
-                (self.must_note_start, self.is_salvage_source) = (true, true);
+            // A child that has yet to be split off here is salvaged when it is started.
+            if is_source && (self.workers.shard(shard).is_some() || !self.will_split_off(shard)) {
+                self.salvage_shard(shard, version, log);
             }
         }
+    }
+
+    /// Has a shard go on from what this node has of it, which may be nothing.
+    pub(super) fn salvage_shard(&mut self, shard: ShardId, version: u64, log: &mut impl Log) {
+        tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
+        if self.workers.shard(shard).is_none() {
+            self.add_empty_shard(shard);
+        }
+        self.with_shard(shard, |replica, cx| replica.salvage(version, cx, log));
+        self.workers.of_mut(shard).await_sync(shard);
+        self.witnessing.gain_data();
+        // The operator has chosen this disk, knowing that the others have lost theirs.
+        self.witnessing.entrusted.values_mut().for_each(|mark| *mark = Mark::default());
+        (self.must_note_start, self.is_salvage_source) = (true, true);
     }
 }
 

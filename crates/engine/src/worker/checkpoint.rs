@@ -27,6 +27,8 @@ pub struct Collected {
     /// Where the replica stood.
     pub note: CheckpointNote,
     pub changes: Option<Changes>,
+    /// The shards that it has split off since the last checkpoint.
+    pub offspring: Vec<Changes>,
     /// Where the first entry lies that recovery must still find in the log.
     pub needs_log_from: Option<Address>,
 }
@@ -88,7 +90,8 @@ impl Worker {
                 cx.quotas.room.saving(number, replica.state.unsaved_bytes());
                 replica.state.take_changes()
             });
-            collection.collected.push(Collected { note, changes, needs_log_from });
+            let offspring = replica.state.take_offspring(|| cx.quotas.new_space());
+            collection.collected.push(Collected { note, changes, offspring, needs_log_from });
             if replica.checkpoint_collected() {
                 shards.touch(shard);
             }

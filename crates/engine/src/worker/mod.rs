@@ -1,7 +1,7 @@
 //! A worker: some shards, and the connections, disk jobs and output that they share.
 //!
 //! All the work that grows with traffic is done here. A worker's methods take the node only as a read-only
-//! [`NodeView`], and leave what the node must act on as [`NodeEvent`](runnel_shard::context::NodeEvent)s in its [`Outbox`].
+//! [`NodeView`], and leave what the node must act on as [`NodeEvent`]s in its [`Outbox`].
 //! The node reaches into a worker only between those calls. It runs a lone worker itself, and [`parallel`] says how
 //! several run.
 
@@ -42,7 +42,7 @@ use runnel_model::config::Config;
 use runnel_model::message::Address;
 use runnel_model::storage::{Log, Mark};
 use runnel_model::time::Instant;
-use runnel_shard::context::{Context, Local, NodeView, Outbox, Quotas, ReadContext, Shared, Turn};
+use runnel_shard::context::{Context, Local, NodeEvent, NodeView, Outbox, Quotas, ReadContext, Shared, Turn};
 use runnel_shard::leader::Leading;
 use runnel_shard::shard::Shard;
 use runnel_shard::state::{Eviction, Recent};
@@ -346,6 +346,9 @@ impl Worker {
     pub(crate) fn catch_up_with_node(&mut self, view: &NodeView, now: Instant) {
         if take(&mut self.has_new_checkpoint) {
             self.shards.touch_all(|replica| replica.state.saved());
+            if self.shards.iter().any(|replica| !replica.state.offspring.is_empty()) {
+                self.out.emit(NodeEvent::OffspringSaved);
+            }
         }
         if let Some(tick) = self.due_tick.take() {
             self.election_timeout_at = self.tick(tick, view, now);

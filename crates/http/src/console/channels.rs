@@ -85,7 +85,8 @@ pub async fn search(State(pollers): State<Pollers>, Query(named): Query<Named>) 
         let (picture, cluster) = (own.picture().await?, own.client.ready().await?);
         let all = &cluster.shards;
         let is_wanted = |id: &u32| named.shard.map_or_else(|| *id == named.shard(&own), |first| *id >= first);
-        let mut shards = all.iter().skip(1).map(|shard| shard.id).filter(is_wanted);
+        let ids = std::collections::BTreeSet::from_iter(cluster.owners().map(|shard| shard.0));
+        let mut shards = ids.into_iter().filter(is_wanted);
         let list = async |shard| {
             if picture.health.leader(shard).is_none() {
                 return Ok(None);
@@ -104,10 +105,10 @@ pub async fn search(State(pollers): State<Pollers>, Query(named): Query<Named>) 
             join_all(step.iter().copied().map(list)).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         let silent = step.iter().zip(&pages).filter_map(|(shard, page)| page.is_none().then_some(*shard));
         let role = Role::of(&cluster, &named.topic);
-        let channels = pages.iter().flatten().flat_map(|(channels, _)| channels.iter().take(NAMES_PER_SHARD));
+        let channels = pages.iter().flatten().flat_map(|page| page.channels.iter().take(NAMES_PER_SHARD));
         Ok(Written::of(&json!({
             "channels": channels.map(|channel| describe(&named.topic, role, channel)).collect::<Value>(),
-            "has_more": pages.iter().flatten().any(|(channels, next)| channels.len() > NAMES_PER_SHARD || !next.is_empty()),
+            "has_more": pages.iter().flatten().any(|page| page.channels.len() > NAMES_PER_SHARD || !page.next.is_empty()),
             "silent_shards": silent.collect::<Value>(),
             "next_shard": shards.next(),
             "shards": all.len() - 1,

@@ -169,8 +169,8 @@ async fn look_for_lagging(poller: Arc<Poller>) {
         if let Some((place, after)) = next {
             let listing = poller.client.list(&place.topic, "").unread_by(&place.group);
             let listed = poller.paced(place.shard, |_| listing.page(ShardId(place.shard), after.clone()));
-            if let Ok((channels, next)) = listed.await {
-                poller.lagging.lock().listed(&place, &after, channels, next);
+            if let Ok(page) = listed.await {
+                poller.lagging.lock().listed(&place, &after, page.channels, page.next);
             }
             tokio::time::sleep(PAUSE).await;
         }

@@ -103,14 +103,19 @@ impl Eras {
     pub fn change(&mut self, topic: &Topic, now: LogTime) {
         let old = self.topic();
         if (old.idle, old.history, &old.groups) != (topic.idle, topic.history, &topic.groups) {
-            self.outlived_before = self.outlived_before.max(now.saturating_sub(old.history));
-            let ended = self.all.last_mut().expect("a topic has an era");
-            ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
-            self.all.push(Era { from: now, topic: topic.clone(), forgotten: self.present().forgotten });
-            self.forget_outdone();
+            self.begin_era(topic.clone(), now);
         } else if let Some(present) = self.all.last_mut() {
             present.topic = topic.clone();
         }
+    }
+
+    /// Ends the present era. Every record is then uncounted until it is written again.
+    pub fn begin_era(&mut self, topic: Topic, now: LogTime) {
+        self.outlived_before = self.outlived_before.max(now.saturating_sub(self.topic().history));
+        let ended = self.all.last_mut().expect("a topic has an era");
+        ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
+        self.all.push(Era { from: now, topic, forgotten: self.present().forgotten });
+        self.forget_outdone();
     }
 
     /// Forgets the eras before the one with this number. Every channel that was last written in those must have expired.

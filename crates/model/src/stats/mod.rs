@@ -242,6 +242,15 @@ impl Stats {
         *self = Stats { recount: version, deaths, full, holds, new_groups, ..Stats::default() };
     }
 
+    /// Begins again in one half of a shard that has split. Only the lower half keeps the count of deaths.
+    pub fn halve(&mut self, recount: u64, now: LogTime) -> Stats {
+        let (deaths, new_groups) = (self.deaths(now), std::mem::take(&mut self.new_groups));
+        self.reset(recount, new_groups);
+        self.forget_holds();
+        self.deaths = deaths;
+        Stats { deaths: 0, ..self.clone() }
+    }
+
     /// Every record in use has been written under the settings of `version`.
     pub fn end_recount(&mut self, version: u64) {
         if self.recount == version {

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use runnel_proto::ShardId;
 
 use super::connection::Connection;
-use super::{erase, init, json, salvage, status, wait, zone};
+use super::{erase, init, json, salvage, split, status, wait, zone};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
@@ -44,6 +45,13 @@ pub enum ClusterCommand {
     /// Nodes do that by themselves within --erase-within. This shows their progress, and ends with status 0 once
     /// all of them have finished. Read docs/erasure.md for what it covers.
     Erase(erase::Args),
+    /// Split a shard in two, while it serves
+    ///
+    /// Shards also split by themselves. No split can be undone. Read docs/splits.md for when one helps.
+    Split {
+        /// The shard's number, as `runnel cluster status --shards` shows it
+        shard: u32,
+    },
     /// Change one of the cluster's settings
     #[command(group = clap::ArgGroup::new("setting").required(true))]
     Set {
@@ -55,6 +63,9 @@ pub enum ClusterCommand {
         /// A new cluster has 24h
         #[arg(long, group = "setting", value_name = "DURATION", value_parser = units::parse_duration)]
         erase_within: Option<u64>,
+        /// Whether shards split by themselves: `on` or `off`. A new cluster has `on`
+        #[arg(long, group = "setting", value_name = "SWITCH", value_parser = ["on", "off"])]
+        auto_split: Option<String>,
     },
 }
 
@@ -67,7 +78,15 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
         ClusterCommand::Undrain(named) => zone::undrain(named, connection).await,
         ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,
         ClusterCommand::Erase(args) => erase::erase(args, connection).await,
-        ClusterCommand::Set { heal_after, erase_within } => {
+        ClusterCommand::Split { shard } => split::split(ShardId(shard), connection).await,
+        ClusterCommand::Set { auto_split: Some(switch), .. } => {
+            let set = async |client: &runnel_client::Client| {
+                client.set_auto_split(switch == "on").await?;
+                connection.answer(format!("Set auto-split to {switch}."), json::done())
+            };
+            connection.with_client(set).await
+        }
+        ClusterCommand::Set { heal_after, erase_within, .. } => {
             let set = async |client: &runnel_client::Client| {
                 let (name, millis, call) = match (heal_after, erase_within) {
                     (Some(it), _) => ("heal-after", it, client.set_heal_after(Duration::from_millis(it))),

@@ -10,6 +10,7 @@ mod messages;
 mod node;
 mod purge;
 mod salvage;
+mod split;
 mod status;
 mod tail;
 mod topic;

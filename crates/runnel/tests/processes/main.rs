@@ -74,6 +74,7 @@ mod rights;
 mod scenarios;
 mod serve;
 mod sessions;
+mod splits;
 mod status;
 mod stopping;
 #[cfg(target_os = "linux")]

@@ -129,6 +129,35 @@ async fn backups_of_five_nodes_under_load_and_faults_have_all_earlier_calls_and_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_that_meet_splits_have_all_earlier_calls_and_no_call_without_its_cause() {
+    let mut cluster = Cluster::start_sharded(3, 2, 0);
+    let (client, archive, stop) =
+        (cluster.client().await, tempdir().unwrap(), Arc::new(AtomicBool::new(false)));
+    let chains = join_all((0..CHAINS).map(|number| Chain::new(&client, number))).await;
+    let running =
+        JoinSet::from_iter(chains.iter().map(|chain| chain.clone().run(client.clone(), stop.clone())));
+
+    let (mut backups, mut steps) = (Vec::new(), vec![0; CHAINS]);
+    for shard in [1, 3, 2] {
+        let has_moved = async || chains.iter().zip(&steps).all(|(chain, steps)| chain.steps() > steps + 10);
+        until("every chain goes on", has_moved).await;
+        steps = chains.iter().map(|chain| chain.steps()).collect();
+        let backup = cluster.begin_backup(archive.path(), "");
+        cluster.run(&format!("cluster split {shard}")).await.ok();
+        backups.push((backup.end().await.json(), steps.clone()));
+    }
+    stop.store(true, Relaxed);
+    running.join_all().await;
+
+    for (backup, steps) in backups {
+        cluster.restore(archive.path(), &format!("--backup {}", backup["backup"])).await;
+        cluster.start_all();
+        let client = cluster.client().await;
+        join_all(chains.iter().zip(steps).map(|(chain, steps)| chain.verify(&client, steps))).await;
+    }
+}
+
 /// A named pipe in the place of the last backup's file stops the command when it begins to copy that shard.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

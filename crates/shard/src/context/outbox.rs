@@ -20,6 +20,8 @@ pub enum NodeEvent {
     UnreadableRecord,
     /// A damaged replica, here or on another node, is waiting for this node's next checkpoint.
     CheckpointWanted,
+    /// A split's child has its first checkpoint, and can be started.
+    OffspringSaved,
     /// A worker has collected its part of a checkpoint.
     CheckpointCollected,
     /// A shard has applied newer topics, which the control group's leader must look into.

@@ -76,7 +76,15 @@ impl Leading<'_> {
         }
         let last_call = self.parts.bindings.bind(session, connection, attempt, &self.cx);
         let (shard, term) = (self.cx.shard.0, self.cx.term.number());
-        let opened = Opened { shard, term, session: session.0, attempt, last_call, invites: open.holds > 0 };
+        let opened = Opened {
+            shard,
+            term,
+            session: session.0,
+            attempt,
+            last_call,
+            invites: open.holds > 0,
+            end_hash: self.cx.state.summary.end_hash,
+        };
         self.cx.local.clients.send(connection, event::Kind::Opened(opened));
         self.tell_placement(connection);
         let (Parts { bindings, holds, invitations, departures, .. }, cx) = (&mut *self.parts, &mut self.cx);

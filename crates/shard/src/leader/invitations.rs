@@ -253,7 +253,9 @@ impl Invitations {
         if self.sweeps.is_some() {
             return;
         }
-        for slot in cx.state.table.held_and_unread() {
+        let mut slots = cx.state.table.held_and_unread();
+        slots.retain(|&slot| cx.state.summary.owns(cx.state.table.key(slot)));
+        for slot in slots {
             self.name_unread(Some(slot), &cx.state.record(slot), holds, bindings, cx);
         }
         let topics = cx.state.summary.topics.iter().map(|eras| eras.topic());

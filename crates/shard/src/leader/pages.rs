@@ -152,7 +152,11 @@ fn begin_listing(
     let listed = unread_by.filter(|&group| cx.state.summary.lists_unread(topic, group));
     let mut unsaved = Records::default();
     for (key, record) in cx.state.table.unsaved(listed.is_some()) {
-        if key.topic == topic && key.name > &after[..] && key.name.starts_with(&prefix) {
+        if key.topic == topic
+            && key.name > &after[..]
+            && key.name.starts_with(&prefix)
+            && cx.state.summary.owns(key)
+        {
             unsaved.push(key, &record);
         }
     }
@@ -212,6 +216,7 @@ pub fn answer_listing(reading: Reading, stored: &Records, holders: Holders, cx: 
         }
         let record = record.ok().filter(|record| {
             record.is_in_use()
+                && cx.state.summary.owns(key)
                 && unread_by.is_none_or(|wanted| record.unread_groups().any(|group| group == wanted))
         });
         let channel =
@@ -223,5 +228,8 @@ pub fn answer_listing(reading: Reading, stored: &Records, holders: Holders, cx: 
             break;
         }
     }
+    let split_off =
+        cx.view.cluster.children_of(cx.shard).filter(|it| !cx.state.summary.covers(it.first_hash));
+    listing.children = split_off.map(|child| child.id).collect();
     cx.answer(reply_to.connection, reply_to.number, answer::Kind::Listing(listing));
 }

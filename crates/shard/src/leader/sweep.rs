@@ -52,7 +52,7 @@ impl Sweep {
         let unread_by = unread_by.filter(|&group| state.summary.lists_unread(topic, group));
         let mut unsaved = Records::default();
         for (key, record) in state.table.unsaved(unread_by.is_some()) {
-            if key.topic == topic && key.name.starts_with(&prefix) {
+            if key.topic == topic && key.name.starts_with(&prefix) && state.summary.owns(key) {
                 unsaved.push(key, &record);
             }
         }
@@ -116,7 +116,8 @@ impl Sweep {
                 self.is_over = false;
                 break;
             }
-            if Record::stored_life(record) <= self.last_life {
+            // The index learns of a split only with the next checkpoint.
+            if Record::stored_life(record) <= self.last_life && cx.state.summary.owns(key) {
                 records.push(key, record);
             }
             last = Some(key.name);

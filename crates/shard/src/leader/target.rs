@@ -31,10 +31,10 @@ pub fn topic<'a>(call: &Call, cx: &'a LeaderContext) -> Result<&'a Topic, Error>
 pub fn topic_of_channel<'a>(call: &Call, cx: &'a LeaderContext) -> Result<&'a Topic, Error> {
     name::check_channel(&call.channel)?;
     let topic = topic(call, cx)?;
-    match cx.view.cluster.shard_of(&call.topic, &call.channel) {
-        Some(shard) if shard == cx.shard => Ok(topic),
-        _ => Err(Code::WrongShard.into()),
-    }
+    // Only the shard's own log says whether a split has happened.
+    let (cluster, hash) = (&cx.view.cluster, name::hash(&call.topic, &call.channel));
+    let was_own = cluster.shard_at(hash).is_some_and(|it| cluster.lineage(it).any(|it| it.id == cx.shard.0));
+    if was_own && cx.state.summary.covers(hash) { Ok(topic) } else { Err(Code::WrongShard.into()) }
 }
 
 #[inline]

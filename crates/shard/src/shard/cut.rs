@@ -23,14 +23,15 @@ impl ApplyPause {
 
 impl Shard {
     /// Where this replica's state stands, if it leads and has applied all that earlier leaders acknowledged.
-    pub fn cut(&self, end_hash: u64) -> Option<Cut> {
+    /// Only a state that has been split knows where its hashes end.
+    pub fn cut(&self, described_end: u64) -> Option<Cut> {
         let (term, summary) = (self.leader.as_ref()?.term(), &self.state.summary);
         (summary.term == term).then_some(Cut {
             shard: self.shard.0,
             term,
             index: summary.index,
             is_proven: false,
-            end_hash,
+            end_hash: if summary.end_hash == 0 { described_end } else { summary.end_hash.into() },
         })
     }
 

@@ -16,6 +16,7 @@ mod message_repair;
 mod recovery;
 mod repair;
 mod room;
+mod split;
 #[cfg(test)]
 mod stories;
 mod timers;
@@ -34,6 +35,7 @@ pub use message_repair::RepairProgress;
 pub use recovery::{Replay, StartError};
 
 use runnel_cluster::peer::{Kind, RaftMessage};
+use runnel_model::command::Membership;
 use runnel_model::config::TICK;
 use runnel_model::ids::{ReplicaId, SpaceId};
 use runnel_model::message::Address;
@@ -54,6 +56,7 @@ use lease::Leases;
 use message_repair::MessageRepair;
 use repair::Repair;
 use room::Demand;
+use split::Splits;
 use transfer::Transfer;
 
 /// How many entries' places are archived together. It is the number that stay in memory, within these bounds.
@@ -88,6 +91,7 @@ pub struct Shard {
     apply_pause: ApplyPause,
     followers: Followers,
     transfer: Transfer,
+    splits: Splits,
     pub demand: Demand,
     /// Where the log ended when the replica discarded its copy of the shard, until a transfer has replaced that.
     /// If the replica is log-only, this is the entry after which its new log begins.
@@ -134,6 +138,7 @@ impl Shard {
             apply_pause: ApplyPause::default(),
             followers: Followers::default(),
             transfer: Transfer::default(),
+            splits: Splits::default(),
             demand: Demand::default(),
             discarded: None,
             seen_in_copies: BTreeMap::new(),
@@ -222,6 +227,7 @@ impl Shard {
             MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,
             // The leader sends them again when this replica makes no progress.
             MsgAppend if is_stalled || cx.view.disk_load == Load::Extreme => return,
+            MsgAppend if split::has_unknown_split(&message, cx.read()) => return,
             MsgRequestPreVote => {
                 self.offer_log(&message, cx);
                 return self.pre_vote_requested(message, cx);
@@ -274,7 +280,8 @@ impl Shard {
     fn track_role(&mut self, cx: &mut Context) {
         let leads = self.consensus.leads()
             && !self.followers.is_handing_over(self.consensus.term())
-            && !self.is_repairing();
+            && !self.is_repairing()
+            && self.due_split(cx.read()).is_none();
         if self.leader.as_ref().is_some_and(|leader| !leads || leader.term() != self.consensus.term()) {
             self.resign(cx);
         }
@@ -311,6 +318,9 @@ impl Shard {
         self.track_role(cx);
         let lease_until = self.leases.wanted_until(cx.now);
         loop {
+            if self.leader.is_none() && self.consensus.leads() {
+                self.propose_split(cx);
+            }
             // Until a promotion is applied, a lone voter would commit what follows it with one copy.
             let Summary { voters, learners, .. } = &self.state.summary;
             let is_growing =
@@ -441,6 +451,9 @@ impl Shard {
             lap = Lap::of(&cx.local.counters);
             if let Some(change) = membership {
                 self.consensus.change_members(&change);
+                if let Membership::Split(_) = change {
+                    self.split_applied(cx);
+                }
                 self.members_changed_at = self.members_changed_at.max(self.state.summary.index);
                 self.track_role(cx);
             }
@@ -505,8 +518,9 @@ impl Shard {
     }
 
     /// The spaces that the store must keep for this replica.
-    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> + use<> {
-        [self.state.space, self.transfer.space()].into_iter().filter(|space| space.0 != 0)
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        let offspring = self.state.offspring.iter().filter_map(|it| it.space);
+        [self.state.space, self.transfer.space()].into_iter().filter(|space| space.0 != 0).chain(offspring)
     }
 
     /// How much a checkpoint must write again so that this replica keeps none of the log before `stale`.
@@ -609,6 +623,7 @@ impl Shard {
             service: Service::Unreported.into(),
             lacks_room: self.demand.waiting_since.is_some(),
             repair: self.repair_status().into(),
+            end_hash: self.end_hash(),
         }
     }
 }

@@ -169,6 +169,7 @@ impl Shard {
             message_repair: MessageRepair::new(missing_messages),
             ..Shard::new(shard, consensus, state, cx)
         };
+        replica.splits.last_child = identity.last_child;
         if identity.is_repairing || lost.is_some() {
             replica.mark_damaged(cx);
         }
@@ -189,6 +190,7 @@ impl Shard {
             members_changed_at: self.members_changed_at,
             discarded: self.discarded,
             is_log_only: self.is_log_only(),
+            last_child: self.splits.last_child,
         }
     }
 }
@@ -225,7 +227,13 @@ mod tests {
         let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 1);
         let mut fixture = Fixture::new(NodeId(2), cluster, Instant::ZERO);
         let sessions = vec![(runnel_model::ids::SessionId(1), Bytes::from_static(&[0xff]))];
-        let saved = Saved { space: SpaceId(1), summary: Summary::default(), sessions, missing_messages: 0 };
+        let saved = Saved {
+            space: SpaceId(1),
+            summary: Summary::default(),
+            sessions,
+            missing_messages: 0,
+            fork: None,
+        };
         let recovered =
             Shard::recover(Identity::default(), Some(saved), Replay::default(), &mut fixture.context());
         assert!(matches!(recovered, Err(StartError::Unreadable(_))));
@@ -278,7 +286,7 @@ mod tests {
             members_changed_at: 5,
             ..Identity::default()
         };
-        let saved = Saved { space, summary, sessions: Vec::new(), missing_messages: 0 };
+        let saved = Saved { space, summary, sessions: Vec::new(), missing_messages: 0, fork: None };
         let mut replica =
             Shard::recover(identity, Some(saved), Replay::default(), &mut fixture.context()).unwrap();
 

@@ -322,7 +322,10 @@ impl Shard {
     pub(super) fn redundant_through(&self) -> Option<LogEnd> {
         let is_following = self.election_timer.has_leader() && !self.leads();
         let is_beyond = |entry: &LogEnd| (1..entry.index).contains(&self.last_confirmable());
-        self.demand.catch_up.on_all_others.filter(|entry| is_following && is_beyond(entry))
+        self.demand
+            .catch_up
+            .on_all_others
+            .filter(|entry| is_following && is_beyond(entry) && self.state.offspring.is_empty())
     }
 
     /// The highest index that the replica can have confirmed to a leader.

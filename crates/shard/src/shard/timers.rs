@@ -68,6 +68,7 @@ impl Shard {
     /// Fires the timers that are due. `retained` is how many entries' places it may keep in memory for members that lag.
     pub fn tick(&mut self, cx: &mut Context, retained: u64) {
         self.retained = retained;
+        self.judge_growth(cx.read());
         if self.consensus.leads() {
             self.tend_followers(cx);
         } else {

@@ -328,6 +328,8 @@ impl Shard {
         } else if has_good_copy && self.consensus.has_entry(index, term) {
             // The entries after it may have been confirmed to a leader, and must not be dropped.
             self.consensus.commit_to(index);
+        } else if self.must_split_before(&state.summary) {
+            // The checkpoint has only the lower half, and this replica may be one of just two that have the upper.
         } else {
             let (leader, vote) = (self.consensus.leader(), self.consensus.vote());
             let vote = if term > vote.term { Vote { term, for_replica: 0 } } else { vote };

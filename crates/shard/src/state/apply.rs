@@ -136,7 +136,11 @@ impl State {
             self.recent.keep(entry.header.index, entry.address, &entry.data);
         }
         self.summary.advance_to(entry.header.index, entry.header.term);
+        if let Some(Membership::Split(split)) = membership {
+            self.split(split);
+        }
         self.release(&entry);
+        self.calls_applied += entry.slots.len() as u64;
         observer.counters().calls_applied += entry.slots.len() as u64;
         let newly_unsaved = self.table.dirty().len() - unsaved_records;
         observer.counters().cheap_calls += (entry.slots.len() - newly_unsaved) as u64;
@@ -163,6 +167,7 @@ impl State {
             Membership::Revert => summary.coming.clone(),
             Membership::BeginMove(version) => return summary.moved_version = *version,
             Membership::Salvage(id) => return self.salvage(*id, entry.term),
+            Membership::Split(_) => return,
         };
         summary.voters.retain(|voter| !changed.contains(voter));
         summary.learners.retain(|learner| !changed.contains(learner));
@@ -281,9 +286,11 @@ impl State {
                     });
                     observer.acquitted(self, Subject { slot, record: &record });
                 }
-                Command::Redate(_, count) => {
+                Command::Redate(key, count) => {
+                    // A split may have been among the entries that were in doubt.
+                    let is_own = self.summary.owns(key);
                     let ((_, slot), generation) = (slots.next().expect(CHECKED), self.summary.generation());
-                    self.amend(slot, |record, _| record.redate(count, generation));
+                    self.amend(slot, |record, _| is_own && record.redate(count, generation));
                 }
                 Command::Touch(_) => {
                     let (_, slot) = slots.next().expect(CHECKED);
@@ -562,6 +569,7 @@ impl State {
         let now = self.summary.time;
         record.is_uncounted = false;
         record.drop_stale_reasons();
+        debug_assert!(self.summary.eras(topic).is_none() || self.summary.owns(self.table.key(slot)));
         if let Some(eras) = self.summary.eras_mut(topic) {
             let after = record.stats_entry(eras.topic());
             eras.stats.replace(before, after, now);

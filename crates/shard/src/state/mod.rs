@@ -7,6 +7,7 @@
 mod appending;
 mod apply;
 mod decoded;
+mod offspring;
 mod prepared;
 mod recent;
 mod redating;
@@ -24,6 +25,7 @@ use runnel_proto::wire::Cluster;
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
+pub use offspring::Offspring;
 pub use prepared::Prepared;
 pub use recent::Recent;
 use runnel_model::channel::{RUN_LENGTH, Record};
@@ -57,6 +59,10 @@ pub struct State {
     pub table: Table,
     pub sessions: Sessions,
     pub recent: Recent,
+    /// In the order of their splits.
+    pub offspring: Vec<Offspring>,
+    /// Since this state was made or restored.
+    pub calls_applied: u64,
     /// An entry that only another release can have made. Nothing more is applied, and the node must stop.
     pub unreadable: Option<u64>,
     /// The latest that the true time can have been at the entry that is being applied. Whatever lasts for a span is
@@ -91,6 +97,8 @@ impl State {
             table: Table::new(seed),
             sessions: Sessions::default(),
             recent: Recent::default(),
+            offspring: Vec::new(),
+            calls_applied: 0,
             unreadable: None,
             latest: 0,
             on_behalf_of: None,
@@ -285,6 +293,7 @@ impl State {
         Changes {
             space: self.space,
             summary: self.summary.clone(),
+            fork: None,
             records,
             unread,
             sessions: self.sessions.take_changed(),
@@ -296,6 +305,7 @@ impl State {
     /// The last changes that were taken are durable.
     pub fn saved(&mut self) {
         self.saved_index = self.saving_index;
+        self.offspring.iter_mut().for_each(|it| it.is_saved = it.space.is_some());
         self.recent.keep_runs(self.saved_index, std::mem::take(&mut self.saving_runs));
         self.table.saved();
     }

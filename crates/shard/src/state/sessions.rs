@@ -350,6 +350,11 @@ impl Sessions {
         self.dirty_bytes += session.unsaved_bytes();
     }
 
+    /// Every session as a checkpoint stores it.
+    pub fn encode_all(&self) -> Vec<(SessionId, Bytes)> {
+        self.by_id.iter().map(|(&id, session)| (id, session.encode())).collect()
+    }
+
     /// The sessions that have changed, for a checkpoint. One that was forgotten has no bytes.
     pub fn take_changed(&mut self) -> Vec<(SessionId, Bytes)> {
         self.dirty_bytes = 0;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use runnel_check::history::Body;
 use runnel_model::append::Append;
-use runnel_model::command::{self, Action, Change, Command};
+use runnel_model::command::{self, Action, Change, Command, Membership};
 use runnel_model::ids::SessionId;
 use runnel_model::message::{Address, Stored};
 use runnel_model::storage::{EntryHeader, Log, Logged};
@@ -82,6 +82,15 @@ impl Copies {
             nodes.push(node);
             if (nodes.len() == 2 || is_lone) && !header.membership {
                 self.has_enough(shard, (term, index), &data);
+            } else if (nodes.len() == 2 || is_lone)
+                && let Ok(Membership::Split(split)) = Membership::decode(&data)
+            {
+                let inherited = self
+                    .calls
+                    .iter()
+                    .filter(|call| call.0 == shard)
+                    .map(|call| (split.child, call.1, call.2));
+                self.calls.extend(Vec::from_iter(inherited));
             }
         }
     }

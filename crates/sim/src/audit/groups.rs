@@ -137,12 +137,22 @@ impl Groups {
     }
 
     fn of(&mut self, shard: u32) -> &mut Group {
+        self.0.resize_with(self.0.len().max(shard as usize + 1), Group::default);
         &mut self.0[shard as usize]
+    }
+
+    /// Gives a child the members that its parent had at their split. Any entry that may be that split comes after the same changes.
+    fn found_child(&mut self, parent: ShardId, child: ShardId, index: u64) {
+        let Group { founders, changes, .. } = self.of(parent.0);
+        let (founders, earlier) =
+            (founders.clone(), Vec::from_iter(changes.range(..index).map(|(&at, it)| (at, it.clone()))));
+        self.of(child.0).founders = founders;
+        self.of(child.0).changes.extend(earlier);
     }
 
     /// Whether the shard has only ever had one voter, as far as that voter durably knows.
     pub fn is_lone(&self, shard: ShardId) -> bool {
-        let group = &self.0[shard.0 as usize];
+        let Some(group) = self.0.get(shard.0 as usize) else { return false };
         group.founders.len() == 1 && group.changes.values().all(|change| promoted(change).is_empty())
     }
 
@@ -159,6 +169,11 @@ impl Groups {
                     pending.push((header.index, Membership::decode(data).expect("a leader encoded it")));
                 }
                 group.learn(copy, header.commit);
+                if header.membership
+                    && let Ok(Membership::Split(split)) = Membership::decode(data)
+                {
+                    self.found_child(shard, split.child, header.index);
+                }
             }
             for it in notes::decode(std::slice::from_ref(append)).flat_map(|note| note.replicas) {
                 let commit = it.members_changed_at.max(spaces.began_at(SpaceId(it.space)));
@@ -185,7 +200,7 @@ impl Groups {
     /// A shard may be taken off a node only when it can do without it, and its move ends only when
     /// its voters have been just its nodes.
     pub fn described(&mut self, before: &Cluster, now: &Cluster, coverage: &mut Coverage) {
-        for (was, is) in before.shards.iter().zip(&now.shards) {
+        for (was, is) in before.shards.iter().filter_map(|was| Some((was, now.shard(ShardId(was.id))?))) {
             let (group, has_ended) = (self.of(is.id), was.is_moving() && !is.is_moving());
             let has_kept_all = was.all_node_ids().all(|node| is.is_on(node));
             if !was.leaving.is_empty() && has_kept_all && was.moved_version != is.moved_version {

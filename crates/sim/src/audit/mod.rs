@@ -34,7 +34,7 @@ use runnel_proto::{NodeId, ShardId, Token};
 pub use copies::{Copies, Tap};
 pub use descriptions::{Descriptions, witness_lists};
 pub use groups::Groups;
-pub use notes::{Contents, Notes};
+pub use notes::{Contents, Notes, decode as decode_notes};
 pub use spaces::Spaces;
 pub use states::States;
 
@@ -184,7 +184,7 @@ impl Audit {
         let ((call, asked_at), answer) = (self.calls.remove(&(connection, shard, number))?, answer.kind?);
         let key = (shard, self.sessions[&(connection, shard)], number);
         if let Some(model) = &mut self.model {
-            let tries = model.tries.get(&key).cloned().unwrap_or_default();
+            let tries = model.tries_of(key);
             let exchange =
                 Exchange { session: key.1, call: call.clone(), asked_at, tries, answer: answer.clone() };
             model.said(shard, connection, Said::Answer(Box::new(exchange)), now);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use runnel_model::ids::{ReplicaId, SpaceId};
-use runnel_model::storage::{EntryHeader, Logged, Saved};
+use runnel_model::storage::{EntryHeader, Fork, Logged, Saved};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::Store;
 
@@ -29,6 +29,11 @@ impl Spaces {
     /// The space that a shard's replica has now.
     pub fn newest_of(&self, shard: ShardId) -> Option<SpaceId> {
         self.owners.iter().filter(|(_, owner)| owner.0 == shard).map(|(&space, _)| space).max()
+    }
+
+    /// A checkpoint has stored the child of a split, which has its parent's id.
+    pub fn forked(&mut self, space: SpaceId, fork: Fork) {
+        self.owners.insert(space, (fork.shard, self.owners[&fork.parent].1));
     }
 
     pub fn imported(&mut self, space: SpaceId, index: u64) {

@@ -42,7 +42,7 @@ impl Step {
             }
             Membership::Complete => old = new.clone(),
             Membership::Revert => new = old.clone(),
-            Membership::BeginMove(_) | Membership::Salvage(_) => {}
+            Membership::BeginMove(_) | Membership::Salvage(_) | Membership::Split(_) => {}
         }
         Step { index, old, new, learners }
     }

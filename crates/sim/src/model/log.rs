@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use runnel_model::command::Membership;
 use runnel_model::ids::{ReplicaId, SpaceId};
 use runnel_model::storage::Logged;
 use runnel_proto::ShardId;
@@ -27,6 +28,8 @@ pub struct Logs {
     /// The index and term of what each copy has and does not know to be committed.
     pending: HashMap<(ShardId, ReplicaId, SpaceId), Vec<(u64, u64)>>,
     committed: HashMap<ShardId, BTreeMap<u64, u64>>,
+    /// For each child, the entries that would split it off, by shard, index and term.
+    splits: HashMap<ShardId, Vec<(ShardId, u64, u64)>>,
 }
 
 impl Logs {
@@ -35,6 +38,11 @@ impl Logs {
         for append in appends {
             let Logged::Entry(header, _, data) = append else { continue };
             let Some((shard, replica)) = spaces.owner(header.space) else { continue };
+            if header.membership
+                && let Ok(Membership::Split(split)) = Membership::decode(data)
+            {
+                self.splits.entry(split.child).or_default().push((shard, header.index, header.term));
+            }
             let data = if header.membership { Bytes::new() } else { data.clone() };
             self.written.entry((shard, header.index, header.term)).or_insert(Entry {
                 written_at: now,
@@ -57,8 +65,18 @@ impl Logs {
         }
     }
 
-    /// In their order. Call when the cluster has healed.
+    pub fn parent_of(&self, shard: ShardId) -> Option<ShardId> {
+        Some(self.splits.get(&shard)?[0].0)
+    }
+
+    /// In their order, after those that the shard's parent had before their split. Call when the cluster has healed.
     pub fn committed(&self, shard: ShardId) -> Vec<Entry> {
+        self.places(shard).iter().map(|place| self.written[place].clone()).collect()
+    }
+
+    fn places(&self, shard: ShardId) -> Vec<(ShardId, u64, u64)> {
+        let mut places = self.parent_of(shard).map(|parent| self.places(parent)).unwrap_or_default();
+        while places.pop_if(|last| !self.splits[&shard].contains(last)).is_some() {}
         let mut terms = self.committed.get(&shard).cloned().unwrap_or_default();
         let last = terms.last_key_value().map_or((0, 0), |(&index, &term)| (index, term));
         let tails = self.pending.iter().filter(|(copy, _)| copy.0 == shard).map(|(_, tail)| tail);
@@ -69,6 +87,7 @@ impl Logs {
         );
         let indexes: Vec<u64> = terms.keys().copied().collect();
         assert!(indexes.windows(2).all(|pair| pair[0] + 1 == pair[1]), "shard {shard}'s log has a hole");
-        terms.into_iter().map(|(index, term)| self.written[&(shard, index, term)].clone()).collect()
+        places.extend(terms.into_iter().map(|(index, term)| (shard, index, term)));
+        places
     }
 }

@@ -76,6 +76,12 @@ impl Model {
         }
     }
 
+    /// Each coming of a call, also to the shards from which its own was split.
+    pub fn tries_of(&self, (shard, session, number): (ShardId, SessionId, u64)) -> Vec<(u64, Moment)> {
+        let earlier = self.logs.parent_of(shard).map(|parent| self.tries_of((parent, session, number)));
+        earlier.iter().chain(self.tries.get(&(shard, session, number))).flatten().copied().collect()
+    }
+
     pub fn said(&mut self, shard: ShardId, connection: ConnectionId, said: Said, now: Moment) {
         if shard != ShardId::CONTROL {
             self.said.entry(shard).or_default().push((now, connection, said));

@@ -10,6 +10,7 @@ use runnel_proto::NodeId;
 use runnel_store::{Error, Store};
 
 use super::nodes::{Input, Node, ProcessId};
+use super::splits::SplitStep;
 use super::storage::{DiskEvent, Storage, Work};
 use super::{Event, World};
 use crate::agenda::millis;
@@ -92,6 +93,9 @@ impl World {
         if std::mem::take(&mut storage.must_start_sync) {
             events.push(DiskEvent::Sync);
         }
+        let has_fork =
+            |job: &Job| matches!(job, Job::Checkpoint(it) if it.changes.iter().any(|it| it.fork.is_some()));
+        let has_split = jobs.iter().any(|(job, _)| has_fork(job));
         for (job, ticket) in jobs {
             match job {
                 Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => storage.writes.push_back(job),
@@ -106,6 +110,9 @@ impl World {
             events.push(DiskEvent::Write);
         }
         events.into_iter().for_each(|event| self.disk_later(id, Duration::ZERO, event));
+        if has_split {
+            self.split_step(id, SplitStep::Applied);
+        }
     }
 
     pub(super) fn disk_event(&mut self, id: NodeId, process: ProcessId, event: DiskEvent) {
@@ -182,6 +189,7 @@ impl World {
         for (shard, arrival) in storage(node).spaces.take_adopted() {
             self.audit.states.adopted(id, shard, arrival, &mut self.coverage);
         }
+        self.watch_for_splits(id, &appends);
         done.push(synced);
         Ok(())
     }
@@ -204,7 +212,12 @@ impl World {
         let Job::Checkpoint(checkpoint) = &job else { unreachable!("it is a checkpoint") };
         let saved: Vec<_> =
             checkpoint.changes.iter().map(|it| (it.space, it.summary.clone(), it.sessions.clone())).collect();
+        let forks = Vec::from_iter(checkpoint.changes.iter().filter_map(|it| Some((it.space, it.fork?))));
         self.with_trap(id, Work::Checkpoint, |node| storage(node).store.run(job, done))?;
+        for (space, fork) in forks {
+            storage(self.node(id)).spaces.forked(space, fork);
+            self.split_step(id, SplitStep::Saved);
+        }
         let storage = storage(&mut self.nodes[id.0 as usize - 1]);
         for (space, summary, sessions) in saved {
             let (shard, replica) = storage.spaces.owner(space).expect("a space is noted before it is saved");

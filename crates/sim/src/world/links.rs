@@ -68,7 +68,10 @@ impl World {
                 if let Some(Kind::Raft(message)) = &item.kind {
                     self.took_part(from, message);
                 } else if let Some(Kind::Chunk(chunk)) = &item.kind
-                    && self.cluster.shards[chunk.shard as usize].joining.contains(&to.0)
+                    && self
+                        .cluster
+                        .shard(runnel_proto::ShardId(chunk.shard))
+                        .is_some_and(|it| it.joining.contains(&to.0))
                 {
                     *self.links.moved_bytes.entry(to).or_default() += chunk.data.len() as u64;
                 }

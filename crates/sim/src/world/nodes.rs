@@ -511,7 +511,7 @@ impl World {
         let is_whole =
             |process: &Process| process.broker.is_whole() && process.broker.excused_witnesses() == 0;
         self.member_ids().into_iter().all(|node| self.process(node).is_some_and(is_whole))
-            && (0..=self.setup.shards).all(|shard| self.leader(ShardId(shard)).is_some())
+            && self.cluster.shards.iter().all(|shard| self.leader(ShardId(shard.id)).is_some())
     }
 
     /// Lets time pass until the cluster is whole.

@@ -36,6 +36,7 @@ mod seeds;
 mod skips;
 mod slow_disks;
 mod slow_links;
+mod splits;
 mod streams;
 mod surges;
 mod syncs;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use runnel_sim::{
     AIMED_DAMAGE, Allowance, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, ERASING, LASTING,
     LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING,
-    SECOND_FAULTS, SLOW_LINKS, STREAMING, UNREACHABLE, simulate, simulate_all, simulate_lasting,
+    SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, simulate, simulate_all, simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -51,6 +51,7 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         SECOND_FAULTS..SECOND_FAULTS + 80,
         DAMAGING..DAMAGING + 200,
         ERASING..ERASING + 40,
+        SPLITTING..SPLITTING + 4,
         LASTING..VERY_SLOW_LINKS,
         VERY_SLOW_LINKS + 1..LASTING + 60,
     ]);
@@ -62,6 +63,26 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
 fn seeds_that_erase_during_their_faults_lose_nothing_and_leave_nothing() {
     let campaign = simulate_all(std::slice::from_ref(&(ERASING + 40..ERASING + 300)));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn seeds_that_split_shards_keep_every_promise_whichever_step_a_fault_comes_at() {
+    let families = [
+        (4, 100),
+        (CHANGING, 24),
+        (POOLED, 24),
+        (STREAMING, 24),
+        (DAMAGING, 16),
+        (ERASING, 12),
+        (LOW_LIMITS, 8),
+    ];
+    let campaign = simulate_all(&families.map(|(first, count)| SPLITTING + first..SPLITTING + first + count));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for step in ["Described", "Logged", "Applied", "Saved", "Started"] {
+        for blow in ["Kill", "CutPower", "Isolate"] {
+            assert!(campaign.coverage.count(&format!("split: {blow} when {step}")) > 0);
+        }
+    }
 }
 
 #[test]

@@ -38,12 +38,11 @@ use self::zeroing::{Zeroed, Zeroing};
 use crate::error::{Error, Fault};
 use crate::index::Reach;
 use crate::kept::Kept;
-use crate::keys::{self, Writes};
+use crate::keys::Writes;
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read;
 use crate::reclaim::{Reclaimer, measure_room};
-use crate::repair::decode_tombstone;
 use crate::segments::SegmentId;
 use crate::transfer::Exports;
 
@@ -298,8 +297,8 @@ fn lingering_name(view: &View) -> Result<Option<Obstacle>, Fault> {
                 return Ok(Some(Obstacle::DeadWorker));
             }
         }
-        for entry in view.index.range(keys::tombstones(space, Position::START)) {
-            if is_dead(decode_tombstone(&entry?.1)?.key())? {
+        for entry in view.tombstones(space, Position::START) {
+            if is_dead(entry?.1.key())? {
                 return Ok(Some(Obstacle::Damage));
             }
         }

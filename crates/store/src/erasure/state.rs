@@ -117,7 +117,8 @@ impl CheckpointEffects {
     pub fn of(all: &[Changes], spaces: &[SpaceId], earlier: &Catalog) -> CheckpointEffects {
         let mut effects = CheckpointEffects {
             is_first: earlier.replay_from() == Address(0),
-            is_reset: earlier.standing.spaces.iter().any(|&space| !spaces.contains(&SpaceId(space))),
+            is_reset: all.iter().any(|changes| changes.fork.is_some())
+                || earlier.standing.spaces.iter().any(|&space| !spaces.contains(&SpaceId(space))),
             oldest: all.iter().filter_map(|changes| changes.placed.first()).map(|it| it.time).min(),
             ..CheckpointEffects::default()
         };
@@ -137,6 +138,7 @@ impl CheckpointEffects {
             }
         }
         let Some(before) = earlier.summaries.get(space) else { return };
+        self.is_reset |= before.end_hash != summary.end_hash;
         self.has_ended_holds |= before.tokens_at_salvage != summary.tokens_at_salvage;
         for eras in before.topics.iter().filter(|_| before.topics_version != summary.topics_version) {
             let topic = TopicId(eras.topic().id);

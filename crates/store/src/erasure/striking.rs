@@ -135,7 +135,7 @@ fn which_are_dead(
             entry.insert(Retained::scan(view, label.space, label.topic, count)?)
         }
     };
-    let judge = retained.judge(label, &view.catalog.summaries[&label.space]);
+    let judge = retained.judge(label, &view.catalog);
     let is_dead = |item: &Item| match judge(item.position) {
         Retention::Unknown => match Verified::read(parts, item.location)? {
             Some(message) => Ok(!is_survivor(view, label, item, &message)?),

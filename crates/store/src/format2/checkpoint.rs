@@ -93,7 +93,7 @@ impl Checkpoints {
     ) -> Result<(), Error> {
         let mut loader = Loader::new(store, space);
         loader.summary(summary)?;
-        for entry in self.index.range(keys::replicated(space)) {
+        for entry in self.index.range(keys::records(space)) {
             let (key, value) = entry?;
             let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else { continue };
             let malformed = |_| Error::malformed("record");

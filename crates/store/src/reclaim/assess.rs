@@ -80,8 +80,10 @@ pub fn assess(
                 last_leaving = last_leaving.max(Some(until));
             }
             Some(Fate::RecentUntil(until)) => {
-                let idle = view.catalog.summaries[&label.space]
-                    .eras(label.topic)
+                let idle = view
+                    .catalog
+                    .heirs(label.space)
+                    .find_map(|heir| heir.summary.eras(label.topic))
                     .map_or(0, |eras| eras.topic().idle);
                 let doubted_at = label.latest.saturating_add(idle.min(PRESUMED_HELD_MS));
                 if urgent || now > doubted_at {
@@ -155,6 +157,6 @@ fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u6
 
 /// Whether a message's record still holds it. The view must have its space.
 pub fn is_survivor(view: &View, label: &Label, item: &Item, message: &Verified) -> Result<bool, Fault> {
-    let record = read::record(view, label.space, message.key())?.expect("a piece's fate needs its summary");
+    let record = read::inherited_record(view, label.space, message.key())?;
     Ok(record.retains(item.position))
 }

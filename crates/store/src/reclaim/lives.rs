@@ -48,12 +48,16 @@ struct Known {
 impl Lives {
     /// Says of a piece's messages whether each is known to have gone. The view must have its space.
     pub fn judge(&self, view: &View, label: &Label) -> impl Fn(Position) -> bool + use<'_> {
-        let (known, summary) =
-            (self.0.get(&(label.space, label.topic)), &view.catalog.summaries[&label.space]);
-        let by_scan = known.and_then(|known| known.scan.as_ref()).map(|scan| scan.judge(label, summary));
-        let goes_if_read = goes_if_read(label, summary);
-        let unread =
-            view.catalog.unread.get(&label.space).filter(|it| goes_if_read && it.covers(label)).cloned();
+        let (known, catalog) = (self.0.get(&(label.space, label.topic)), &view.catalog);
+        let by_scan = known.and_then(|known| known.scan.as_ref()).map(|scan| scan.judge(label, catalog));
+        let goes_if_read = goes_if_read(label, catalog);
+        // A space's checkpoints tell nothing of the lives that it has split off.
+        let is_shared = catalog.heirs_of_piece(label).any(|heir| heir.space != label.space);
+        let unread = catalog
+            .unread
+            .get(&label.space)
+            .filter(|it| goes_if_read && !is_shared && it.covers(label))
+            .cloned();
         move |at| {
             let looked_up = || known.and_then(|known| known.looked_up.get(&at.life));
             unread.as_ref().is_some_and(|unread| !unread.has(at))
@@ -73,7 +77,8 @@ impl Lives {
     /// The same for a piece whose remainder will be read. It first scans the topic if that has become cheaper.
     pub fn sift(&mut self, parts: &Parts, view: &View, piece: &EncodedPiece) -> Result<Piece, Fault> {
         let Label { space, topic, .. } = piece.label;
-        let (known, summary) = (self.0.entry((space, topic)).or_default(), &view.catalog.summaries[&space]);
+        let summary = view.catalog.heirs(space).next().expect("a piece's fate needs a summary").summary;
+        let known = self.0.entry((space, topic)).or_default();
         // A scan settles only what was sent before it, so it is of use for about as long as these messages are old.
         if known.counted_from < piece.label.latest {
             (known.lookups, known.counted_from) = (0, summary.time);
@@ -102,8 +107,7 @@ impl Lives {
         if let Some((bounds, _)) = known.looked_up.get(&at.life).filter(|it| it.1 == view.catalog.version) {
             return Ok(!bounds.has_gone(at.seq, false));
         }
-        let record =
-            read::record(view, label.space, message.key())?.expect("a piece's fate needs its summary");
+        let record = read::inherited_record(view, label.space, message.key())?;
         if known.looked_up.len() >= MAX_REMEMBERED {
             known.looked_up.clear();
         }
@@ -117,9 +121,9 @@ impl Lives {
     pub fn expire(&mut self, catalog: &Catalog) {
         self.0.retain(|(space, _), known| {
             catalog
-                .summaries
-                .get(space)
-                .is_some_and(|it| it.time < known.used_at.saturating_add(UNUSED_LIFETIME_MS))
+                .heirs(*space)
+                .next()
+                .is_some_and(|it| it.summary.time < known.used_at.saturating_add(UNUSED_LIFETIME_MS))
         });
     }
 }

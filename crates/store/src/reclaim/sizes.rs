@@ -13,6 +13,7 @@ use crate::catalog::Catalog;
 use crate::contents;
 use crate::error::Error;
 use crate::ledger::View;
+use crate::lineage::Lineage;
 use crate::segments::SegmentId;
 
 /// The most segments that one step measures.
@@ -29,6 +30,8 @@ pub struct Sizes {
     version: Option<u64>,
     /// How many checkpoints there had been then. Only those add to the contents of the log's segments.
     checkpoints: u64,
+    /// Those by which the segments were measured. A split divides what has been measured.
+    lineages: Vec<Lineage>,
 }
 
 struct Measured {
@@ -49,6 +52,10 @@ impl Sizes {
         let catalog = &view.catalog;
         let has_saved = std::mem::replace(&mut self.checkpoints, checkpoints) != checkpoints;
         if self.version.replace(catalog.version) != Some(catalog.version) || has_saved {
+            if self.lineages != catalog.standing.lineages {
+                self.lineages.clone_from(&catalog.standing.lineages);
+                self.stale.extend(self.segments.keys());
+            }
             let is_current = |(segment, length): &(&SegmentId, &u32)| {
                 self.segments
                     .get(segment)
@@ -84,8 +91,14 @@ impl Sizes {
             let label = piece.label;
             topics.insert(label.topic);
             if catalog.fate(&label) != Some(Fate::Gone) {
-                let bytes = spaces.entry(label.space).or_default();
-                *bytes = bytes.saturating_add(total_cost(&piece)? as u32);
+                let whole = total_cost(&piece)?;
+                // The piece's own space may be one that is being imported, and is no heir yet.
+                let others =
+                    catalog.heirs_of_piece(&label).map(|it| it.space).filter(|&it| it != label.space);
+                for space in others.chain([label.space]) {
+                    let bytes = spaces.entry(space).or_default();
+                    *bytes = bytes.saturating_add(catalog.share(space, &label, whole) as u32);
+                }
             }
         }
         for (&space, &bytes) in &spaces {

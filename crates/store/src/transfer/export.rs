@@ -32,8 +32,8 @@ use super::chunk::{ChunkWriter, Item};
 use super::scan::{Found, Rider, Scan};
 use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
-use crate::index::{Entries, Snapshot};
-use crate::keys::{self, IndexKey};
+use crate::index::Entries;
+use crate::keys::IndexKey;
 use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::{self, Finder};
@@ -173,7 +173,7 @@ enum Filled {
 struct Source {
     space: SpaceId,
     summary: Arc<Summary>,
-    index: Arc<dyn Snapshot>,
+    view: View,
     /// The sessions and records that have not been sent.
     entries: Entries,
     /// The same for those that no checklist has covered. It is `listed` entries ahead.
@@ -205,12 +205,12 @@ struct Channel {
 impl Source {
     fn new(view: View, space: SpaceId) -> Option<Source> {
         let summary = view.catalog.summaries.get(&space)?.clone();
-        let [entries, unlisted] = [(); 2].map(|()| view.index.range(keys::replicated(space)));
+        let [entries, unlisted] = [(); 2].map(|()| view.replicated(space));
         Some(Source {
             space,
             unsent_summary: Some(summary.encode_to_vec().into()),
             summary,
-            index: view.index,
+            view,
             entries,
             unlisted,
             listed: 0,
@@ -305,9 +305,7 @@ impl Source {
         {
             let is_sent =
                 checklist.find(Position::new(channel.life, seq)).is_some_and(|it| checklist.is_ticked(it));
-            return Ok(
-                is_sent || channel.send(parts, self.space, &*self.index, self.summary.time, seq, chunk)?
-            );
+            return Ok(is_sent || channel.send(parts, self.space, &self.view, self.summary.time, seq, chunk)?);
         }
         if self.listed > 0 {
             let (key, value) = self.entries.next().expect("it has been listed")?;
@@ -322,8 +320,8 @@ impl Source {
     fn send_entry(&mut self, key: &[u8], value: &[u8], chunk: &mut ChunkWriter) -> Result<(), Fault> {
         match IndexKey::decode(key) {
             Ok(IndexKey::Session(_, session)) => chunk.push(Item::Session(session, value)),
-            Ok(IndexKey::Record(space, key)) => {
-                let malformed = |_| Fault::Space(space, "a record is malformed".into());
+            Ok(IndexKey::Record(_, key)) => {
+                let malformed = |_| Fault::Space(self.space, "a record is malformed".into());
                 let record = self.summary.record(key.topic, value).map_err(malformed)?;
                 if record.is_vacant() {
                     return Ok(());
@@ -355,13 +353,15 @@ impl Channel {
         &self,
         parts: &Parts,
         space: SpaceId,
-        runs: &dyn Snapshot,
+        view: &View,
         time: LogTime,
         seq: u64,
         chunk: &mut ChunkWriter,
     ) -> Result<bool, Fault> {
         let (key, position) = (Key { topic: self.topic, name: &self.name }, Position::new(self.life, seq));
-        if let Some(message) = Finder::new(space, key, &self.tail).find(parts, runs, position)? {
+        if let Some(message) =
+            Finder::new(&view.catalog, space, key, &self.tail).find(parts, &*view.index, position)?
+        {
             let message = if message.stored().is_tombstone() { message.no_later_than(time) } else { message };
             chunk.push(Item::Message(seq, &message.0));
             return Ok(true);

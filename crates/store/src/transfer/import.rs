@@ -128,7 +128,7 @@ impl Imports {
         let _committing = self.committing.write();
         self.commit_with(parts, kept, |catalog| _ = catalog.summaries.insert(space, summary.clone()))?;
         self.open.lock().remove(&space);
-        Ok(Ok(Some(catalog::saved(&*parts.ledger.view().index, space, &summary)?)))
+        Ok(Ok(Some(catalog::saved(&parts.ledger.view(), space, &summary)?)))
     }
 
     /// See [`crate::Store::has_imports_to_commit`].

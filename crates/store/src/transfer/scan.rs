@@ -21,6 +21,7 @@ use runnel_model::ids::SpaceId;
 use runnel_proto::Position;
 
 use super::checklist::{Checklist, Line};
+use crate::catalog::Catalog;
 use crate::contents::{self, EncodedPiece, Item};
 use crate::error::Error;
 use crate::parts::Parts;
@@ -201,7 +202,7 @@ impl Visit {
     fn step(&mut self, parts: &Parts, now: Duration) -> Result<Step, Error> {
         let Some(pieces) = &mut self.pieces else { return Ok(self.read(parts, now)) };
         if let Some(piece) = pieces.next().transpose()? {
-            self.list(&piece)?;
+            self.list(&piece, &parts.ledger.view().catalog)?;
         } else {
             self.pieces = None;
             self.wanted.make_contiguous().sort_by_key(|(item, ..)| item.location.address);
@@ -210,13 +211,15 @@ impl Visit {
         Ok(Step::Made)
     }
 
-    fn list(&mut self, piece: &EncodedPiece) -> Result<(), Error> {
+    fn list(&mut self, piece: &EncodedPiece, catalog: &Catalog) -> Result<(), Error> {
+        let heirs = Vec::from_iter(catalog.heirs_of_piece(&piece.label));
         for (place, rider) in self.riders.iter().enumerate() {
-            let Some(rider) = rider.as_ref().filter(|rider| rider.space == piece.label.space) else {
-                continue;
-            };
+            let Some(rider) = rider else { continue };
+            let Some(heir) = heirs.iter().find(|heir| heir.space == rider.space) else { continue };
             let checklist = &rider.state.lock().checklist;
-            for item in piece.decode()?.items {
+            for item in
+                piece.decode()?.items.into_iter().filter(|it| it.position.life <= heir.parting.last_life)
+            {
                 let unticked = checklist.find(item.position).filter(|&line| !checklist.is_ticked(line));
                 self.wanted.extend(unticked.map(|line| (item, line, place)));
             }

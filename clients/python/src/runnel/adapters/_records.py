@@ -234,7 +234,7 @@ async def list_channels(client: Client, topic: str, prefix: str) -> list[Channel
     async def list_shard(shard: int) -> list[ChannelInfo]:
         return [channel async for channel in client.channels(prefix, topic=topic, shard=shard)]
 
-    shards = [shard.id for shard in (await client.ready()).shards[1:]]
+    shards = [shard.id for shard in (await client.ready()).shards[1:] if not shard.is_pending]
     return [channel for page in await asyncio.gather(*map(list_shard, shards)) for channel in page]
 
 

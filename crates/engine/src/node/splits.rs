@@ -1,0 +1,165 @@
+//! A node's part in a split: it starts the child, and tells the control group. `shard/split.rs` has the whole protocol.
+
+use std::time::Duration;
+
+use runnel_cluster::control::Growth;
+use runnel_cluster::peer::{Membership, Moved};
+use runnel_model::notes::Note;
+use runnel_model::storage::Log;
+use runnel_proto::{ShardId, wire};
+use runnel_shard::shard::Shard;
+
+use super::Node;
+
+impl Node {
+    /// Starts the children that this node's replicas have split off, or should have.
+    pub(super) fn tend_splits(&mut self, log: &mut impl Log) {
+        if !std::mem::take(&mut self.must_tend_splits) || self.view.cluster.shard_places.is_empty() {
+            return;
+        }
+        // A replica passes its id on in the order of the splits.
+        self.start_missed_children(log);
+        for (parent, child) in self.take_children() {
+            self.start_child(parent, child, log);
+        }
+        self.delete_replicas(log);
+        if self.view.health.serving {
+            self.make_replicas();
+        }
+    }
+
+    /// Gives each child whose split this node has missed its parent's vote. Call it before any replica that has moved away is deleted.
+    pub(super) fn start_missed_children(&mut self, log: &mut impl Log) {
+        while let Some((parent, child)) = self.missed_split() {
+            let (shards, mut cx) = self.workers.of_mut(parent).split(&self.view, self.now);
+            let child = shards.touch(parent).expect("it is here").child_without_copy(child, &mut cx);
+            self.start_child(parent, child, log);
+        }
+    }
+
+    /// The children whose first checkpoints are durable, each with its parent.
+    pub(super) fn take_children(&mut self) -> Vec<(ShardId, Shard)> {
+        let parents = self.workers.shards().filter(|it| !it.state.offspring.is_empty()).map(|it| it.shard);
+        let mut children = Vec::new();
+        for parent in Vec::from_iter(parents) {
+            self.with_shard(parent, |it, cx| {
+                children.extend(std::iter::from_fn(|| Some((parent, it.take_child(cx)?))))
+            });
+        }
+        children
+    }
+
+    /// The oldest split that has happened, and that the parent's replica here will never apply.
+    fn missed_split(&self) -> Option<(ShardId, ShardId)> {
+        let is_missed = |child: &&wire::Shard| {
+            let parent = self.workers.shard(ShardId(child.parent)).filter(|_| child.parent != 0);
+            // One that has been moved away gets no more entries.
+            let stays = |parent: &Shard| {
+                self.view.cluster.shard(parent.shard).is_some_and(|it| it.is_on(self.view.node))
+            };
+            !child.is_pending
+                && parent.is_some_and(|it| it.owes_id_to(child) && !(it.has_data_of(child) && stays(it)))
+        };
+        let child = self.view.cluster.shards.iter().filter(is_missed).min_by_key(|child| child.id)?;
+        // To pass the id to this child would be to give up an earlier one.
+        let parent = self.workers.shard(ShardId(child.parent))?;
+        parent
+            .state
+            .offspring
+            .iter()
+            .all(|it| it.shard.0 > child.id)
+            .then_some((parent.shard, ShardId(child.id)))
+    }
+
+    fn start_child(&mut self, parent: ShardId, child: Shard, log: &mut impl Log) {
+        let (shard, me) = (child.shard, self.view.node);
+        // One that has moved away since may have to pass its id on to a child that has not.
+        let cluster = &self.view.cluster;
+        let is_needed = cluster.shards_on(me).flat_map(|it| cluster.lineage(it)).any(|it| it.id == shard.0);
+        let placed = cluster.shard(shard).filter(|_| is_needed && self.workers.shard(shard).is_none());
+        let is_source = |it: &&wire::Shard| {
+            it.salvaged_version != 0 && it.salvaged_disk == self.disk && !it.joining.contains(&me.0)
+        };
+        let salvaged_version = placed.filter(is_source).map(|it| it.salvaged_version);
+        let is_wanted = match salvaged_version {
+            Some(_) => child.has_copy(),
+            None => {
+                placed.is_some_and(|it| it.salvaged_version == 0) && (child.has_voters() || !child.has_copy())
+            }
+        };
+
+        let mut note = Note::default();
+        note.replicas.extend(self.workers.shard(parent).map(Shard::identity));
+        if is_wanted {
+            tracing::info!(
+                shard = shard.0,
+                parent = parent.0,
+                has_copy = child.has_copy(),
+                "starting a shard that has been split off"
+            );
+            note.replicas.push(child.identity());
+            note.checkpoints.push(child.checkpoint_note());
+            self.workers.insert(child);
+        }
+        self.checkpoints.has_garbage |= !is_wanted;
+        note.append(self.workers.quotas().next_space(), log);
+        if let Some(version) = salvaged_version {
+            self.salvage_shard(shard, version, log);
+        }
+        self.follow_doubts();
+        self.ticks.is_quiet = false;
+    }
+
+    /// This node's replica of the nearest shard from which `shard` descends, and which of its children leads there.
+    fn ancestor_of<'a>(&'a self, shard: &'a wire::Shard) -> Option<(&'a Shard, &'a wire::Shard)> {
+        let mut links = self.view.cluster.lineage(shard).filter(|it| it.parent != 0);
+        links.find_map(|link| Some((self.workers.shard(ShardId(link.parent))?, link)))
+    }
+
+    /// Whether a shard may yet get its replica here from a split, so that no empty one must be made.
+    pub(super) fn awaits_split(&self, shard: &wire::Shard) -> bool {
+        shard.is_pending || self.ancestor_of(shard).is_some_and(|(ancestor, link)| ancestor.owes_id_to(link))
+    }
+
+    /// How many shards have been split off, and await their replicas here.
+    pub(super) fn unstarted_children(&self) -> usize {
+        let children =
+            self.view.cluster.shards_on(self.view.node).filter(|it| it.parent != 0 && !it.is_pending);
+        children.filter(|it| self.workers.shard(ShardId(it.id)).is_none()).count()
+    }
+
+    /// Whether a shard's data is here, in a replica that has yet to split it off.
+    pub(super) fn will_split_off(&self, shard: ShardId) -> bool {
+        let ancestor = self.view.cluster.shard(shard).and_then(|shard| self.ancestor_of(shard));
+        ancestor.is_some_and(|(ancestor, link)| ancestor.has_data_of(link))
+    }
+
+    /// The membership with which a shard's replica will begin, if that has yet to be split off here.
+    pub(super) fn inherited_membership(&self, shard: &wire::Shard) -> Option<Membership> {
+        let (ancestor, link) =
+            self.ancestor_of(shard).filter(|(ancestor, link)| ancestor.owes_id_to(link))?;
+        let own = ancestor.membership()?;
+        let only_the_vote = Membership { replica: own.replica, ..Membership::default() };
+        Some(Membership { shard: shard.id, ..if ancestor.has_data_of(link) { own } else { only_the_vote } })
+    }
+
+    /// What this node and those that it has heard from `within` some time want to have split.
+    pub(super) fn growth(&self, within: Duration) -> Growth {
+        let peers = self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, within));
+        let reports = peers.flat_map(|peer| peer.shard_rooms.iter().copied()).chain(self.shard_rooms());
+        Growth {
+            outgrown: reports.filter_map(|it| Some((ShardId(it.shard), it.outgrown_end?))).collect(),
+            shards_per_node: self.view.config.shards_per_node,
+        }
+    }
+
+    /// The pending shards whose splits this node has applied.
+    pub(super) fn finished_splits(&self) -> impl Iterator<Item = Moved> {
+        let is_split_off = |child: &&wire::Shard| {
+            let parent = self.workers.shard(ShardId(child.parent));
+            parent.is_some_and(|parent| !parent.state.summary.covers(child.first_hash))
+        };
+        let children = self.view.cluster.shards.iter().filter(|it| it.is_pending).filter(is_split_off);
+        children.map(|it| Moved { shard: it.id, version: it.moved_version, keeps_old_copies: false })
+    }
+}

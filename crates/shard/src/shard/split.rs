@@ -1,0 +1,190 @@
+//! How a shard splits in two, on the nodes that it is on, without copying anything.
+//!
+//! The **parent** keeps the lower half of its hashes, and the **child** gets the upper half. An ordinary move may then take either
+//! elsewhere.
+//!
+//! 1. The control group adds the child to the description as *pending*, on its parent's nodes. Neither moves while it is.
+//!    It does so at an operator's order, when the leader [finds the shard outgrown](Shard::outgrown_end), or when nodes lead too few.
+//! 2. The parent's leader sees a child whose hashes it still covers. It closes every session, as when it resigns, and
+//!    proposes [`Split`]. No replica serves clients while a split is [due](Shard::due_split), so no later entry is for the
+//!    upper half. A follower takes the entry only once its own description has the child.
+//! 3. Each replica applies the entry. That narrows its summary, and sets a copy of the summary and of all sessions aside as
+//!    [`Offspring`](crate::state::Offspring). The leader serves the lower half again at once, in the same term.
+//! 4. The node takes a checkpoint. It stores the parent's unsaved records, of both halves, and the offspring in a new space that
+//!    shares the parent's keys. After a crash the node therefore has both halves, or applies the entry again.
+//! 5. The node starts the child from that checkpoint, as after a restart. It has its parent's replica id, so the parent's voters
+//!    are its voters, and its log begins after the split's entry. They elect a leader, which waits out the parent's leases.
+//! 6. Any replica that has applied the entry tells the control group, which ends the pending state. No client waits for that: it
+//!    learns of the split when it opens the parent, forks its session, and retries each call in the half that has its channel.
+//!
+//! A replica id must not vote twice in one term, so a replica passes its id to each child **once**, and notes that in the
+//! same append as the child's identity.
+//!
+//! **A replica that misses the entry** gets the lower half by a transfer. It passes its id to a child that has no copy, so that one
+//! keeps its vote and is sent the upper half. A replica that has the entry in its log takes no transfer that would skip it. The
+//! majority that committed a split therefore has the child's data.
+//!
+//! **After a salvage or a restore** the parent may be back before a split that has happened. It then repeats the split, and the
+//! offspring has no voters. That becomes a replica only on the disk from which a salvage has the child go on.
+
+use bytes::Bytes;
+use raft::eraftpb::{EntryType, Message};
+use runnel_model::command::{Membership, Split};
+use runnel_model::summary::{LogEnd, Summary};
+use runnel_model::time::Instant;
+use runnel_proto::{ShardId, wire};
+
+use super::Shard;
+use super::lease::Leases;
+use super::message_repair::MessageRepair;
+use crate::consensus::{Consensus, EntryLog, Vote};
+use crate::context::{Context, NodeEvent, ReadContext};
+use crate::state::State;
+
+/// What a replica keeps track of for splits.
+#[derive(Default)]
+pub struct Splits {
+    /// See [`runnel_model::notes::Identity::last_child`]. Shards are numbered in the order of their splits.
+    pub(super) last_child: u32,
+    /// The version of the last description that asked for no split. That stays so until the state is replaced.
+    pub(super) settled_version: u64,
+    /// While it leads: when the span began over which its load is judged, and [`State::calls_applied`] then.
+    span: Option<(Instant, u64)>,
+    /// It was too large or too busy in the last span.
+    is_outgrown: bool,
+}
+
+impl Splits {
+    fn forget_load(&mut self) {
+        (self.span, self.is_outgrown) = (None, false);
+    }
+}
+
+/// Whether an append has a split whose child this node has not heard of. If only that node survived, nobody would own the child's hashes.
+pub(super) fn has_unknown_split(append: &Message, cx: ReadContext) -> bool {
+    append.entries.iter().filter(|entry| entry.entry_type != EntryType::EntryNormal).any(|entry| {
+        matches!(Membership::decode(&entry.data), Ok(Membership::Split(it)) if cx.view.cluster.shard(it.child).is_none())
+    })
+}
+
+impl Shard {
+    pub(super) fn judge_growth(&mut self, cx: ReadContext) {
+        if self.leader.is_none() || self.shard == ShardId::CONTROL {
+            return self.splits.forget_load();
+        }
+        let (config, calls) = (&cx.view.config, self.state.calls_applied);
+        let (began, earlier_calls) = *self.splits.span.get_or_insert((cx.now, calls));
+        if cx.now >= began + config.split_after {
+            let rate = calls.saturating_sub(earlier_calls) as f64 / (cx.now - began).as_secs_f64();
+            self.splits.is_outgrown =
+                rate > config.split_rate as f64 || self.current_bytes(cx) > config.split_bytes;
+            self.splits.span = Some((cx.now, calls));
+        }
+    }
+
+    /// Where this shard's hashes end, if they are too many for one shard.
+    pub fn outgrown_end(&self) -> Option<u32> {
+        self.splits.is_outgrown.then_some(self.state.summary.end_hash)
+    }
+
+    /// The oldest split that the description has and this replica has not applied.
+    pub(super) fn due_split(&mut self, cx: ReadContext) -> Option<Split> {
+        let cluster = &cx.view.cluster;
+        if self.leader.is_some() && self.splits.settled_version == cluster.version {
+            return None;
+        }
+        let child = cluster.children_of(self.shard).find(|it| self.state.summary.covers(it.first_hash));
+        self.splits.settled_version = if child.is_none() { cluster.version } else { 0 };
+        child.map(|it| Split { child: ShardId(it.id), first_hash: it.first_hash, is_repeat: !it.is_pending })
+    }
+
+    /// Step 2. Call it while this replica leads in Raft and does not serve.
+    pub(super) fn propose_split(&mut self, cx: &mut Context) {
+        let may_propose = self.consensus.members_are_settled()
+            && !self.followers.is_handing_over(self.consensus.term())
+            && !self.is_repairing();
+        if may_propose && let Some(split) = self.due_split(cx.read()) {
+            tracing::info!(shard = self.shard.0, child = split.child.0, "splitting");
+            self.consensus.propose(Bytes::from(Membership::Split(split).encode()), true);
+        }
+    }
+
+    /// Step 3 is done.
+    pub(super) fn split_applied(&mut self, cx: &mut Context) {
+        cx.local.counters.splits += 1;
+        self.splits.forget_load();
+        cx.out.emit(NodeEvent::CheckpointWanted);
+        if self.consensus.leads() {
+            // The followers must hear of the commit, and the control group of the split.
+            let seats =
+                cx.view.cluster.shard(ShardId::CONTROL).into_iter().flat_map(wire::Shard::all_node_ids);
+            self.member_nodes().chain(seats).for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
+        }
+    }
+
+    /// Whether a checkpoint from another replica would make this one skip a split that it can still make, or lose its offspring.
+    pub(super) fn must_split_before(&mut self, received: &Summary) -> bool {
+        let is_in_log =
+            |it: &&LogEnd| it.index > self.state.summary.index && self.consensus.has_entry(it.index, it.term);
+        let unapplied = received.splits.iter().rfind(is_in_log).filter(|_| self.can_apply());
+        if let Some(entry) = unapplied {
+            self.consensus.commit_to(entry.index);
+        }
+        unapplied.is_some() || !self.state.offspring.is_empty()
+    }
+
+    /// Whether this replica has yet to pass its id to one of its shard's children.
+    pub fn owes_id_to(&self, child: &wire::Shard) -> bool {
+        child.id > self.splits.last_child && !self.is_empty()
+    }
+
+    /// Whether this replica has what one of its shard's children begins with, or will once it has applied the split.
+    pub fn has_data_of(&self, child: &wire::Shard) -> bool {
+        let covers = !self.state.is_placeholder() && self.state.summary.covers(child.first_hash);
+        self.owes_id_to(child)
+            && self.has_copy()
+            && (covers || self.state.offspring.iter().any(|it| it.shard.0 == child.id))
+    }
+
+    /// Where the hashes end that this replica and its offspring have together, as in [`Summary::end_hash`].
+    pub(super) fn end_hash(&self) -> u32 {
+        self.state.offspring.first().map_or(&self.state.summary, |it| &it.summary).end_hash
+    }
+
+    /// Step 5: gives the next child whose checkpoint is durable. Its identity must be noted together with this replica's.
+    pub fn take_child(&mut self, cx: &mut Context) -> Option<Shard> {
+        let last_child = self.splits.last_child;
+        let offspring =
+            self.state.offspring.extract_if(.., |it| it.is_saved).find(|it| it.shard.0 > last_child)?;
+        let shard = offspring.shard;
+        let state =
+            State::restore(offspring.into_saved(), cx.local.random()).expect("its parent has these sessions");
+        let mut child = self.pass_id_to(shard, state, cx);
+        child.message_repair = MessageRepair::new(self.missing_messages());
+        Some(child)
+    }
+
+    /// A replica with this one's vote and no copy, for a child whose split this one has missed. It must be noted likewise.
+    pub fn child_without_copy(&mut self, shard: ShardId, cx: &mut Context) -> Shard {
+        let state = State::new(cx.quotas.new_space(), Summary::default(), cx.local.random());
+        let mut child = self.pass_id_to(shard, state, cx);
+        child.discarded = self.has_vote().then(LogEnd::default);
+        child
+    }
+
+    /// Whether this replica knows of any voter. The offspring of a repeated split does not.
+    pub fn has_voters(&self) -> bool {
+        !self.state.summary.voters.is_empty()
+    }
+
+    fn pass_id_to(&mut self, shard: ShardId, state: State, cx: &mut Context) -> Shard {
+        assert!(shard.0 > std::mem::replace(&mut self.splits.last_child, shard.0), "an id is passed on once");
+        let Summary { index, term, members_changed_at, .. } = state.summary;
+        let vote = Vote { term, for_replica: 0 };
+        let consensus = Consensus::new(self.id(), EntryLog::after(index, term), vote, index, &state.summary);
+        // A leader from before the split may still be delivering the child's channels.
+        let mut leases = Leases::new(cx.now);
+        leases.hear_of(self.leases.others_end_at().since(cx.now), cx.now);
+        Shard { leases, members_changed_at, ..Shard::new(shard, consensus, state, cx) }
+    }
+}

@@ -1,0 +1,72 @@
+//! The stories of shards that split by themselves. The seeds that split have the faults.
+
+use runnel_model::config::Config;
+use runnel_sim::{ClientId, Setup, Subject, World};
+
+use crate::cast::*;
+
+fn with(change: impl Fn(&mut Config)) -> impl Fn(u64) -> Setup {
+    move |seed| {
+        let mut setup = Setup { has_balancer: true, ..Setup::plain(3, seed) };
+        setup.config.split_after = seconds(5);
+        change(&mut setup.config);
+        setup
+    }
+}
+
+fn shards(world: &World) -> usize {
+    world.cluster().owners().count()
+}
+
+/// Sends to each of 64 channels once a second.
+fn talk(world: &mut World, client: ClientId, rounds: usize, bytes: usize) {
+    for _ in 0..rounds {
+        let send = |number| world.send(client, &Subject::new("default", &format!("talk-{number}")), bytes);
+        let sends = Vec::from_iter((0..64).map(send));
+        world.run_for(seconds(1));
+        sends.into_iter().for_each(|send| _ = world.outcome(send).unwrap());
+    }
+}
+
+#[test]
+fn a_busy_shard_splits_until_its_parts_are_not_and_a_burst_splits_nothing() {
+    play_so_often(3, with(|config| config.split_rate = 55), |world, client| {
+        talk(world, client, 1, 100);
+        world.run_for(seconds(12));
+        assert_eq!(shards(world), 1);
+        talk(world, client, 25, 100);
+        assert_eq!(shards(world), 2);
+    });
+}
+
+#[test]
+fn a_large_shard_splits_until_its_parts_are_not() {
+    play_so_often(3, with(|config| config.split_bytes = 1 << 20), |world, client| {
+        talk(world, client, 3, 16 << 10);
+        world.run_for(seconds(60));
+        assert_eq!(shards(world), 4);
+    });
+}
+
+#[test]
+fn a_cluster_that_outgrows_its_one_shard_ends_with_every_node_leading() {
+    play_so_often(3, with(|config| config.shards_per_node = 2), |world, client| {
+        let hold = world.attached(client);
+        for _ in 0..5 {
+            world.joined("");
+        }
+        for _ in 0..100 {
+            let sent = world.sent(client);
+            world.committed(hold, sent);
+            world.run_for(seconds(1) / 10);
+        }
+        world.await_rest();
+        assert_eq!(shards(world), 16);
+        for node in world.node_ids() {
+            assert_eq!(
+                world.cluster().owners().filter(|&shard| world.leader(shard) == Some(node)).count(),
+                2
+            );
+        }
+    });
+}
