@@ -293,7 +293,7 @@ impl Director {
         (self.is_at_rest, self.wait) = (!self.asks_for_rest, Errand::new(WAIT));
         for member in nodes.iter().filter_map(|&node| self.member(node)) {
             let shards = self.changes.moves.latest().shards_on(member);
-            shards.for_each(|shard| self.disturbance.begin(ShardId(shard.id)));
+            shards.for_each(|shard| self.disturbance.begin(ShardId(self.changes.moves.origin(shard).id)));
         }
         now
     }

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use runnel_client::NodeId;
 
 use super::director::{Active, Director, Starting, Undo};
+use super::errand::Errand;
 use super::gray::{Gray, Symptom};
 use super::network::Link;
 use crate::cluster::disk;
@@ -58,6 +59,16 @@ impl Director {
                 return Ok((fault.lasts.max(MIN_DISK_AGE), Undo::RestartFrom(copy)));
             }
             FaultKind::EvictCache => disk::evict(&folder).map(|()| Undo::Nothing)?,
+            FaultKind::Split => {
+                let (cluster, member) = (self.changes.moves.latest(), self.member(node));
+                let led = cluster.shards[1..].iter().filter(|shard| shard.node_ids().next() == member);
+                for shard in led.take(fault.count) {
+                    Errand::new(format!("cluster split {}", shard.id))
+                        .finish(&self.cluster, self.stage.scenario.limits.patience)?;
+                    *what += &format!(", shard {}", shard.id);
+                }
+                Undo::Nothing
+            }
             FaultKind::SlowSyncs => {
                 let disks = self.stage.slow_disks.clone().expect("a run with slow syncs has built them");
                 let pid = self.cluster.pid(node).expect("a fault hits only nodes that are up");

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use runnel_client::{Cluster, NodeId, ReplicaRole, Shard};
+use runnel_client::{Cluster, NodeId, ReplicaRole, Shard, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LocalCluster;
@@ -52,9 +52,16 @@ impl Moves {
         &self.latest
     }
 
+    /// The shard that had this one's channels when the run began, as it was then.
+    pub fn origin(&self, shard: &Shard) -> &Shard {
+        self.first.shard_at(shard.first_hash).expect("every hash has a shard")
+    }
+
     pub fn learn(&mut self, cluster: Cluster) {
         if cluster.version > self.latest.version {
-            for (before, after) in shards(&self.latest).iter().zip(shards(&cluster)) {
+            for after in shards(&cluster) {
+                let known = cluster.lineage(after).find_map(|shard| self.latest.shard(ShardId(shard.id)));
+                let before = known.expect("every shard descends from a founding one");
                 self.count += after.nodes.iter().filter(|node| !before.nodes.contains(node)).count();
             }
             self.latest = cluster.into();
@@ -62,7 +69,8 @@ impl Moves {
     }
 
     pub fn report(&self, nodes: Vec<NodeShare>) -> Placement {
-        let had = |node: u32| shards(&self.first).iter().filter(|shard| shard.nodes.contains(&node)).count();
+        let origins = || shards(&self.latest).iter().map(|shard| self.origin(shard));
+        let had = |node: u32| origins().filter(|shard| shard.nodes.contains(&node)).count();
         let had = self.latest.members.iter().map(|member| had(member.id)).collect();
         let total = shards(&self.latest).iter().map(|shard| shard.nodes.len()).sum();
         Placement { replicas_moved: self.count, replicas_moved_least: least_moves(had, total), nodes }

@@ -41,6 +41,9 @@ pub fn start_cluster(
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
+    if !scenario.auto_split {
+        Errand::new("cluster set --auto-split off").finish(&cluster, scenario.limits.patience)?;
+    }
     if let Some(after) = scenario.heal_after {
         Errand::new(format!("cluster set --heal-after {}ms", after.as_millis()))
             .finish(&cluster, scenario.limits.patience)?;

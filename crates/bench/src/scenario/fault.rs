@@ -21,7 +21,7 @@ pub struct Fault {
     /// How many, in a fault of agents.
     #[serde(default = "one")]
     pub agents: usize,
-    /// How many nodes, in a change of members.
+    /// How many nodes, in a change of members, or how many shards, in a split.
     #[serde(default = "one")]
     pub count: usize,
     /// It begins only once `runnel cluster wait` has succeeded.
@@ -134,6 +134,8 @@ pub enum FaultKind {
     Truncate,
     /// The node's files are dropped from the page cache.
     EvictCache,
+    /// `runnel cluster split`, for shards that the node leads.
+    Split,
     /// New nodes are started with `--join`.
     Join,
     /// `runnel node drain`, and `undrain` when the time is up.

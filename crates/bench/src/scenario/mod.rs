@@ -34,6 +34,9 @@ pub struct Scenario {
     /// Absent means the cluster's default.
     #[serde(default, with = "humantime_serde")]
     pub heal_after: Option<Duration>,
+    /// The shards of a cluster of the run's own split by themselves.
+    #[serde(default)]
+    pub auto_split: bool,
     /// A cluster of the run's own speaks TLS.
     #[serde(default)]
     /// That shows what TLS costs: 9 to 18% more CPU in docs/performance.md, and less than the noise in
