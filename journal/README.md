@@ -258,3 +258,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [257](257-judging-availability-during-faults.md) Promises 11 and 12 are judged from the injected faults while those last, which found five defects.
 - [1305](1305-tests-of-assumptions.md) Twenty-three known issues became assumptions, and their tests must pass.
 - [1600](1600-a-new-client-met-the-old-machine-first.md) A test of restores failed by chance, because its client lacked the cluster's id.
+- [1680](1680-splitting-a-shard.md) A shard splits by one log entry and one checkpoint, and copies nothing.
