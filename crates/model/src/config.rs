@@ -125,7 +125,7 @@ pub struct Config {
     pub split_rate: u64,
     /// Both are judged over spans of this length, so that a burst splits nothing.
     pub split_after: Duration,
-    /// Shards are split until each node of a large cluster can lead so many.
+    /// Shards are split until each node of a grown cluster can lead so many.
     pub shards_per_node: usize,
     /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
     /// A shorter time would let more brief outages leave the node dependent on the other half.

@@ -25,6 +25,7 @@ pub fn start_cluster(
     slow_disks: Option<&SlowDisks>,
 ) -> Result<Option<LocalCluster>> {
     let Brokers::Local { binary, .. } = &options.brokers else { return Ok(None) };
+    let is_this_build = *binary == std::env::current_exe()?;
     let addresses = cluster::free_addresses(scenario.nodes)?;
     let http = if scenario.consoles > 0 { cluster::http_addresses(&addresses)? } else { vec![] };
     let mut cluster = LocalCluster::start(cluster::Options {
@@ -41,7 +42,8 @@ pub fn start_cluster(
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
-    if !scenario.auto_split {
+    // Another build may not know the setting.
+    if !scenario.auto_split && is_this_build {
         Errand::new("cluster set --auto-split off").finish(&cluster, scenario.limits.patience)?;
     }
     if let Some(after) = scenario.heal_after {

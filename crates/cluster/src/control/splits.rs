@@ -10,8 +10,6 @@ use super::{MAX_SHARDS, News, REPLICAS};
 
 /// Splits that are ordered together share their nodes' checkpoints, and their holders all come back at once.
 const AT_ONCE: usize = 8;
-/// Up to so many nodes, even two shards give each some work, and whoever has founded a cluster with few wants few.
-const SMALL_CLUSTER: usize = 2 * REPLICAS;
 
 /// Why shards should split by themselves.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -31,7 +29,10 @@ pub fn start_splits(cluster: &mut Cluster, news: &News) {
     let well = BTreeSet::from_iter(
         staying.filter(|it| news.of(it).is_serving && news.of(it).has_room).map(|it| it.id),
     );
-    let wanted = if well.len() > SMALL_CLUSTER { well.len() * news.growth.shards_per_node } else { 0 };
+    // The founding number stands until the cluster has more than doubled, as it may for a while when all nodes are replaced.
+    let founders = cluster.members.iter().filter(|it| it.founding_disk != 0).count();
+    let has_grown = well.len() > 2 * founders.max(REPLICAS);
+    let wanted = if has_grown { well.len() * news.growth.shards_per_node } else { 0 };
     let outgrown = news.growth.outgrown.iter().filter_map(|&(id, end)| {
         let is_current = cluster.children_of(id).last().is_none_or(|child| child.first_hash == end);
         cluster.shard(id).filter(|shard| is_current && is_worth_splitting(cluster, shard))

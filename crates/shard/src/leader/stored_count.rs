@@ -50,10 +50,8 @@ impl StoredCount {
         // This is left to the first tick because a count begins in a control step, for which all workers wait.
         if self.next_page_at == Instant::ZERO {
             self.next_page_at = cx.now;
-            count(
-                cx.state.table.unsaved(false).inspect(|(key, _)| _ = self.unsaved.insert(hash(*key), ())),
-                cx,
-            );
+            let unsaved = cx.state.table.unsaved(false).filter(|(key, _)| cx.state.summary.owns(*key));
+            count(unsaved.inspect(|(key, _)| _ = self.unsaved.insert(hash(*key), ())), cx);
         }
         if let Some(sweep) = self.sweep.as_mut().filter(|_| cx.now >= self.next_page_at) {
             sweep.ask(usize::MAX, cx);
