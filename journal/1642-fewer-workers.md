@@ -48,3 +48,30 @@ The last three scenarios ran without their idle channels.
 - A lone worker gathers for up to 2 ms once it waits for a core 6% of the time. On a machine with idle cores it still never sleeps.
 - A lone worker has no interval, so its clients are in its own poll again. The second poll had cost it a system call whenever a client woke it, which is the suspect for the 5 to 13% that `light` had lost.
 - Recent messages that are older than 1 s keep only a quarter of their budget. A failover at 2M a second needs the whole budget, but `dense` filled it with messages that nobody read.
+
+## The result
+
+`4c8de10f` and `6c5dab7b` ran alternately under one generator, without idle channels: `dense` for 7 s, and `light` for 3 s with 50,000 talking channels. The new build also has a cheaper message path and store.
+Only its second run, and the old build's second and third, were calm.
+
+| | `4c8de10f` | `6c5dab7b` |
+|---|---|---|
+| `dense`: stolen cores | 3.2, 0.3, 0.0 | 2.8, 0.0, 4.5 |
+| p50, ms | 15.4, 3.7, 2.5 | 11.5, 4.5, 17.8 |
+| p99, ms | 39.7, 13.5, 7.5 | 24.6, 9.6, 38.4 |
+| CPU for a message, µs | 81, 92, 92 | 80, 79, 82 |
+| Largest node, MiB | 525, 538, 519 | 572, 582, 611 |
+| `light`: stolen cores | 1.6, 0.0, 0.0 | 1.3, 0.0, 3.5 |
+| p50, ms | 1.6, 1.1, 1.1 | 3.7, 2.0, 7.1 |
+| Cores | 5.4, 4.0, 4.3 | 5.5, 5.0, 6.1 |
+| Of which the engines | 3.0, 2.5, 2.6 | 2.8, 2.7, 3.1 |
+
+In one calm run each, `tidewell` had a p99 of 11.1 ms at 219 µs, and `streaming` had 29 ms. With 4 to 10 cores stolen, `tokens` delivered 1.75M to 1.88M a second.
+With 9 stolen, `a771935f` had delivered 0.99M to 1.08M.
+
+Those runs showed two mistakes, whose corrections have not been timed.
+
+- The median of `light` had doubled, because its nodes wait for cores 4% of the time too. A lone worker now gathers only if it uses 15% of a core. Those of `light` use 7%, and those of `tidewell` 24%.
+- One node of `streaming` still had a third worker. That now needs half of the cores to be idle.
+
+The median of `dense` is still longer than with one engine, and its memory a tenth larger. Most of what `light` has lost is in the threads for room, tidying and compaction.

@@ -19,12 +19,14 @@ const TOLERATED_WAIT_SHARE: f64 = 0.25;
 const LONE_INTERVAL: Duration = Duration::from_millis(2);
 /// That interval grows above this range of shares, and shrinks below it. Merely waking on an idle core counts as about 1%.
 const LONE_WAIT_SHARES: Range<f64> = 0.02..0.06;
+/// A lone worker that runs for less than this share of the time has too little input for gathering to save anything.
+const LONE_RUN_SHARE: f64 = 0.15;
 
 pub struct Pace {
     iteration_began: Instant,
     interval: Duration,
     adjusted_at: Instant,
-    waited_at_adjustment: Duration,
+    at_adjustment: Scheduling,
     wait_share: f64,
 }
 
@@ -34,7 +36,7 @@ impl Pace {
             iteration_began: Instant::now(),
             interval: Duration::ZERO,
             adjusted_at: Instant::now(),
-            waited_at_adjustment: Duration::ZERO,
+            at_adjustment: Scheduling::default(),
             wait_share: 0.0,
         }
     }
@@ -43,12 +45,13 @@ impl Pace {
         self.iteration_began = now;
         let period = now - self.adjusted_at;
         if period >= ADJUSTMENT_PERIOD
-            && let Some(Scheduling { waited, .. }) = Scheduling::of_this_thread()
+            && let Some(totals) = Scheduling::of_this_thread()
         {
-            self.wait_share = (waited - self.waited_at_adjustment).as_secs_f64() / period.as_secs_f64();
-            self.interval = next_interval(self.interval, self.wait_share, is_alone);
+            self.wait_share = (totals.waited - self.at_adjustment.waited).div_duration_f64(period);
+            let is_busy = (totals.ran - self.at_adjustment.ran).div_duration_f64(period) >= LONE_RUN_SHARE;
+            self.interval = next_interval(self.interval, self.wait_share, is_alone && is_busy);
             self.adjusted_at = now;
-            self.waited_at_adjustment = waited;
+            self.at_adjustment = totals;
         }
     }
 
@@ -66,10 +69,10 @@ impl Pace {
     }
 }
 
-fn next_interval(interval: Duration, wait_share: f64, is_alone: bool) -> Duration {
+fn next_interval(interval: Duration, wait_share: f64, is_busy_alone: bool) -> Duration {
     let aim = match wait_share {
         TOLERATED_WAIT_SHARE.. => LONGEST_INTERVAL,
-        _ if !is_alone || wait_share < LONE_WAIT_SHARES.start => Duration::ZERO,
+        _ if !is_busy_alone || wait_share < LONE_WAIT_SHARES.start => Duration::ZERO,
         _ if LONE_WAIT_SHARES.contains(&wait_share) => interval.min(LONE_INTERVAL),
         _ => LONE_INTERVAL,
     };

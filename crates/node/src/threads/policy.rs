@@ -16,6 +16,8 @@ const SATURATED: f64 = 0.95;
 const MOSTLY_IDLE: f64 = 0.6;
 /// Busy workers get another while this share of the cores is idle. The disk's threads and other nodes need some of that.
 const SPARE: f64 = 1.0 / 3.0;
+/// A third worker needs more, because it ends the roles of the first two.
+const SPARE_FOR_THIRD: f64 = 0.5;
 /// Workers whose steps take this long on average are falling behind. A message waits for about nine steps.
 const LONG_STEP: Duration = Duration::from_millis(3);
 /// Beyond this share of time in which workers wait for a core, none is added, and one is removed unless they are behind.
@@ -76,7 +78,9 @@ impl Load {
 
     /// A second worker always pays, because it takes the clients' sockets off the shards' thread.
     fn wants_another(&self) -> bool {
-        let would_help = self.workers == 1 || self.idle >= SPARE || self.is_behind();
+        let has_spare_cores =
+            if self.workers == 2 { self.idle >= SPARE_FOR_THIRD } else { self.idle >= SPARE };
+        let would_help = self.workers == 1 || has_spare_cores || self.is_behind();
         self.mean() > grow_above(self.workers) && self.waiting <= CROWDED && would_help
     }
 
