@@ -24,6 +24,7 @@ Every change now drops stale reasons. The test that compares decoded and encoded
 
 The second is the wait of [1201](1201-thirty-thousand-fresh-seeds.md), which a shift in timing had hidden. The table of failures allows it. The judge does not, because it counts a joining node
 towards the majority for which an empty node waits. I left the judge as strict as it is. To count an empty folder's records would lose data ([1120](1120-a-returned-volume-revived-an-excuse.md)).
+A later shift in timing hid it again. So the seed must pass once more, and a script of the same story on four nodes is the expected failure.
 
 ## The runs
 

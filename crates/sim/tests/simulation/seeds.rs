@@ -27,15 +27,9 @@ fn a_seed_with_very_slow_links_keeps_every_promise_with_times_that_are_right_to_
 #[test]
 fn nodes_lose_nothing_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {
     simulate(ONE_WORKER + 22_362_110);
+    simulate(22_362_110);
     simulate_lasting(ONE_WORKER + 22_365_037, Some(Allowance::UnansweredExcuses));
     simulate_lasting(22_365_037, Some(Allowance::UnansweredExcuses));
-}
-
-/// A known issue, whose story is in journal 1500. With several workers, this seed's leader dies in the middle of a move.
-#[test]
-#[should_panic(expected = "has a majority, and does not serve")]
-fn shards_serve_beside_an_emptied_disk_and_a_move_whose_leaving_node_has_died() {
-    simulate(22_362_110);
 }
 
 #[test]
