@@ -56,7 +56,7 @@ impl Director {
         let Some(&node) = self.free_nodes().choose(&mut self.changes.random) else { return };
         let Some(cluster) = probe(self.cluster.address(node)).ok().and_then(|it| it.cluster) else { return };
         for shard in cluster.shards.iter().filter(|shard| shard.is_moving()) {
-            self.disturbance.begin(ShardId(shard.id));
+            self.disturbance.begin(ShardId(self.changes.moves.origin(shard).id));
         }
         self.changes.moves.learn(cluster);
     }

@@ -139,7 +139,8 @@ impl Scenario {
             !kind.changes_members() || !is_many && node != Target::Leader,
             "its `node` is a number or \"any\""
         );
-        let may_be_many = kind.changes_members() && kind != FaultKind::Destroy && node == Target::Any;
+        let may_be_many = kind == FaultKind::Split
+            || kind.changes_members() && kind != FaultKind::Destroy && node == Target::Any;
         ensure!(count == 1 || count > 1 && may_be_many, "it can't have that `count`");
         let heals = self.heal_after.is_some();
         ensure!(kind != FaultKind::Destroy || heals, "the scenario needs `heal_after`");
