@@ -96,7 +96,7 @@ spec:
           image: registry.example.com/runnel:0.1.0
           command: [start-pod]
           env:
-            # Fixed at founding: four for each node that the cluster may ever have.
+            # The number at founding. Shards split by themselves as the cluster grows.
             - name: RUNNEL_SHARDS
               value: "120"
             # Once the cluster is founded, no pod joins another or starts on another's volume; see deploy/README.md.

@@ -18,6 +18,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1311](1311-timers-in-tables.md) A shard's timers are rows of a table, which also decides whether an idle node ticks.
 - [1400](1400-four-crates-and-plain-names.md) The core became four crates with plain names, and moments got a type of their own.
 - [1401](1401-decoded-records.md) The records of streaming channels stay decoded, and a call changes a copy.
+- [1601](1601-http-clients-and-threads.md) HTTP has a client for each range of hashes. A runtime and a client for each thread were no faster.
 - [1620](1620-what-a-message-costs-the-workers.md) A message costs the workers a third less, through fewer copies and shared cache misses.
 - [1621](1621-a-chunk-still-carries-its-name.md) A chunk still carries its channel's name, and what it would take to drop it.
 - [1402](1402-full-size-runs-on-a-busy-host.md) Runs of `tokens` with all channels, beside Kafka, which a busy host spoilt.
