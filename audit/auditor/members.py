@@ -245,6 +245,7 @@ class Members(Cluster):
             await self.command("a drain leaves three nodes and three zones", REFUSED, "node", "drain", node.id)
 
     async def grow(self):
+        await self.command("splits are turned off for this client", 0, "cluster", "set", "--auto-split", "off")
         async with self.counting_voters():
             await self.add(3)
             await self.moves_begin()

@@ -84,7 +84,9 @@ impl Code {
                 "the shard's disks are nearly full; sends and new channels resume once there is room"
             }
             Code::Damaged => "no replica has an intact copy of the data; see docs/failures.md",
-            Code::WrongShard => "the channel belongs to another shard; check the client's hash",
+            Code::WrongShard => {
+                "the channel belongs to another shard; check that the client hashes names and follows splits"
+            }
             Code::WrongVersion => "the two ends speak different protocol versions; upgrade the older",
             Code::WrongCluster => {
                 "the node belongs to another cluster, or a restore has replaced the client's; check the addresses and the id"
