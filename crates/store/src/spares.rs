@@ -1,7 +1,7 @@
 //! Reclaimed files that wait to become the log's next segment.
 //!
 //! Overwriting blocks changes no metadata, and frees none that the device would have to discard, so it can be twice as
-//! fast as writing a new file. A spare holds nothing of value, the log never waits for one, and a start removes them all.
+//! fast as writing a new file. A spare holds nothing of value, the log never waits for one, and none is used after a restart.
 
 use std::collections::VecDeque;
 use std::io;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::counters::Counters;
 use crate::disk::{Disk, File};
 use crate::error::is_bad_sector;
+use crate::folder::if_present;
 use crate::log::{OldSectors, Secret, Throughput};
 use crate::options::Options;
 use crate::reserve::is_out_of_room;
@@ -25,10 +26,16 @@ const MAX_READY_WHEN_BUSY: usize = 64;
 /// It gets them only if so many times their size is free, since nothing else counts on the room that spares hold.
 const AMPLE_ROOM: u64 = 4;
 const ENDING: &str = ".spare";
+const RECYCLED: &str = "recycled-";
 
 /// Whether a file is a spare, or belongs to one.
 pub fn is_spare(name: &str) -> bool {
     name.ends_with(ENDING)
+}
+
+/// Whether it is one that reclaiming has made. No later run uses such a name again.
+pub fn is_recycled_spare(name: &str) -> bool {
+    name.starts_with(RECYCLED) && is_spare(name)
 }
 
 /// A file that is not a segment yet.
@@ -58,6 +65,8 @@ pub struct Spares {
     throughput: Arc<Throughput>,
     /// The oldest is used first, so that none keeps its old messages for long.
     ready: Mutex<VecDeque<Spare>>,
+    /// The files of an earlier run's spares. To remove one takes 5 ms, so a start does not wait for that.
+    stale: Mutex<Vec<String>>,
     paused: AtomicBool,
     /// The newest segment that has been given a recycled file. It changes only while `ready` is locked.
     newest_recycled: AtomicU32,
@@ -70,9 +79,20 @@ impl Spares {
         options: Options,
         secret: Secret,
         throughput: Arc<Throughput>,
+        stale: Vec<String>,
     ) -> Spares {
         let (ready, paused, newest_recycled) = Default::default();
-        Spares { disk, counters, options, secret, throughput, ready, paused, newest_recycled }
+        Spares {
+            disk,
+            counters,
+            options,
+            secret,
+            throughput,
+            ready,
+            stale: Mutex::new(stale),
+            paused,
+            newest_recycled,
+        }
     }
 
     /// Gives the log a file for a new segment.
@@ -119,7 +139,7 @@ impl Spares {
             Err(error) if is_bad_sector(&error) => return Ok(None),
             old => old?,
         };
-        let sums_name = format!("recycled-{segment}.sums{ENDING}");
+        let sums_name = format!("{RECYCLED}{segment}.sums{ENDING}");
         let sums = self.disk.create(&sums_name)?;
         match sums.try_write_at(&old.0, 0) {
             Err(error) if is_out_of_room(&error) => return self.disk.remove(&sums_name).map(|()| None),
@@ -127,7 +147,7 @@ impl Spares {
         }
         sums.sync()?;
 
-        let name = format!("recycled-{segment}{ENDING}");
+        let name = format!("{RECYCLED}{segment}{ENDING}");
         self.disk.rename(&segment.file_name(), &name)?;
         // Large writes have left large pages in the system's cache, and every small one would dirty a whole such page.
         file.uncache_from(0);
@@ -149,6 +169,7 @@ impl Spares {
     }
 
     fn remove_all_but(&self, count: usize) -> io::Result<()> {
+        self.stale.lock().drain(..).try_for_each(|name| if_present(self.disk.remove(&name)).map(drop))?;
         let mut ready = self.ready.lock();
         let excess = ready.len().saturating_sub(count);
         let removed: Vec<_> = ready.drain(..excess).collect();

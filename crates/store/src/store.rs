@@ -96,7 +96,14 @@ impl Store {
         let buffer = LogBuffer::new(replay.next_segment(), replay.number + 1, options.segment_bytes);
         let segments = Segments::new(disk.clone(), replay.lengths);
         let throughput = Arc::new(Throughput::new(&options));
-        let spares = Spares::new(disk.clone(), counters.clone(), options, secret, throughput.clone());
+        let spares = Spares::new(
+            disk.clone(),
+            counters.clone(),
+            options,
+            secret,
+            throughput.clone(),
+            replay.stale_spares,
+        );
         let parts = Arc::new(Parts {
             options,
             disk,

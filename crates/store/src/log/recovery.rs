@@ -20,7 +20,14 @@ use crate::catalog::Catalog;
 use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::{Error, is_bad_sector};
 use crate::segments::{SUMS_ENDING, SegmentId, offset_of};
-use crate::spares::is_spare;
+use crate::spares::{is_recycled_spare, is_spare};
+
+/// With this much free, a start does not need the room that spares take.
+const AMPLE_BYTES: u64 = 1 << 30;
+/// So many segments are read at once. Most of that time goes to faults of fresh pages.
+const PARALLEL_READS: usize = 4;
+/// A smaller file is not worth a thread.
+const THREAD_BYTES: u64 = 1 << 20;
 
 /// What the segment files held. All of it is durable.
 #[derive(Debug, Default)]
@@ -44,6 +51,8 @@ pub struct Replay {
     last_batch: Option<(Address, Vec<u8>)>,
     /// The files that a crash has left over.
     leftovers: Vec<String>,
+    /// Those of them that [`recover`] has left for the caller to remove.
+    pub stale_spares: Vec<String>,
 }
 
 /// All the bytes of a segment's file, with noise for any sector that the disk can't read. Zeros could pass for a tear.
@@ -71,6 +80,34 @@ struct Found {
 }
 
 impl Found {
+    /// Reads some segments at once. Each comes with its length, and `sums` has the lengths of the files of hashes.
+    fn read_all(
+        disk: &dyn Disk,
+        segments: &[(SegmentId, u64)],
+        sums: &BTreeMap<String, u64>,
+        secret: Secret,
+    ) -> Result<Vec<Found>, Error> {
+        let read = |(segment, length): (SegmentId, u64)| {
+            let bytes = read_file(disk, &segment.file_name(), length, secret)?;
+            let old = match sums.get_key_value(&segment.sums_name()) {
+                Some((name, &length)) => OldSectors(read_file(disk, name, length, secret)?),
+                None => OldSectors::default(),
+            };
+            Ok(Found { segment, bytes, old, secret })
+        };
+        std::thread::scope(|scope| {
+            let spawn = |file| std::thread::Builder::new().spawn_scoped(scope, move || read(file)).ok();
+            let threads = Vec::from_iter(
+                segments.iter().map(|&file| (file.1 >= THREAD_BYTES).then_some(file).and_then(spawn)),
+            );
+            let results = threads.into_iter().zip(segments).map(|(thread, &file)| match thread {
+                Some(thread) => thread.join().expect("reading a file does not panic"),
+                None => read(file),
+            });
+            results.collect()
+        })
+    }
+
     fn header_at(&self, offset: usize) -> Option<Header> {
         Header::decode(self.bytes.get(offset..)?, self.segment.at(offset as u32), self.secret)
     }
@@ -209,6 +246,7 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
     files.sort();
     let was_never_written = files.iter().any(|(name, _)| name == EMPTY_LOG);
     let mut sums: BTreeMap<_, _> = files.extract_if(.., |(name, _)| name.ends_with(SUMS_ENDING)).collect();
+    let mut replayed = Vec::new();
     for (name, length) in files {
         let Some(segment) = SegmentId::from_file_name(&name) else {
             replay.leftovers.extend(Some(name).filter(|name| is_spare(name)));
@@ -217,16 +255,16 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
         let length =
             u32::try_from(length).map_err(|_| Error::Damaged(format!("{name} is too long for a segment")))?;
         if !segment.is_kept() && segment >= SegmentId::of(from) {
-            let bytes = read_file(disk, &name, length.into(), secret)?;
-            let old = match sums.get_key_value(&segment.sums_name()) {
-                Some((name, &length)) => OldSectors(read_file(disk, name, length, secret)?),
-                None => OldSectors::default(),
-            };
-            replay.read_segment(&Found { segment, bytes, old, secret }, from)?;
+            replayed.push((segment, length.into()));
         } else if let Some(&needed) = catalog.segments.get(&segment) {
             replay.lengths.insert(segment, needed.min(length));
         } else {
             replay.leftovers.push(name);
+        }
+    }
+    for segments in replayed.chunks(PARALLEL_READS) {
+        for found in Found::read_all(disk, segments, &sums, secret)? {
+            replay.read_segment(&found, from)?;
         }
     }
 
@@ -275,6 +313,9 @@ pub fn recover(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Rep
     // The first segment's name may not be durable yet, and a power cut must not take both that and its stand-in.
     if replay.leftovers.iter().any(|name| name == EMPTY_LOG) {
         disk.sync_names()?;
+    }
+    if disk.free_bytes()? >= AMPLE_BYTES {
+        replay.stale_spares = replay.leftovers.extract_if(.., |name| is_recycled_spare(name)).collect();
     }
     replay.leftovers.iter().try_for_each(|name| disk.remove(name))?;
     disk.sync_names()?;

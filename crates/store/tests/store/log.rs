@@ -584,6 +584,11 @@ fn a_log_keeps_many_spares_only_while_it_is_busy_and_no_sums_outlive_their_use()
     SECONDS.store(2, Relaxed);
     tidy(&opened.store).unwrap();
     assert_eq!((count(".sums.spare"), count(".spare")), (4, 8));
+
+    let restarted = drive.open(TINY).unwrap();
+    assert_eq!(count(".spare"), 8, "a start has waited for their removal");
+    tidy(&restarted.store).unwrap();
+    assert_eq!(count(".spare"), 0);
 }
 
 const SLOW: Duration = Duration::from_secs(1);
