@@ -145,12 +145,14 @@ fn erase(worker: &Worker<impl Fn(Result<Done, Error>)>, stopped: &Receiver<()>, 
 
 /// `bell` rings after every write, and ends a long rest.
 fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() -> bool) {
+    let mut was_woken = false;
     loop {
-        let (has_work, has_rung) = (step(), bell.try_recv().is_ok());
+        // The ring that ended a long rest counts too, or each of the log's syncs would bring a step.
+        let (has_work, has_rung) = (step(), bell.try_recv().is_ok() | std::mem::take(&mut was_woken));
         let rested = match (has_work, has_rung) {
             (true, _) => stopped.recv_timeout(Duration::ZERO),
             (false, true) => stopped.recv_timeout(RESTS.0),
-            (false, false) => bell.recv_timeout(RESTS.1),
+            (false, false) => bell.recv_timeout(RESTS.1).inspect(|()| was_woken = true),
         };
         if rested == Err(RecvTimeoutError::Disconnected) {
             return;
@@ -161,6 +163,26 @@ fn repeat(stopped: &Receiver<()>, bell: &Receiver<()>, mut step: impl FnMut() ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frequent_writes_do_not_each_bring_a_step() {
+        let ((running, stopped), (ring, bell)) = (unbounded(), bounded(1));
+        let (began, mut steps) = (Instant::now(), 0);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                repeat(&stopped, &bell, || {
+                    steps += 1;
+                    false
+                });
+            });
+            for _ in 0..50 {
+                std::thread::sleep(Duration::from_millis(2));
+                _ = ring.try_send(());
+            }
+            drop((running, ring));
+        });
+        assert!(steps <= 2 + 2 * began.elapsed().as_millis() / RESTS.0.as_millis(), "{steps} steps");
+    }
 
     #[test]
     fn each_of_three_nodes_gets_a_turn_at_compacting_and_then_time_to_finish() {
