@@ -98,6 +98,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1661](1661-merges-in-turn.md) Nodes take turns at merging, and the index's pieces are no longer synced.
 - [1662](1662-filler-or-receipts.md) A busy log in a new file takes receipts instead of filler.
 - [1663](1663-a-rebuild-in-waves.md) A large rebuild goes in waves, so that an interruption loses only one.
+- [1664](1664-the-restart-of-a-busy-node.md) A start no longer waits for spares to be removed, and reads four segments at once.
 - [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
 - [1460](1460-erasing-in-place.md) Erasure zeroes dead bytes where they lie, and counts lives to know when nothing has died.
 - [1461](1461-background-work-at-a-terabyte.md) Reclaiming judges messages without reading them, and old segments get only spot checks.
