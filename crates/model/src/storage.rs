@@ -437,6 +437,8 @@ pub struct Repaired {
     pub added: u64,
     /// How many it has removed, for copies or because their messages are no longer held.
     pub removed: u64,
+    /// How many tombstones the batch had, with those of messages that have gone.
+    pub listed: u64,
     /// How many messages can be read again.
     pub repaired: u64,
     /// The next tombstones.

@@ -30,7 +30,13 @@ impl World {
         let shard = chance.within(0..subjects.len() as u64) as usize;
         let body = self.stored_body(client, &subjects[shard]);
         self.run_for(millis(2_000));
-        let nodes: Vec<NodeId> = self.cluster().shards[shard + 1].node_ids().collect();
+        let nodes_of = |world: &World| {
+            let (cluster, Subject { topic, channel }) = (world.cluster(), &subjects[shard]);
+            let owner =
+                cluster.shard_of(topic.as_bytes(), channel.as_bytes()).and_then(|id| cluster.shard(id));
+            Vec::from_iter(owner.expect("every hash has a shard").node_ids())
+        };
+        let nodes = nodes_of(self);
         let first = chance.within(0..6) as usize;
         let [damaged, absent, good] = [0, 1 + first / 3, 2 - first / 3].map(|step| nodes[(first + step) % 3]);
         let earlier_transfers = self.gauge(damaged, "transfers");
@@ -84,7 +90,7 @@ impl World {
                     && world.gauge(damaged, "transfers") != transfers
                     && world.places_of(damaged, &body).iter().any(|place| !earlier_places.contains(place));
                 // If the absent node has been given up, the shard may have moved away, and left only garbage.
-                let has_moved = damage != Damage::Index && !world.cluster().shards[shard + 1].is_on(damaged);
+                let has_moved = damage != Damage::Index && !nodes_of(world).contains(&damaged);
                 is_replaced || has_moved || found(world) != before
             });
             for other in self.node_ids().into_iter().filter(|&other| other != absent) {

@@ -209,6 +209,7 @@ fn list_tombstones(parts: &Parts, job: &Repair, result: &mut Repaired) -> Result
             result.tombstones.push(Positioned { position, bytes: tombstone.0 });
         }
         result.last = Some(position);
+        result.listed += 1;
     }
     if gone > 0 && has_room(parts, writes.bytes())? {
         parts.ledger.commit(writes, |_| {})?;

@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_client::diagnosis::{Cause, Diagnosis, Problem};
-use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Shard};
+use runnel_proto::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 pub use conditions::{Conditions, Machine};
@@ -109,7 +109,8 @@ impl Judge {
         }
         self.now = now;
         self.obligations.observe(conditions, &self.cluster, now);
-        for (shard, placed) in self.shards.values_mut().zip(&self.cluster.shards[1..]) {
+        for (&id, shard) in &mut self.shards {
+            let placed = self.cluster.shard(ShardId(id)).expect("shards never go");
             if !self.obligations.must_serve(placed) {
                 shard.excused_at = now;
             }
@@ -156,7 +157,7 @@ impl Judge {
         let conditions = self.obligations.conditions();
         let has_fault = |node| !conditions.machine(node).writes() || conditions.has_cut_link(node);
         self.exercised.service_beside_a_fault +=
-            u64::from(self.cluster.shards[id as usize].node_ids().any(has_fault));
+            u64::from(self.cluster.shard(ShardId(id)).is_some_and(|it| it.node_ids().any(has_fault)));
         if now < shard.served_at + PATIENCE {
             return Ok(());
         }

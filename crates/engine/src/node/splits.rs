@@ -123,8 +123,11 @@ impl Node {
 
     /// How many shards have been split off, and await their replicas here.
     pub(super) fn unstarted_children(&self) -> usize {
-        let children =
-            self.view.cluster.shards_on(self.view.node).filter(|it| it.parent != 0 && !it.is_pending);
+        let children = self
+            .view
+            .cluster
+            .shards_on(self.view.node)
+            .filter(|it| it.parent != 0 && (!it.is_pending || self.is_split_off(it)));
         children.filter(|it| self.workers.shard(ShardId(it.id)).is_none()).count()
     }
 
@@ -153,13 +156,15 @@ impl Node {
         }
     }
 
+    /// Whether the parent's replica here no longer has a child's hashes.
+    fn is_split_off(&self, child: &wire::Shard) -> bool {
+        let parent = self.workers.shard(ShardId(child.parent));
+        parent.is_some_and(|parent| !parent.state.summary.covers(child.first_hash))
+    }
+
     /// The pending shards whose splits this node has applied.
     pub(super) fn finished_splits(&self) -> impl Iterator<Item = Moved> {
-        let is_split_off = |child: &&wire::Shard| {
-            let parent = self.workers.shard(ShardId(child.parent));
-            parent.is_some_and(|parent| !parent.state.summary.covers(child.first_hash))
-        };
-        let children = self.view.cluster.shards.iter().filter(|it| it.is_pending).filter(is_split_off);
+        let children = self.view.cluster.shards.iter().filter(|it| it.is_pending && self.is_split_off(it));
         children.map(|it| Moved { shard: it.id, version: it.moved_version, keeps_old_copies: false })
     }
 }

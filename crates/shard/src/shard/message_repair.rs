@@ -79,6 +79,8 @@ struct Pass {
     /// Some missing message has no tombstone, or has been found and not stored. The answers then prove nothing.
     is_incomplete: bool,
     has_repaired: bool,
+    /// How many tombstones it has listed and not removed.
+    remaining: u64,
 }
 
 enum Step {
@@ -90,6 +92,11 @@ impl MessageRepair {
     /// For a copy of the shard that has so many tombstones.
     pub fn new(tombstones: u64) -> MessageRepair {
         MessageRepair { tombstones, ..MessageRepair::default() }
+    }
+
+    /// For the child of a split, which may have any of its parent's tombstones.
+    pub(super) fn uncounted() -> MessageRepair {
+        MessageRepair { has_suspects: true, ..MessageRepair::default() }
     }
 
     fn is_needed(&self) -> bool {
@@ -195,7 +202,14 @@ impl Shard {
         let step = self.store_copies(Vec::new(), Position::START, cx);
         let repair = &mut self.message_repair;
         let (empty_handed, lacking) = (sources.clone(), sources.clone());
-        repair.pass = Some(Pass { step, empty_handed, lacking, is_incomplete: false, has_repaired: false });
+        repair.pass = Some(Pass {
+            step,
+            empty_handed,
+            lacking,
+            is_incomplete: false,
+            has_repaired: false,
+            remaining: 0,
+        });
         (repair.asked, repair.is_pass_wanted) = (sources, false);
         repair.progress.passes += 1;
     }
@@ -213,6 +227,7 @@ impl Shard {
         let Some(pass) = repair.pass.as_mut().filter(is_awaited) else { return };
         repair.tombstones = (repair.tombstones + result.added).saturating_sub(result.removed);
         repair.progress.repaired += result.repaired;
+        pass.remaining = (pass.remaining + result.listed).saturating_sub(result.removed);
         pass.has_repaired |= result.repaired > 0;
         pass.is_incomplete |= result.awaits_checkpoint || result.has_failed_to_store;
         if result.awaits_checkpoint && self.state.has_changes() {
@@ -339,6 +354,8 @@ impl Shard {
     fn end_pass(&mut self, cx: &mut Context) {
         let (nodes, repair) = (self.shard_nodes(cx.read()), &mut self.message_repair);
         let pass = repair.pass.take().expect("a pass is under way");
+        // After a split, only a pass shows which half has which.
+        repair.tombstones = pass.remaining;
         repair.last_pass_ended_at = cx.now;
         repair.pause = match pass.has_repaired {
             true => Duration::ZERO,

@@ -160,7 +160,7 @@ impl Shard {
         let state =
             State::restore(offspring.into_saved(), cx.local.random()).expect("its parent has these sessions");
         let mut child = self.pass_id_to(shard, state, cx);
-        child.message_repair = MessageRepair::new(self.missing_messages());
+        child.message_repair = MessageRepair::uncounted();
         Some(child)
     }
 

@@ -67,6 +67,7 @@ fn seeds_that_split_shards_keep_every_promise_whichever_step_a_fault_comes_at() 
         (POOLED, 24),
         (STREAMING, 24),
         (DAMAGING, 16),
+        (DAMAGING + 179_118, 1),
         (ERASING, 12),
         (LOW_LIMITS, 8),
     ];
