@@ -179,7 +179,7 @@ test("a deposed leader's `Opened` opens nothing", async () => {
   s.one.send(route(3n, 1));
   s.one.send({
     $case: "opened",
-    value: { shard: 1, term: 2n, session: 1n, attempt: 1n, lastCall: 0n, invites: false },
+    value: { shard: 1, term: 2n, session: 1n, attempt: 1n, lastCall: 0n, invites: false, endHash: 0 },
   });
   await s.one.open({ term: 3n });
   await s.one.call("send");

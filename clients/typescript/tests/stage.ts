@@ -62,7 +62,7 @@ export class Node {
 
   async open({ term = 1n, session = 1n, lastCall = 0n, invites = false } = {}): Promise<void> {
     const { shard, attempt } = await this.expect("open");
-    this.send({ $case: "opened", value: { shard, term, session, attempt, lastCall, invites } });
+    this.send({ $case: "opened", value: { shard, term, session, attempt, lastCall, invites, endHash: 0 } });
   }
 
   #accept(socket: Socket): void {
