@@ -70,6 +70,10 @@ def topic() -> str:
 
 @pytest.fixture
 async def turns(client: runnel.Client, topic: str) -> Turns:
+    # A cluster has room for 256 topics, and the tests of turns make more.
+    names = [each.name for each in (await client.admin.describe()).topics]
+    for name in [name for name in names if name.startswith("turns-")][: max(len(names) - 128, 0)]:
+        await client.admin.delete_topic(name)
     return await Turns.open(client, topic)
 
 
@@ -93,4 +97,5 @@ async def device(turns: Turns, spawn: Spawn) -> Device:
 async def gate(cluster: Cluster, topic: str, turns: Turns) -> AsyncIterator[Gate]:
     async with background() as spawn, cluster.client("gated") as client:
         await client.admin.describe()
-        yield Gate(client, topic, spawn)
+        yield (gate := Gate(client, topic, spawn))
+    assert not gate.unmet

@@ -15,7 +15,7 @@ from unittest.mock import Mock
 
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, until
-from stage import Stage
+from stage import Stage, error
 
 import runnel
 from runnel import blocking
@@ -355,29 +355,44 @@ async def test_a_server_that_wakes_to_a_new_leader_ends_no_parking(tmp_path: Pat
             await asyncio.wait([serving])
 
 
+async def next_call(stage: Stage, *kinds: str) -> pb.Call:
+    while True:
+        call = (await asyncio.wait_for(stage.a.requests.get(), PATIENCE)).call
+        if call.WhichOneof("kind") in kinds:
+            return call
+
+
+async def lend_a_conversation(stage: Stage) -> None:
+    join = await next_call(stage, "join")
+    stage.a.answer(join)
+    stage.a.push(offer=pb.Offer(shard=join.shard, member=join.join.member, channel=b"c", offer=1))
+    stage.a.grant(await next_call(stage, "attach"))
+
+
+@pytest.mark.parametrize("code", [pb.DISK_FULL, pb.QUOTA_EXCEEDED])
+async def test_a_server_of_turns_fails_no_loan_for_the_cluster_s_trouble(code: int, stage: Stage) -> None:
+    serving = asyncio.create_task(Turns(await stage.opened(), "default").serve(Mock(), deadline=PATIENCE))
+    await lend_a_conversation(stage)
+    stage.a.answer(await next_call(stage, "inspect"), refused=error(code))
+    assert (await next_call(stage, "suspend", "fail", "detach")).HasField("suspend")
+    serving.cancel()
+    await asyncio.wait([serving])
+
+
 async def test_a_server_of_turns_extends_while_answers_are_held_up_and_not_after_a_freeze(
     stage: Stage,
 ) -> None:
-    async def next_call(kind: str) -> pb.Call:
-        while (call := (await asyncio.wait_for(stage.a.requests.get(), PATIENCE)).call).WhichOneof(
-            "kind"
-        ) != kind:
-            pass
-        return call
-
     client = await stage.opened()
     serving = asyncio.create_task(Turns(client, "default").serve(Mock(), deadline=1))
-    join = await next_call("join")
-    stage.a.answer(join)
-    stage.a.push(offer=pb.Offer(shard=join.shard, member=join.join.member, channel=b"c", offer=1))
-    stage.a.grant(await next_call("attach"))
+    await lend_a_conversation(stage)
     for _ in range(3):
-        await next_call("extend")
-    calls = client.stats().queued_calls
+        await next_call(stage, "extend")
+    before = client.stats()
     time.sleep(1.1)
     # This exchange finds the next extension due.
     client.stats()
-    assert client.stats().queued_calls <= calls
+    after = client.stats()
+    assert after.queued_calls + after.calls_in_flight <= before.queued_calls + before.calls_in_flight
     serving.cancel()
     await asyncio.wait([serving])
 

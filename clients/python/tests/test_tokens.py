@@ -123,7 +123,8 @@ async def test_a_token_that_cannot_read_stops_the_right_turns_and_ends_their_par
         async with ops.attach("c", topic="turns") as hold:
             await hold.next()
             await hold.fail()
-        await blind.stop("c", "d")
+        for id in "da":
+            await blind.stop("c", id)
         assert await statuses(turns) == ["failed", "parked", "queued", "stopped"]
         for _ in range(2):
             await blind.stop("c")

@@ -8,6 +8,7 @@ import functools
 import io
 import itertools
 import json
+import re
 import signal
 import sys
 import time
@@ -39,6 +40,7 @@ import runnel
 from runnel.testing import LocalCluster
 from runnel.turns import Busy, Event, Postpone, Turn, Turns
 from runnel.turns.fastapi import event_response, router
+from runnel.wire import runnel_pb2 as pb
 
 
 async def test_queued_turns_run_one_at_a_time_with_their_history(
@@ -361,6 +363,25 @@ async def test_a_worker_that_wakes_up_late_changes_nothing(
     may_finish.set()
     await device.sees(id, status="completed", text=f"{kept}new end", attempt=attempt)
     assert await turns.read("c") == list(device.turns.values())
+
+
+async def test_a_worker_that_finds_a_later_one_s_start_leaves_its_output_open(
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
+) -> None:
+    """This is what a worker reads that was frozen until its loan had ended, and has not heard of that."""
+    epoch, outputs, stop = 1 << 62, f"{topic}.output", asyncio.Event()
+
+    async def stop_after_this_loan() -> None:
+        stop.set()
+
+    await turns.send("c", "?", id="a")
+    await client.send(f"c/{epoch}", '{"text": "new"}', topic=outputs)
+    last = await client.send("c", json.dumps({"type": "start", "id": "a", "epoch": epoch}), topic=topic)
+    inspect = pb.Call(topic=topic.encode(), channel=b"c", inspect={})
+    gate.before(re.escape(inspect.SerializeToString()), stop_after_this_loan)
+    await asyncio.wait_for(gate.turns.serve(echo, deadline=PATIENCE, stop=stop, drain=PATIENCE), PATIENCE)
+    assert (await client.inspect("c", topic=topic)).last == last
+    await client.send(f"c/{epoch}", '{"text": " word"}', topic=outputs)
 
 
 async def test_a_turn_that_is_stopped_just_before_its_start_is_recorded_never_runs(
@@ -783,6 +804,8 @@ async def test_an_interruption_ends_the_parking_although_its_sender_dies_at_once
 ) -> None:
     async def go_silent() -> None:
         gate.before(b"^(?!.*interrupt)", is_over.wait)
+        # It need not write anything more.
+        gate.unmet.clear()
 
     async def is_stored() -> bool:
         return len(await turns.read("c")) == 2

@@ -142,11 +142,14 @@ class Gate:
         self._rules: list[tuple[bytes, Callable[[], Awaitable[object]], Iterator[int]]] = []
         # How often a write has been held up and then let through.
         self.passed = 0
+        # The patterns that no write has matched. A test with such a one has not had its race.
+        self.unmet: set[bytes] = set()
         client._engine.on_write = self._take  # type: ignore[method-assign]
 
     def before(self, pattern: bytes, action: Callable[[], Awaitable[object]], times: int = 1) -> None:
         """Runs the action ahead of each of the next writes that match. Later writes wait behind them."""
         self._rules.append((pattern, action, iter(range(times, 0, -1))))
+        self.unmet.add(pattern)
 
     def _take(self, connection: int, data: bytes) -> None:
         self._held.append((connection, data))
@@ -158,6 +161,7 @@ class Gate:
             connection, data = self._held[0]
             for pattern, action, left in self._rules:
                 if re.search(pattern, data, re.DOTALL) and next(left, 0):
+                    self.unmet.discard(pattern)
                     await action()
                     self.passed += 1
             if connection in self.client._engine.connections:
