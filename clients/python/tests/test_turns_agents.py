@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import signal
 from collections.abc import AsyncIterator
 from typing import Any
@@ -94,6 +95,60 @@ async def test_a_step_that_raises_may_be_tried_again_but_no_name_serves_twice(
         status="completed",
         text="ZeroDivisionError Refused Refused ok ValueError ",
     )
+
+
+async def test_one_reply_answers_no_second_wait(turns: Turns, spawn: Spawn, device: Device) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        async def refund(amount: int) -> int:
+            return 100 // amount if await turn.wait("approval") else 0
+
+        with contextlib.suppress(ZeroDivisionError):
+            await turn.step("first", lambda: refund(0))
+        yield f"{await turn.step('first', lambda: refund(20))} "
+        try:
+            yield str(await refund(1))
+        except ValueError:
+            yield "refused"
+
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(id := await turns.send("c", "?"), status="waiting")
+    await turns.reply("c", id, True)
+    assert (await device.sees(id, status="completed"))["text"] == "5 refused"
+
+
+async def test_a_step_gives_what_was_stored_although_its_result_changes_meanwhile(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    def collect() -> list[int]:
+        shared = [1]
+        asyncio.get_running_loop().call_soon(shared.append, 2)
+        return shared
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield str(await turn.step("collect", collect))
+
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    assert (await device.sees(await turns.send("c", "?"), status="completed"))["text"] == "[1]"
+
+
+async def test_a_streaming_handler_repeats_no_word_after_a_wait_and_a_further_attempt(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        if "state" in turn.steps:
+            yield turn.steps["state"]
+        else:
+            yield (streamed := f"before {turn.attempt}, ")
+            await turn.step("state", lambda: streamed)
+        await turn.wait("approval")
+        yield f"after {turn.attempt}"
+        if turn.attempt == 2:
+            raise Postpone(0)
+
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(id := await turns.send("c", "?"), status="waiting")
+    await turns.reply("c", id, True)
+    assert (await device.sees(id, status="completed"))["text"] == "before 1, after 3"
 
 
 async def asks(turn: Turn) -> AsyncIterator[str]:

@@ -1018,6 +1018,22 @@ test("a page approves a tool, whose step runs once through a wait and a takeover
   deepEqual([ran, keys.size], [["look", "refund yes"], 1]);
 });
 
+test("one reply answers no second wait", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  serve(async function* (turn) {
+    async function refund(amount: number) {
+      if (!(await turn.wait("approval")) || !amount) throw new SyntaxError();
+      return `${amount} `;
+    }
+    await turn.step("first", () => refund(0)).catch(() => {});
+    yield await turn.step("first", () => refund(5));
+    yield await refund(100).catch((error: Error) => error.name);
+  }, LONG);
+  const { id } = await sees(await turns.send("c", "?"), { status: "waiting" });
+  await turns.reply("c", id, true);
+  equal((await sees(id, { status: "completed" })).text, "5 RangeError");
+});
+
 test("a wait times out", async (t) => {
   const { turns, serve, sees } = await setUp(t);
   serve(async function* (turn) {

@@ -46,7 +46,8 @@ export interface Turn<Content = unknown> {
   /**
    * Gives a person's reply, or null after the timeout, which is 7 days by default. Readers are shown the name and the
    * prompt. If there is no reply yet, this attempt is aborted once its other steps have ended. The handler is then
-   * called again from its beginning, on any server, and this call returns at once.
+   * called again from its beginning, on any server, and this call returns at once. Each wait needs its own name, so
+   * that no reply passes for the answer to a second question.
    */
   wait<T = unknown>(name: string, prompt?: unknown, options?: { timeout?: number | Date }): Promise<T | null>;
 }
@@ -101,6 +102,8 @@ export class Attempt<Content> {
   isIdle = true;
   readonly #cancellation = new AbortController();
   readonly #begun = new Map<string, Step>();
+  /** The waits that it has begun, each with the steps that it is inside of. */
+  readonly #waits = new Map<string, Step[]>();
 
   constructor(
     private readonly link: Link,
@@ -167,8 +170,12 @@ export class Attempt<Content> {
       },
       key: (name) => `${key}-${name}`,
       step: <T>(name: string, run: () => T | Promise<T>) => this.#step(steps, name, run) as Promise<T>,
-      wait: async <T>(name: string, prompt: unknown = null, options = {}) =>
-        replies.has(name) ? (replies.get(name) as T) : this.#wait(name, prompt, options),
+      wait: async <T>(name: string, prompt: unknown = null, options = {}) => {
+        if (this.#waits.has(name))
+          throw new RangeError(`the turn has a wait named ${name} already; give each its own name`);
+        this.#waits.set(name, enclosingSteps.getStore() ?? []);
+        return replies.has(name) ? (replies.get(name) as T) : this.#wait(name, prompt, options);
+      },
     };
   }
 
@@ -191,6 +198,7 @@ export class Attempt<Content> {
       return results.get(name);
     } catch (error) {
       this.#begun.delete(name);
+      for (const [wait, steps] of this.#waits) if (steps.includes(step)) this.#waits.delete(wait);
       throw error;
     } finally {
       step.end();

@@ -78,6 +78,8 @@ class Turn:
     _attempt: Attempt | None = field(default=None, repr=False)
     # The steps that this attempt has begun, each with what is set when it has ended.
     _begun: dict[str, asyncio.Event] = field(default_factory=dict, init=False, repr=False)
+    # The waits that it has begun, each with the ends of the steps that it is inside of.
+    _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
 
     def resume(self) -> str:
         """Keeps the answer so far, and returns its text. Call it before any `yield`."""
@@ -111,12 +113,15 @@ class Turn:
             if name not in self.steps:
                 await self._ask({"begin_step": name})
                 result = await value if inspect.isawaitable(value := function()) else value
-                await self._ask({"end_step": {"name": name, "result": result}})
-                # Every attempt gets the same, such as a list for a tuple.
-                self.steps[name] = decode(encode(result).decode())
+                storing = self._ask({"end_step": {"name": name, "result": result}})
+                # Every attempt gets the same, such as a list for a tuple, even if the original changes now.
+                parsed = decode(encode(result).decode())
+                await storing
+                self.steps[name] = parsed
             return self.steps[name]
         except BaseException:
             del self._begun[name]
+            self._waits = {wait: steps for wait, steps in self._waits.items() if ended not in steps}
             raise
         finally:
             _enclosing_steps.reset(inside)
@@ -129,7 +134,12 @@ class Turn:
 
         If there is none yet, this attempt is cancelled once its other steps have ended. The handler is then
         called again from its beginning, on any server, and this call returns at once.
+
+        Each wait needs its own name, so that no reply passes for the answer to a second question.
         """
+        if name in self._waits:
+            raise ValueError(f"the turn has a wait named {name!r} already; give each its own name")
+        self._waits[name] = _enclosing_steps.get()
         if name not in self.replies:
             note = {"wait": {"wait": {"name": name, "prompt": prompt}, "until": _moment_of(timeout)}}
             if self._attempt is None:
