@@ -43,6 +43,7 @@ from .outages import Crowded, Outages, Relays
 from .pool import Pools
 from .record import Record, load
 from .secured import Secured
+from .splits import Splits
 from .upheavals import Upheavals
 from .web_holders import Holders, WithHttp
 from .workload import Workload
@@ -51,7 +52,7 @@ from .workload import Workload
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
 ACTS |= {"failovers": Failovers, "overload": Overload, "full": FullDisks}
 ACTS |= {"outages": Outages, "relays": Relays, "crowded": Crowded, "agents": Cluster}
-ACTS |= {"restores": restores.Restores}
+ACTS |= {"restores": restores.Restores, "splits": Splits}
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
@@ -268,7 +269,7 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all thirteen")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all fourteen")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="only this step, after the one that the act must begin with")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")

@@ -120,8 +120,9 @@ class Client:
 
     def __init__(self, name, cluster, record, stubborn=False):
         self.name, self.record, self.stubborn, self.id = name, record, stubborn, os.urandom(16)
-        self.sessions = {shard.get("id", 0): Session(shard.get("id", 0)) for shard in cluster["shards"]}
-        self.ranges = [(shard.get("first_hash", 0), shard["id"]) for shard in cluster["shards"][1:]]
+        owners = [shard for shard in cluster["shards"][1:] if not shard.get("is_pending")]
+        self.ranges = [(shard.get("first_hash", 0), shard["id"]) for shard in owners]
+        self.sessions = {0: Session(0)} | {shard["id"]: Session(shard["id"]) for shard in owners}
         self.links, self.connections, self.diallers, self.frozen, self.alive = {}, set(), {}, False, True
         self.cluster = {}
         self.on_cluster(cluster)
@@ -139,7 +140,10 @@ class Client:
             return
         self.cluster = cluster
         for shard in cluster["shards"]:
-            self.place(self.sessions[shard.get("id", 0)], shard["nodes"] + shard.get("leaving", []))
+            if session := self.sessions.get(shard.get("id", 0)):
+                self.place(session, shard["nodes"] + shard.get("leaving", []))
+            elif not shard.get("is_pending"):
+                self.fork(shard)
         for address in self.addresses():
             if address not in self.diallers:
                 self.diallers[address] = asyncio.create_task(self.stay_connected(address))
@@ -149,6 +153,32 @@ class Client:
 
     def place(self, session, nodes):
         session.nodes = list(dict.fromkeys(nodes + session.nodes * self.stubborn))
+
+    def fork(self, shard: dict) -> None:
+        """Begins the session of a shard that has been split off, with the calls and holds of its channels."""
+        parent, child = self.sessions[self.owner_of(shard["first_hash"])], Session(shard["id"])
+        child.id, child.number, child.attempt = parent.id, parent.number, parent.attempt
+        self.sessions[child.shard] = child
+        self.place(child, shard["nodes"] + shard.get("leaving", []))
+        bisect.insort(self.ranges, (shard["first_hash"], child.shard))
+        for number, call in list(parent.calls.items()):
+            if call.entry["channel"] and self.shard_of(call.entry["topic"], call.entry["channel"]) == child.shard:
+                call.request["shard"] = call.entry["shard"] = child.shard
+                child.calls[number] = parent.calls.pop(number)
+        for token, hold in list(parent.holds.items()):
+            if self.shard_of(*hold.place[:2]) == child.shard:
+                hold.session, child.holds[token] = child, parent.holds.pop(token)
+        parent.close()
+
+    def learn_splits(self, parent: Session, end_hash: int) -> None:
+        link = parent.link
+        for shard in self.cluster["shards"]:
+            is_split_off = shard.get("parent") == parent.shard and shard["first_hash"] >= end_hash
+            if is_split_off and shard["id"] not in self.sessions:
+                self.fork(shard)
+        if self.owner_of(end_hash) == parent.shard:
+            link.send({"cluster": {}})
+        parent.close()
 
     def shuns(self, node):
         member = any(member["id"] == node for member in self.cluster["members"])
@@ -168,7 +198,10 @@ class Client:
                 self.finish(session, number, "unknown")
 
     def shard_of(self, topic, channel):
-        return self.ranges[bisect.bisect(self.ranges, (wire.channel_hash(topic, channel), wire.NEVER)) - 1][1]
+        return self.owner_of(wire.channel_hash(topic, channel))
+
+    def owner_of(self, channel_hash: int) -> int:
+        return self.ranges[bisect.bisect(self.ranges, (channel_hash, wire.NEVER)) - 1][1]
 
     def call(self, operation, place, argument=None, hold=None, deadline=DEADLINE, shard=None, **notes):
         """Returns a future of the call's entry in the record, and never raises.
@@ -303,11 +336,11 @@ class Client:
             self.on_cluster(event)
         elif kind == "newest":
             link.send({"cluster": {}})
+        elif kind in ("pong", "slow_down") or not (session := self.sessions.get(event.get("shard", 0))):
+            pass
         elif kind == "placed":
-            session = self.sessions[event.get("shard", 0)]
             self.place(session, event["nodes"] + session.nodes)
-        elif kind != "pong":
-            session = self.sessions[event.get("shard", 0)]
+        else:
             if kind == "closed" and session.link is link:
                 session.close()
             if kind in ("route", "closed"):
@@ -326,6 +359,8 @@ class Client:
             return
         if opened["term"] < session.term:
             return session.close()
+        if opened.get("end_hash") and self.owner_of(opened["end_hash"]) == session.shard:
+            return self.learn_splits(session, opened["end_hash"])
         if session.id not in (None, opened["session"]):
             self.forget(session)
         session.id, session.is_open = opened["session"], True
