@@ -234,8 +234,15 @@ async def list_channels(client: Client, topic: str, prefix: str) -> list[Channel
     async def list_shard(shard: int) -> list[ChannelInfo]:
         return [channel async for channel in client.channels(prefix, topic=topic, shard=shard)]
 
-    shards = [shard.id for shard in (await client.ready()).shards[1:] if not shard.is_pending]
-    return [channel for page in await asyncio.gather(*map(list_shard, shards)) for channel in page]
+    async def known_shards() -> list[int]:
+        return [shard.id for shard in (await client.ready()).shards[1:] if not shard.is_pending]
+
+    while True:
+        shards = await known_shards()
+        pages = await asyncio.gather(*map(list_shard, shards))
+        # A shard's listing leaves out the upper half of a split that the client has just heard of.
+        if await known_shards() == shards:
+            return [channel for page in pages for channel in page]
 
 
 async def read_each(read: Callable[[Item], Awaitable[T]], items: Iterable[Item]) -> list[T]:
