@@ -1,5 +1,6 @@
 """Splits, online backups, quotas, erasure and reclaiming all run beside streams and unread backlogs, while faults overlap."""
 # SEED, NODES, SECONDS_OF_FAULTS, GAP and KEEP are as in overlapping_faults.py. SHARDS is how many there are in the end at most.
+# BALLAST is how many large messages go out every 50 ms. With 30 a log is busy, so it writes no filler and merges take turns.
 import asyncio, collections, dataclasses, itertools, logging, math, os, random, shutil, subprocess, time
 from collections.abc import Callable
 
@@ -13,13 +14,13 @@ from numbered import TIMEOUT, HttpStream, Numbered, check, counts, is_over, rest
 from verdict import judge, require, say
 from volatile_disk import VolatileDisk
 
-SEED, NODES, SECONDS, SHARDS = (int(os.environ.get(name, value)) for name, value in [
-    ("SEED", 1), ("NODES", 4), ("SECONDS_OF_FAULTS", 60), ("SHARDS", 24)])
+SEED, NODES, SECONDS, SHARDS, BALLAST = (int(os.environ.get(name, value)) for name, value in [
+    ("SEED", 1), ("NODES", 4), ("SECONDS_OF_FAULTS", 60), ("SHARDS", 24), ("BALLAST", 6)])
 FAULTS = {name: USUAL[name] for name in ("kill", "terminate", "freeze", "kill_all", "isolate", "cut_one_link", "hide_from_clients",
                                          "lose_packets", "slow_syncs", "hang_syncs", "drain")}
 FAULTS |= {"lose_disk": 1, "lose_unsynced": 3, "kill_in_a_sync": 1}
 COPY = "127.0.0.1:22500"
-QUOTA_BYTES, HOARDED_BYTES = 2 << 20, 16 << 10
+QUOTA_BYTES, HOARDED_BYTES, BUSY_BYTES = 2 << 20, 16 << 10, 16 << 20
 
 
 @dataclasses.dataclass
@@ -77,10 +78,12 @@ class Run:
 
     async def ballast(self) -> None:
         """Makes the nodes reclaim and recycle their segments."""
-        body = os.urandom(60_000)
+        body, bytes_by_second = os.urandom(60_000), collections.Counter()
         while not is_over.is_set():
-            sends = [self.operator.send(f"ballast{random.randrange(97)}", body, topic="ballast", timeout=2) for _ in range(6)]
-            await asyncio.gather(asyncio.sleep(0.05), *sends, return_exceptions=True)
+            sends = [self.operator.send(f"ballast{random.randrange(97)}", body, topic="ballast", timeout=2) for _ in range(BALLAST)]
+            answers = await asyncio.gather(asyncio.sleep(0.05), *sends, return_exceptions=True)
+            bytes_by_second[int(time.monotonic())] += len(body) * sum(isinstance(it, runnel.Position) for it in answers)
+        say(f"The ballast made {sum(it > BUSY_BYTES for it in bytes_by_second.values())} seconds busy.")
 
     async def keep_splitting(self) -> None:
         while not is_over.is_set() and len(shards := (await self.operator.admin.describe()).shards[1:]) < SHARDS:
@@ -246,7 +249,7 @@ async def suffer(run: Run, nemesis: PowerNemesis) -> None:
 async def main() -> None:
     random.seed(SEED)
     links, machines = Links(), {node: Machine() for node in range(1, NODES + 1)}
-    cluster = Cluster(NODES, shards=3, disk_mib=4000, secure=True, start=False)
+    cluster = Cluster(NODES, shards=3, disk_mib=10_000, secure=True, start=False)
     disks = {node: VolatileDisk(cluster.disk(node)) for node in cluster.ids}
     cluster.env = lambda node: disks[node].env(machines[node].env) | {"RUNNEL_CACHE_BYTES": "32KiB"}
     cluster.found()
