@@ -43,7 +43,7 @@ from .outages import Crowded, Outages, Relays
 from .pool import Pools
 from .record import Record, load
 from .secured import Secured
-from .splits import Splits
+from .splits import suffer_and_split
 from .upheavals import Upheavals
 from .web_holders import Holders, WithHttp
 from .workload import Workload
@@ -52,7 +52,9 @@ from .workload import Workload
 ACTS = {"faults": Cluster, "members": Upheavals, "salvage": Disaster, "secured": Secured, "http": WithHttp}
 ACTS |= {"failovers": Failovers, "overload": Overload, "full": FullDisks}
 ACTS |= {"outages": Outages, "relays": Relays, "crowded": Crowded, "agents": Cluster}
-ACTS |= {"restores": restores.Restores, "splits": Splits}
+ACTS |= {"restores": restores.Restores}
+# The other acts aim faults or rules at the shards that they begin with.
+SPLITTING_ACTS = ("faults", "http", "agents")
 RECORDERS = {"r0": [], "r1": [], "p0": ["--pools"]}
 SECURED_RECORDERS = {"r0": [], "x0": ["--intruders"], "p0": ["--pools"]}
 OWN_RECORDERS = {"secured": SECURED_RECORDERS, "http": {f"h{number}": ["--http"] for number in range(4)}}
@@ -159,7 +161,7 @@ async def harm(options, act, folder):
     ]
     try:
         await asyncio.wait_for(asyncio.gather(*(r.stdout.readline() for r in recorders)), RECORDER_TIMEOUT)
-        await cluster.suffer()
+        await (suffer_and_split(cluster) if options.splits else cluster.suffer())
         for recorder in recorders:
             recorder.stdin.close()
         await asyncio.wait_for(asyncio.gather(*(r.wait() for r in recorders)), RECORDER_TIMEOUT)
@@ -269,9 +271,10 @@ def main():
         command.add_argument("--verbose", action="store_true", help="count the checks of each rule")
     running.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
     running.add_argument("--shards", help="fewer than the default make moves, and so a run, shorter")
-    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all fourteen")
+    running.add_argument("--act", choices=ACTS, action="append", help="only this act, and not all thirteen")
     running.add_argument("--short", action="store_true", help="only the act `faults`, with six of its faults")
     running.add_argument("--step", action="append", help="only this step, after the one that the act must begin with")
+    running.add_argument("--splits", action="store_true", help="split a shard every few seconds")
     running.add_argument("--no-zones", dest="zones", action="store_false", help="change members without zones")
     running.add_argument("--keep", action="store_true", help="keep the records of a run that passes too")
     recording.add_argument("--servers", required=True, help="every node's address, with commas between")
@@ -291,6 +294,8 @@ def main():
     if options.short and options.act:
         parser.error("--short runs only the act `faults`, so it takes no --act")
     acts = ["faults"] if options.short else options.act or ACTS
+    if options.splits and not set(acts) <= set(SPLITTING_ACTS):
+        parser.error(f"--splits is only for the acts {', '.join(SPLITTING_ACTS)}")
     sys.exit(not all([run(options, act) for act in acts]))
 
 
