@@ -280,13 +280,12 @@ impl Shard {
     fn track_role(&mut self, cx: &mut Context) {
         let leads = self.consensus.leads()
             && !self.followers.is_handing_over(self.consensus.term())
-            && !self.is_repairing()
-            && self.due_split(cx.read()).is_none();
-        if self.leader.as_ref().is_some_and(|leader| !leads || leader.term() != self.consensus.term()) {
+            && !self.is_repairing();
+        let (serves, term) = (leads && self.due_split(cx.read()).is_none(), self.consensus.term());
+        if self.leader.as_ref().is_some_and(|leader| !serves || leader.term() != term) {
             self.resign(cx);
         }
-        if leads && self.leader.is_none() {
-            let term = self.consensus.term();
+        if serves && self.leader.is_none() {
             let fence = self.leases.others_end_at();
             self.leader = Some(Leader::new(self.shard, term, self.consensus.last_index(), fence, cx.now));
             if let Some(mut leading) = self.leading(cx) {
@@ -294,12 +293,13 @@ impl Shard {
             }
             self.fit_lease(cx.read());
             self.watch_disks(cx.read());
-            if self.followers.begin(term, cx.now) {
-                cx.local.counters.elections += u64::from(!self.election_timer.won());
-                tracing::debug!(shard = self.shard.0, term, "leading");
-                // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
-                self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
-            }
+        }
+        // One that is elected while a split is due needs its followers before it may serve.
+        if leads && self.followers.begin(term, cx.now) {
+            cx.local.counters.elections += u64::from(!self.election_timer.won());
+            tracing::debug!(shard = self.shard.0, term, "leading");
+            // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
+            self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
         }
     }
 

@@ -1,5 +1,6 @@
 //! The stories of shards that split by themselves. The seeds that split have the faults.
 
+use runnel_client::protocol::Operation;
 use runnel_model::config::Config;
 use runnel_sim::{ClientId, Setup, Subject, World};
 
@@ -68,5 +69,27 @@ fn a_cluster_that_outgrows_its_one_shard_ends_with_every_node_leading() {
                 2
             );
         }
+    });
+}
+
+#[test]
+fn a_leader_that_is_elected_while_a_split_is_due_catches_its_follower_up() {
+    play_so_often(3, with(|_| ()), |world, client| {
+        talk(world, client, 6, 16 << 10);
+        world.isolate(B);
+        talk(world, client, 2, 16 << 10);
+        world.hang_reads(A);
+        world.kill(C);
+        world.rejoin(B);
+        world.run_for(seconds(2));
+        world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+        // The leader's read of the entries that B lacks ends only after it has stepped down.
+        world.isolate(B);
+        world.run_for(seconds(3));
+        world.release_reads(A);
+        world.run_for(seconds(1));
+        world.rejoin(B);
+        world.run_until("the shard is split", seconds(10), |world| shards(world) == 2);
+        world.sent(client);
     });
 }
