@@ -30,12 +30,12 @@ class Borrower(Member):
     """A worker for one channel. `lent` has the first loan that delivers anything, with the position that it got."""
 
     def __init__(self, trials, place):
-        self.shard, self.lent = trials.operator.shard_of(*place[:2]), asyncio.get_running_loop().create_future()
+        self.lent = asyncio.get_running_loop().create_future()
         pool, terms = (TOPIC, "default", place[1]), {"deadline": 30_000, "turn": 64}
         super().__init__(f"{trials.prefix}-borrower", trials.cluster, trials.deliveries, pool, terms, self.work)
 
     def needs(self, session):
-        return session.shard == self.shard
+        return session.shard == self.shard_of(self.topic, self.prefix)
 
     async def work(self, loan):
         if (position := await loan.take()) and not self.lent.done():
