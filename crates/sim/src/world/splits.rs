@@ -70,7 +70,10 @@ impl World {
                 self.later(pause, Event::Split(SplitEvent::Order));
             }
             SplitEvent::Strike(node, blow) if self.node_ids().contains(&node) => {
+                tracing::info!(node = node.0, at = ?self.now, ?blow, is_spared = self.must_keep_witnesses(), "strikes");
                 match blow {
+                    // As for the nemesis: the contract needs an old disk's witnesses to run until they have recorded what they know.
+                    Blow::Kill | Blow::CutPower if self.must_keep_witnesses() => {}
                     Blow::Kill => self.kill(node),
                     Blow::CutPower => self.cut_power(node),
                     Blow::Isolate => self.isolate(node),
