@@ -94,6 +94,7 @@ async fn three_nodes_grow_to_twelve_and_move_no_more_than_needed() {
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
     let traffic = Traffic::start_light(&cluster).await;
+    client.set_auto_split(false).await.unwrap();
     for _ in 4..=12 {
         cluster.add_node().unwrap();
     }

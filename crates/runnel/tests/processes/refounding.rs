@@ -176,6 +176,7 @@ async fn all_three_founders_are_drained_and_then_emptied_while_cut_off() {
 #[tokio::test(flavor = "multi_thread")]
 async fn of_newcomers_that_ask_at_once_only_one_is_admitted_until_a_founder_has_join() {
     let mut cluster = Cluster::start(3);
+    cluster.client().await.set_auto_split(false).await.unwrap();
     for _ in 4..=7 {
         cluster.add_node().unwrap();
     }

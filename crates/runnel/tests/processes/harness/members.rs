@@ -130,7 +130,8 @@ fn unsettled(survey: &Survey, cluster: &Description) -> Option<String> {
     for (address, answer) in &survey.answers {
         let Ok(answer) = answer else { return Some(format!("{address} does not answer")) };
         let status = &answer.status;
-        let placed: Vec<&Shard> = cluster.shards_on(NodeId(status.node)).collect();
+        let mut placed: Vec<&Shard> = cluster.shards_on(NodeId(status.node)).collect();
+        placed.sort_by_key(|shard| shard.id);
         let is_as_placed = |(replica, shard): (&runnel_client::ReplicaStatus, &&Shard)| {
             replica.shard == shard.id
                 && BTreeSet::from_iter(&replica.voters) == BTreeSet::from_iter(&shard.nodes)
