@@ -40,3 +40,21 @@ The entry is written after the message, to keep it off the first token's path. A
 
 A `trim` record is a checkpoint of the past, and its append moves the point up to which the channel's messages count as aged. Reclaiming and erasure needed no change.
 It needs `admin`, like a deletion. Otherwise any consumer, which may mark a topic as one of turns, could destroy its history.
+
+## Results
+
+The method is that of [entry 1762](1762-steps-waits-and-tokens.md#tokens). Each cell is the range of three runs, in milliseconds.
+
+| Earlier turns of 2 kB | Python: first token | CPU | TypeScript: first token | CPU |
+|---|---|---|---|---|
+| 5, before | 14 to 16 | 10 to 11 | 22 to 26 | 36 to 41 |
+| 5,000, before | 391 to 397 | 347 to 362 | 208 to 225 | 184 to 209 |
+| 5 | 13 to 14 | 6 | 29 to 30 | 52 to 55 |
+| 5,000, all given to the handler | 180 to 210 | 148 to 179 | 169 to 199 | 166 to 204 |
+| 5,000, with `history` of 5 | 19 to 22 | 6 | 26 to 35 | 13 to 15 |
+
+With a bound, Python's CPU is the same at 5,000 turns as at 5, but the first token is about 7 ms later. The archives of ids add a round trip. The rest was not traced.
+TypeScript's first turns in a new process became slower. The likely cause is that V8 is still compiling a module that grew from 1.2 to 2.2 MB. Its last row had 20 turns to warm up, and the others one.
+
+A page with `last` of 5 opens in 5 to 11 ms, where the whole 11 MB take 198 to 255 ms.
+The first 50 of 1,000 conversations are listed in 5 to 7 ms through Python, and in 5 to 9 ms through TypeScript. The slowest of all 108 lists took 18 ms.

@@ -32,3 +32,24 @@ A token needs the model's own wake-up, one JSON escape and a share of one write 
 - A chunk waits in the host's batch, and causes no exchange unless the core has said that the attempt is idle.
 - After a chunk has been stored, the next ones wait for a tick that all of a client's attempts share. So a tick is one frame to each node, whatever the number of answers.
 - The core gives finished server-sent events. The host parses no follow and encodes no event.
+
+`benchmark_costs.py` ran alternately with the libraries of `aa363ec6` and `d9cacf02`, three times each, on an AMD EPYC with no stolen CPU. Both used the later broker.
+Each measurement had four cores for its three nodes, its server and its load. These are the ranges of the server's CPU for a token, at 50 tokens a second:
+
+| | Python | TypeScript |
+|---|---|---|
+| Plain server-sent events | 86 to 103 µs | 80 to 100 µs |
+| Turns before | 392 to 412 µs | 336 to 393 µs |
+| In the core, with no merging | 160 to 200 µs | 184 to 218 µs |
+| Merged for 50 ms | 97 to 102 µs | 110 to 124 µs |
+| **Merged for 100 ms** | **79 to 83 µs** | **114 to 117 µs** |
+
+The first default was 50 ms, on the guess that the core would leave little else. It missed the goal of 100 µs in two runs of three.
+A profile at 50 ms had 58% in the interpreter, 16% in the kernel and 16% in the core, so fewer writes were the gain left. The price is that a token other than the first waits up to 100 ms.
+
+An answer of 100,000 chunks of text takes 0.49 to 0.58 s from its message to its end in Python, and 0.37 to 0.50 s in TypeScript.
+
+## Under faults
+
+In one run of 70 s, 40 conversations made 2,243 turns, each with two steps and a wait, while old turns were trimmed. Servers got SIGTERM eight times, SIGKILL twice and a freeze of 5 s four times, and a broker was killed.
+Every answer was right. Five of 4,486 steps ran twice, each of them once on a server that was killed or frozen during the run.
