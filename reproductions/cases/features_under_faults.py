@@ -232,7 +232,8 @@ async def suffer(run: Run, nemesis: PowerNemesis) -> None:
     await nemesis.run(SECONDS, float(os.environ.get("GAP", 4)), scale=0.4)
     is_over.set()
     say("The faults are over.")
-    await asyncio.gather(load, operations)
+    # A holder whose next message has been lost would wait for ever.
+    await asyncio.wait_for(asyncio.gather(load, operations), 120)
     for node in run.cluster.ids:
         await run.cli("node", "undrain", node)
     check("the cluster comes to rest", await asyncio.to_thread(run.cluster.comes_to_rest), (await run.cli("cluster", "status")).stdout)
@@ -259,9 +260,9 @@ async def main() -> None:
     try:
         await suffer(run, nemesis)
         splits = len((await run.operator.admin.describe()).shards) - 4
-    except runnel.Error as error:
+    except (runnel.Error, TimeoutError) as error:
         logging.critical("A call failed.", exc_info=error)
-        check("no call fails", False, repr(error))
+        check("no call fails or hangs", False, repr(error))
     for rule, count in counts.items():
         print(f"    {count:>7} {rule}")
     if violations or cluster.crashes:
