@@ -53,6 +53,9 @@ impl Node {
             Some(Kind::Alive(_)) if !self.heeds(from) => {}
             Some(Kind::Alive(_)) => _ = self.workers.local_mut().replicated_at.insert(from, self.now),
             Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
+            Some(Kind::Wanted(wanted)) if let Some(parent) = self.unsplit_ancestor(ShardId(wanted.shard)) => {
+                self.with_shard(parent, |replica, cx| replica.copies_wanted(from, wanted, cx));
+            }
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
             Some(Kind::Raft(_) | Kind::LogOffer(_)) if self.witnessing.has_excused(from) => {}
             Some(Kind::QuotaReport(report)) => self.quota_report_arrived(from, &report),

@@ -1,5 +1,6 @@
 //! A node's part in a split: it starts the child, and tells the control group. `shard/split.rs` has the whole protocol.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_cluster::control::Growth;
@@ -107,6 +108,7 @@ impl Node {
             self.salvage_shard(shard, version, log);
         }
         self.follow_doubts();
+        self.review_awaited_copies();
         self.ticks.is_quiet = false;
     }
 
@@ -114,6 +116,26 @@ impl Node {
     fn ancestor_of<'a>(&'a self, shard: &'a wire::Shard) -> Option<(&'a Shard, &'a wire::Shard)> {
         let mut links = self.view.cluster.lineage(shard).filter(|it| it.parent != 0);
         links.find_map(|link| Some((self.workers.shard(ShardId(link.parent))?, link)))
+    }
+
+    /// See [`Shard::withholds_transfer`].
+    pub(super) fn review_awaited_copies(&mut self) {
+        let (cluster, mut awaited) = (&self.view.cluster, BTreeMap::new());
+        for replica in self.workers.shards().filter(|it| it.misses_messages()) {
+            let cx = self.read_context(replica);
+            let lineage = cluster.shard(replica.shard).into_iter().flat_map(|it| cluster.lineage(it));
+            for ancestor in lineage.skip(1).map(|it| ShardId(it.id)) {
+                let nodes = replica.possible_sources(cx).into_iter();
+                awaited.extend(nodes.map(|node| ((node, ancestor), replica.shard)));
+            }
+        }
+        self.view.awaited_copies = awaited;
+    }
+
+    /// The replica that has a shard's messages here, if it has yet to split that shard off.
+    pub(super) fn unsplit_ancestor(&self, shard: ShardId) -> Option<ShardId> {
+        let (ancestor, link) = self.ancestor_of(self.view.cluster.shard(shard)?)?;
+        ancestor.has_data_of(link).then_some(ancestor.shard)
     }
 
     /// Whether a shard may yet get its replica here from a split, so that no empty one must be made.
@@ -133,8 +155,7 @@ impl Node {
 
     /// Whether a shard's data is here, in a replica that has yet to split it off.
     pub(super) fn will_split_off(&self, shard: ShardId) -> bool {
-        let ancestor = self.view.cluster.shard(shard).and_then(|shard| self.ancestor_of(shard));
-        ancestor.is_some_and(|(ancestor, link)| ancestor.has_data_of(link))
+        self.unsplit_ancestor(shard).is_some()
     }
 
     /// The membership with which a shard's replica will begin, if that has yet to be split off here.

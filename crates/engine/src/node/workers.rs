@@ -86,6 +86,9 @@ impl Node {
             NodeEvent::CheckpointWanted => self.is_checkpoint_wanted = true,
             // It has only asked for this turn, in which the checkpoint goes on.
             NodeEvent::CheckpointCollected => {}
+            NodeEvent::RepairAwaited(shard) => {
+                self.with_shard(shard, |replica, cx| replica.hasten_message_repair(cx));
+            }
             NodeEvent::OffspringSaved => self.must_tend_splits = true,
             NodeEvent::TopicsApplied => peers.check_topics = true,
             NodeEvent::PeerAddressed(node) => _ = peers.all.entry(node).or_default(),

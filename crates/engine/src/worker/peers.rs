@@ -84,6 +84,8 @@ impl Worker {
 fn pull_arrived(replica: Option<&Shard>, from: NodeId, pull: Chunk, cx: &mut Context) {
     let Chunk { shard, transfer, number, .. } = pull;
     match replica.filter(|replica| replica.can_export()) {
+        // The pull is repeated.
+        Some(replica) if replica.withholds_transfer(from, cx) => {}
         Some(replica) => {
             let Some(job) = cx.local.jobs.expect_export(replica.shard, from, transfer, number) else {
                 return;

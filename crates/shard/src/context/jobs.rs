@@ -61,6 +61,8 @@ struct Expected {
 #[derive(Clone, Copy, Debug)]
 pub struct CopyRequest {
     pub from: NodeId,
+    /// It may be one that the replica which answers has yet to split off.
+    pub shard: ShardId,
     pub id: u64,
     pub cluster_version: u64,
 }

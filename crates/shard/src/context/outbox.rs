@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use runnel_cluster::peer::{Heartbeat, Item, Kind, Lane};
 use runnel_model::storage::Mark;
 use runnel_proto::wire::Cluster;
-use runnel_proto::{NodeId, frame};
+use runnel_proto::{NodeId, ShardId, frame};
 
 const MAX_USUAL_BYTES: usize = 256 << 10;
 
@@ -22,6 +22,8 @@ pub enum NodeEvent {
     CheckpointWanted,
     /// A split's child has its first checkpoint, and can be started.
     OffspringSaved,
+    /// A transfer waits for this shard's search for its missing messages.
+    RepairAwaited(ShardId),
     /// A worker has collected its part of a checkpoint.
     CheckpointCollected,
     /// A shard has applied newer topics, which the control group's leader must look into.

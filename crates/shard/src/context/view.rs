@@ -1,14 +1,14 @@
 //! What shards know of their node and of its peers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_cluster::clock::Clock;
 use runnel_cluster::peer::Health;
 use runnel_model::config::Config;
 use runnel_model::time::Instant;
-use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
+use runnel_proto::{NodeId, ShardId};
 
 use super::Peers;
 use super::timing::{Lateness, TimeoutFloor};
@@ -90,6 +90,8 @@ pub struct NodeView {
     pub peers: Peers,
     /// This node's damaged replicas have as many unapplied entries as may wait in memory for their repair.
     pub is_repair_backlog_full: bool,
+    /// A node's replica of a shard may have the last intact copy of a message that this descendant of the shard lacks here.
+    pub awaited_copies: BTreeMap<(NodeId, ShardId), ShardId>,
 }
 
 impl NodeView {
@@ -114,6 +116,7 @@ impl NodeView {
             hung_sync: None,
             peers: Peers::default(),
             is_repair_backlog_full: false,
+            awaited_copies: BTreeMap::new(),
         }
     }
 

@@ -20,8 +20,9 @@ use std::time::Duration;
 use runnel_cluster::peer::{Kind, MessageCopies};
 use runnel_model::config::{HEARTBEAT, SILENCE};
 use runnel_model::storage::{Copies, FindCopies, Job, JobId, Positioned, Remainder, Repair, Repaired};
+use runnel_model::summary::LogEnd;
 use runnel_model::time::Instant;
-use runnel_proto::{NodeId, Position};
+use runnel_proto::{NodeId, Position, ShardId};
 
 use super::Shard;
 use crate::context::{Context, CopyRequest, NodeEvent, Purpose, ReadContext};
@@ -58,6 +59,8 @@ pub struct MessageRepair {
     /// Until then the disk counts as unable to take copies, and as unfit for a leader.
     cannot_store_until: Instant,
     unfit_until: Instant,
+    /// What is committed in this shard, by the last request for copies.
+    heard_term_ends: Vec<LogEnd>,
 }
 
 /// What a read that waits for a repair goes by.
@@ -281,11 +284,17 @@ impl Shard {
 
     /// Looks for the messages that the replica on `node` lacks.
     pub fn copies_wanted(&mut self, node: NodeId, wanted: MessageCopies, cx: &mut Context) {
+        // The log of a shard that has been split off says nothing about this one's.
+        if wanted.shard == self.shard.0 {
+            self.message_repair.heard_term_ends = wanted.term_ends;
+        }
         // A wanted message may be in an entry that this replica has never heard to be committed, and no leader may be
         // able to say so any more.
-        let is_in_doubt = self.can_apply() && !self.consensus.commit_within(&wanted.term_ends);
+        let is_in_doubt =
+            self.can_apply() && !self.consensus.commit_within(&self.message_repair.heard_term_ends);
         let purpose = Purpose::Copies(CopyRequest {
             from: node,
+            shard: ShardId(wanted.shard),
             id: wanted.id,
             cluster_version: cx.view.cluster.version,
         });
@@ -301,7 +310,7 @@ impl Shard {
             cx.out.emit(NodeEvent::CheckpointWanted);
         }
         let answer = MessageCopies {
-            shard: self.shard.0,
+            shard: request.shard.0,
             id: request.id,
             cluster_version: request.cluster_version,
             messages: copies.messages,

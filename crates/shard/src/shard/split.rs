@@ -22,17 +22,19 @@
 //!
 //! **A replica that misses the entry** gets the lower half by a transfer. It passes its id to a child that has no copy, so that one
 //! keeps its vote and is sent the upper half. A replica that has the entry in its log takes no transfer that would skip it. The
-//! majority that committed a split therefore has the child's data.
+//! majority that committed a split therefore has the child's data. If that lacks damaged messages, the absent replica may have their
+//! last copies. So it answers the child's requests for them, and is sent the lower half only once it has.
 //!
 //! **After a salvage or a restore** the parent may be back before a split that has happened. It then repeats the split, and the
 //! offspring has no voters. That becomes a replica only on the disk from which a salvage has the child go on.
 
 use bytes::Bytes;
 use raft::eraftpb::{EntryType, Message};
+use runnel_cluster::peer::{Kind, MessageCopies};
 use runnel_model::command::{Membership, Split};
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_model::time::Instant;
-use runnel_proto::{ShardId, wire};
+use runnel_proto::{NodeId, ShardId, wire};
 
 use super::Shard;
 use super::lease::Leases;
@@ -131,6 +133,23 @@ impl Shard {
             self.consensus.commit_to(entry.index);
         }
         unapplied.is_some() || !self.state.offspring.is_empty()
+    }
+
+    /// Whether a node must not replace its copy yet, because that may be from before a split and have messages that a child lacks.
+    pub fn withholds_transfer(&self, node: NodeId, cx: &mut Context) -> bool {
+        let Some(&child) = cx.view.awaited_copies.get(&(node, self.shard)) else {
+            return self.state.offspring.iter().any(|it| it.space.is_some());
+        };
+        // This tells it which of its entries are committed, as the child's own requests cannot.
+        let request = MessageCopies {
+            shard: self.shard.0,
+            cluster_version: cx.view.cluster.version,
+            term_ends: self.state.summary.term_ends(),
+            ..MessageCopies::default()
+        };
+        cx.send(node, Kind::Wanted(request));
+        cx.out.emit(NodeEvent::RepairAwaited(child));
+        true
     }
 
     /// Whether this replica has yet to pass its id to one of its shard's children.

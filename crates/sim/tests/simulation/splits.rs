@@ -2,7 +2,7 @@
 
 use runnel_client::protocol::Operation;
 use runnel_model::config::Config;
-use runnel_sim::{ClientId, Setup, Subject, World};
+use runnel_sim::{ClientId, Damage, Setup, Subject, World};
 
 use crate::cast::*;
 
@@ -91,5 +91,35 @@ fn a_leader_that_is_elected_while_a_split_is_due_catches_its_follower_up() {
         world.rejoin(B);
         world.run_until("the shard is split", seconds(10), |world| shards(world) == 2);
         world.sent(client);
+    });
+}
+
+#[test]
+fn a_replica_that_has_missed_a_split_gives_up_no_last_copy_of_the_upper_half() {
+    play_so_often(6, with(|_| ()), |world, client| {
+        let mut names = (0..).map(|number| format!("upper-{number}"));
+        let name = names.find(|name| runnel_proto::name::hash(b"", name.as_bytes()) > 1 << 31).unwrap();
+        let subject = Subject::new("default", &name);
+        world.isolate(B);
+        let body = world.stored_body(client, &subject);
+        talk(world, client, 3, 16 << 10);
+        world.kill(C);
+        assert!(world.damage_body(A, &body, Damage::Flip));
+        world.rejoin(B);
+        world.run_until("B has a tombstone", seconds(30), |world| world.counter(B, "missing_messages") == 1);
+        world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+        talk(world, client, 25, 100);
+        // After a restart, a log begins at its checkpoint.
+        for node in [A, B] {
+            world.kill(node);
+            world.start(node);
+            world.run_for(seconds(3));
+        }
+
+        world.start(C);
+        world.run_for(seconds(10));
+        assert_eq!(world.counter(C, "splits"), 0, "it has missed the split");
+        assert_eq!([A, B, C].map(|node| world.counter(node, "missing_messages")), [0; 3]);
+        assert!(world.is_whole());
     });
 }
