@@ -60,6 +60,15 @@ fn a_busy_subject_is_not_charged_for_an_import_by_somebody_else() {
 }
 
 #[test]
+fn a_subject_that_writes_and_deletes_its_share_twice_a_second_is_counted_in_time() {
+    let mut tabs = Tabs::default();
+    for now in (1..50).map(|tick| Instant::from_millis(100 * tick)) {
+        count(&mut tabs, 0, now);
+        assert!(is_within_share(&mut tabs, AGENTS, 200, 1_000, now), "it is refused at {now:?}");
+    }
+}
+
+#[test]
 fn a_node_s_workers_together_admit_exactly_the_limit() {
     let stored = Quota { stored_bytes: 100_000, ..Quota::default() };
     let bytes = Quota { bytes_per_second: 100_000, ..Quota::default() };
