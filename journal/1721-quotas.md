@@ -10,7 +10,7 @@ which refused a busy subject before a slow filler ([772](772-a-slow-filler-hides
 | The subject in each message, credited when the store reclaims it | 8 bytes a message, and each replica reclaims at its own time. |
 | Sums for each subject in the shard's replicated stats | Expiry writes nothing, so each subject would need a timeline in every shard, kept by three replicas and written by checkpoints. |
 | The channel's creator pays, or its last writer | One subject could use up another's quota in a shared channel. |
-| **The record has its writers' parts, and leaders sweep their records now and then** | 10 bytes a channel, only with tokens. A send compares one word. Restarts, moves, splits and restores need no code. Freed room is found only by the next count. |
+| **The record has its writers' parts, and leaders sweep their records now and then** | 10 bytes a channel, only with tokens. A send compares one word. Restarts, moves and restores need no code. Freed room is found only by the next count. |
 
 **One quota for the cluster.**
 
@@ -27,3 +27,4 @@ A worker gets credit for a 64th of what is left, so a send costs one lookup in t
 - The seat told all nodes only of subjects that had come near their quotas while writing. The simulator showed that a subject's first send after a restart then passes. Reports now carry the topic's quota, and the first 1,024 levels are told regardless.
 - A count began when the node's description had a new quota, but looked for it in the shard's log, which was a moment behind. The topic was then uncounted for a minute. The third seed found that.
 - I meant to report each node's largest few thousand subjects. With many users near the same quota, each could have had it once on every node.
+- I expected splits to need no code. But a split keeps its leader's term, so the parent's node did not count again, and the child's bytes counted twice for a minute.

@@ -223,11 +223,14 @@ export class Client implements AsyncDisposable {
     return limits.attemptWith(options, limits.CHANNEL_OPTIONS, () => {
       const { topic, channel: name } = limits.onChannel(channel, options.topic);
       const { commands } = this.#engine;
-      return this.#engine.call(
+      const room = this.#engine.call(
         (call, madeAt, timeout) => commands.room(call, madeAt, timeout, topic, name),
         ignore,
         options,
       );
+      // If there is room the promise is then settled, so awaiting it does not end the batch of sends.
+      this.#engine.exchange();
+      return room;
     });
   }
 

@@ -163,10 +163,12 @@ class Client:
         future: asyncio.Future[None] = engine.loop.create_future()
         try:
             fields = (limits.topic_name(topic), limits.channel_name(channel))
-            return engine.call(future, None, timeout, records.room, *fields)
+            engine.call(future, None, timeout, records.room, *fields)
+            # If there is room the future is then done, so awaiting it does not end the batch of sends.
+            engine.exchange()
         except Refused as error:
             future.set_exception(error)
-            return future
+        return future
 
     def append(
         self,

@@ -26,8 +26,8 @@ const CLIENT_RETRY_AFTER: Duration = Duration::from_secs(1);
 pub struct Subjects {
     aggregator: Aggregator,
     next_report_at: Instant,
-    /// The shards of the last count of stored bytes, with their leaders' terms.
-    counted: Vec<(ShardId, u64)>,
+    /// The shards of the last count of stored bytes, with their leaders' terms and the ends of their ranges of hashes.
+    counted: Vec<(ShardId, u64, u32)>,
     is_counting: bool,
     /// The connections of the subjects that have a quota of them. Some may have ended.
     connections: Map<SubjectId, Vec<(ConnectionId, ClientId)>>,
@@ -118,7 +118,7 @@ impl Node {
             self.workers.shards().filter_map(|replica| {
                 let leader =
                     replica.leader().filter(|it| it.is_established() && replica.shard != ShardId::CONTROL)?;
-                Some((replica.shard, leader.term()))
+                Some((replica.shard, leader.term(), replica.state.summary.end_hash))
             })
         };
         let have_leaders_changed = !led().eq(self.subjects.counted.iter().copied());

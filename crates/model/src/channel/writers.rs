@@ -92,6 +92,12 @@ impl Record {
         self.writers.is_only(subject)
     }
 
+    /// Whether it has more writers than a conversation's two. Each one makes its encoding longer.
+    #[inline]
+    pub fn has_many_writers(&self) -> bool {
+        matches!(&self.writers, Writers::Several(parts) if parts.len() > 2)
+    }
+
     /// Notes that a subject has just added messages of so many `bytes`, or has made the record without any.
     pub fn note_writer(&mut self, subject: SubjectId, bytes: u64) {
         let before = self.retained_bytes().saturating_sub(bytes);

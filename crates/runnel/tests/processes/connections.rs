@@ -10,7 +10,7 @@ use runnel_bench::cluster::secured;
 use runnel_client::limits::{MAX_FRAME_BYTES, MAX_MESSAGE_BYTES};
 use runnel_client::{Code, NodeId};
 use runnel_proto::frame::{self, Caller};
-use runnel_proto::wire::{Empty, Request, event, request};
+use runnel_proto::wire::{Credit, Empty, Request, event, request};
 
 use crate::harness::wire::{Socket, hello};
 use crate::harness::*;
@@ -35,6 +35,34 @@ fn welcomed(address: SocketAddr) -> Socket {
 fn assert_answers(socket: &mut Socket) {
     socket.request(request::Kind::Ping(Empty {}));
     socket.expect(|event| matches!(event, event::Kind::Pong(_)).then_some(()));
+}
+
+#[test]
+fn a_client_that_sends_more_than_the_node_can_read_is_asked_to_slow_down_and_its_neighbour_is_not() {
+    let cluster = start(1, false, "");
+    let [mut runaway, mut modest] = [(); 2].map(|()| welcomed(cluster.address(NODE)));
+    // Credit for a shard that is not open is read and dropped, which takes far longer than to write it.
+    let mut writer = frame::Writer::default();
+    let credit = Credit { channel: vec![b'x'; 30].into(), ..Credit::default() };
+    (0..100_000).for_each(|_| writer.push(&Request { kind: Some(request::Kind::Credit(credit.clone())) }));
+    let (flood, deadline) = (writer.take(), Instant::now() + PATIENCE);
+    let is_slowed = |socket: &mut Socket| {
+        socket.request(request::Kind::Ping(Empty {}));
+        socket.expect(|event| match event {
+            event::Kind::SlowDown(_) => Some(true),
+            event::Kind::Pong(_) => Some(false),
+            _ => None,
+        })
+    };
+    while !is_slowed(&mut runaway) {
+        assert!(Instant::now() < deadline, "it is never asked");
+        let pause_at = Instant::now() + Duration::from_secs(1);
+        while Instant::now() < pause_at {
+            runaway.write(&flood);
+            modest.request(request::Kind::Credit(Default::default()));
+        }
+    }
+    assert!(!is_slowed(&mut modest));
 }
 
 async fn until_logged(cluster: &Cluster, words: &str) {

@@ -8,6 +8,7 @@ use runnel_bench::cluster::http_addresses;
 use runnel_bench::cluster::streams::{Events, Route};
 use runnel_client::{Channel, Code, TopicChange};
 
+use crate::harness::backups::back_up;
 use crate::harness::guarded::{Guarded, LONG, on_prefix, sign, talk};
 use crate::harness::program::{Running, runnel};
 use crate::harness::web::{code, expect};
@@ -51,7 +52,13 @@ async fn a_token_s_rate_is_shared_by_its_clients_and_its_requests_and_refusals_s
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn stored_bytes_survive_a_restart_and_come_back_when_they_are_deleted() {
+async fn stored_bytes_survive_a_restart_or_a_restore_and_come_back_when_they_are_deleted() {
+    for is_restored in [false, true] {
+        check_stored_bytes(is_restored).await;
+    }
+}
+
+async fn check_stored_bytes(is_restored: bool) {
     let (mut guarded, http) = with_http(1);
     let token = browser(&guarded, "alice", Quota { stored_bytes: 1_000_000, ..Quota::default() });
     let channel = |name| Channel::new(name).in_topic("streams");
@@ -65,8 +72,13 @@ async fn stored_bytes_survive_a_restart_and_come_back_when_they_are_deleted() {
     let alice = guarded.client(&token).await;
     alice.send(channel("sent"), vec![0; 495_000]).await.unwrap();
     guarded.cluster.kill_all();
+    if is_restored {
+        let archive = tempfile::tempdir().unwrap();
+        back_up(archive.path(), &guarded.cluster.folders()).await.ok();
+        guarded.cluster.restore(archive.path(), "").await;
+    }
     guarded.cluster.start_all();
-    guarded.cluster.until_whole();
+    let alice = guarded.client(&token).await;
 
     // The log refuses this if the quota does not, so trying it stores nothing. It fits if either half is not counted.
     let operator = guarded.cluster.client().await;

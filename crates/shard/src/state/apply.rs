@@ -350,7 +350,9 @@ impl State {
                     }
                     let topic = self.table.key(slot).topic;
                     // Settling changes a record, and a call that is refused must leave the table as it was.
-                    let may_lend = |record: &Record| self.summary.is_settled(topic, record);
+                    let may_lend = |record: &Record| {
+                        self.summary.is_settled(topic, record) && !record.has_many_writers()
+                    };
                     let mut lent = if streams(action) { self.table.lend_if(slot, may_lend) } else { None };
                     let is_lent = lent.is_some();
                     let record = lent.as_deref_mut().unwrap_or_else(|| {
@@ -433,6 +435,7 @@ impl State {
             self.put(slot, record, before);
         }
         let is_absent = !record.exists();
+        let had_many_writers = record.has_many_writers();
         let was_just_active = self.latest < record.active_at + STREAMING_GAP;
         if is_absent
             && matches!(action, Action::Send(_))
@@ -493,6 +496,8 @@ impl State {
             // Not at every message, or a channel that gets a few at once would be taken for a stream.
             let ends_run = record.last / RUN_LENGTH > last_before / RUN_LENGTH;
             let form = match action {
+                // The table allows for only a few more writers in a decoded record.
+                _ if had_many_writers => Keep::Encoded,
                 _ if only_adds_messages && was_just_active && ends_run => Keep::Decoded,
                 _ if only_adds_messages => Keep::AsItWas,
                 Action::Change(.., Change::Commit(_)) => Keep::AsItWas,

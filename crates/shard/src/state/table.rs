@@ -41,7 +41,7 @@ const GRAIN: usize = 16;
 const MAX_SLACK: usize = 96;
 /// A record must stay until it is saved, so one with many producers counts as a send for each so many bytes.
 const BULK_BYTES: usize = 512;
-/// The most that sends, appends and commits add to a record's encoding, in stamps, parts of the backlog and locations.
+/// The most that sends, appends and commits add to a record's encoding, in stamps, parts of the backlog, locations and three writers.
 const DECODED_GROWTH: u64 = 384;
 /// A decoded record that has been saved is encoded again once it has lain unused for so many seconds.
 const DECODED_AGE: u16 = 2;

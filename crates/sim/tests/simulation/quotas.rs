@@ -127,3 +127,27 @@ fn a_refusal_for_a_quota_that_is_lost_in_a_failover_leaves_no_hole() {
         assert_eq!(world.last(client).unwrap().seq, last.seq + stored);
     });
 }
+
+#[test]
+fn after_a_split_each_stored_byte_counts_once() {
+    play_so_often(
+        5,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            set_quota(
+                world,
+                client,
+                TopicChange { quota_stored_bytes: Some(100_000), ..TopicChange::default() },
+            );
+            for number in 0..16 {
+                sent_as(world, client, ALICE, &Subject::new("default", &format!("talk-{number}")), 5_000)
+                    .unwrap();
+            }
+            world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+            world
+                .run_until("the shard has split", seconds(10), |world| world.cluster().owners().count() == 2);
+            world.run_for(seconds(3));
+            assert_eq!([(); 2].map(|()| sent_as(world, client, ALICE, &chat(), 15_000)), [Ok(()), REFUSED]);
+        },
+    );
+}
