@@ -27,4 +27,15 @@ A worker gets credit for a 64th of what is left, so a send costs one lookup in t
 - The seat told all nodes only of subjects that had come near their quotas while writing. The simulator showed that a subject's first send after a restart then passes. Reports now carry the topic's quota, and the first 1,024 levels are told regardless.
 - A count began when the node's description had a new quota, but looked for it in the shard's log, which was a moment behind. The topic was then uncounted for a minute. The third seed found that.
 - I meant to report each node's largest few thousand subjects. With many users near the same quota, each could have had it once on every node.
-- I expected splits to need no code. But a split keeps its leader's term, so the parent's node did not count again, and the child's bytes counted twice for a minute.
+- A seed counted a split's child twice. I blamed the parent's node for not counting again, and made a new range of hashes begin a count, which changed nothing. A trace showed a handover 3 s later:
+  the new node had reported, and the old one waited for its period. Nodes now report as soon as such a count ends. With many channels the two counts still end apart.
+
+**Figures.** `tokens-secure` at 800,000 messages a second among 240,000 channels for 6 s, on a 32-core EPYC with 0.02 cores stolen, one build, alternately without and with all four quotas.
+Both sides have tokens, so both keep writers in their records. The p99 is decided by the first second.
+
+| | µs a message | p99 in ms |
+|---|---|---|
+| Without quotas | 14.47, 14.53, 14.70 | 55, 78, 119 |
+| With | 14.97, 14.62, 15.29 | 54, 50, 27 |
+
+The medians differ by 0.44 µs, or 3%, and the ranges overlap. That is far more than a lookup should cost. I have not profiled it.

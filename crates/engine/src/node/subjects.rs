@@ -29,6 +29,7 @@ pub struct Subjects {
     /// The shards of the last count of stored bytes, with their leaders' terms and the ends of their ranges of hashes.
     counted: Vec<(ShardId, u64, u32)>,
     is_counting: bool,
+    have_leaders_changed: bool,
     /// The connections of the subjects that have a quota of them. Some may have ended.
     connections: Map<SubjectId, Vec<(ConnectionId, ClientId)>>,
     /// With so many subjects in `connections`, those that have none left are removed.
@@ -113,6 +114,10 @@ impl Node {
             }
             self.subjects.is_counting = false;
             self.ledger().lock().stored.end_count(self.now);
+            // A shard that has been handed over counts twice until its former node has reported.
+            if self.subjects.have_leaders_changed {
+                self.subjects.next_report_at = self.now;
+            }
         }
         let led = || {
             self.workers.shards().filter_map(|replica| {
@@ -125,6 +130,7 @@ impl Node {
         if self.ledger().lock().stored.review(is_disk_short, have_leaders_changed, self.now) {
             self.subjects.counted = led().collect();
             self.subjects.is_counting = true;
+            self.subjects.have_leaders_changed = have_leaders_changed;
             self.settle_tabs();
             self.ledger().lock().stored.begin_count();
             self.with_leaders(|mut leading| leading.count_stored());
