@@ -592,9 +592,6 @@ pub struct CatchUp {
     /// The shard can commit nothing, not even a move, until another voter returns or catches up.
     #[prost(bool, tag = "6")]
     pub is_stopped: bool,
-    /// The leader is busy, and the shard serves without any follower that is far behind.
-    #[prost(bool, tag = "170")]
-    pub must_yield: bool,
 }
 
 /// A request for single messages of a shard, or its answer.

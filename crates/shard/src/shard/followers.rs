@@ -724,7 +724,7 @@ impl Shard {
     }
 
     /// Whether followers that are far behind must leave room for the traffic, because the shard serves without them.
-    pub(super) fn must_catching_up_yield(&self, cx: ReadContext) -> bool {
+    fn must_catching_up_yield(&self, cx: ReadContext) -> bool {
         let is_current = |follower: &Follower| {
             follower.matched + 1 >= self.consensus.log().first_in_memory()
                 && self.followers.replica_on(follower.id.node(), cx.now) == Some(follower.id)

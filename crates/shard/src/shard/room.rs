@@ -163,7 +163,6 @@ impl Shard {
             shard_bytes,
             is_needed: self.followers.needs_all_voters,
             is_stopped: self.followers.is_stopped,
-            must_yield: self.must_catching_up_yield(cx),
             is_relied_on: self.relies_on(to),
             on_all_others: self.on_all_but(to, cx),
             log_base: log.base(),

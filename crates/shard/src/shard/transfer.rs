@@ -236,9 +236,6 @@ impl Shard {
             (pull.id, pull.chunk) == (chunk.transfer, chunk.number) && pull.importing.is_none()
         };
         let may_have_last_copy = !self.has_vote() && !self.repair.is_damaged;
-        // A replica that has been lost or damaged is rebuilt at full speed. This one has only been away.
-        let yields =
-            self.demand.catch_up.must_yield && self.is_rebuilt && self.has_copy() && !self.repair.is_damaged;
         let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
@@ -247,10 +244,6 @@ impl Shard {
                 cx.quotas.room.count_bytes(chunk.data.len() as u64);
                 pull.ask_at = if is_planned(self.shard, cx.view.node, &cx.view.cluster) {
                     cx.quotas.pace_move(chunk.data.len(), cx.view.config.move_bytes_per_second, cx.now)
-                } else if yields {
-                    // At least a shard a second, so that large ones are not short of a copy for hours.
-                    let rate = cx.view.config.move_bytes_per_second.max(pull.estimated_bytes);
-                    cx.quotas.pace_move(chunk.data.len(), rate, cx.now)
                 } else {
                     cx.now
                 };
