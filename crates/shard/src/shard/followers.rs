@@ -682,6 +682,8 @@ impl Shard {
             let reluctant_at = if self.may_stay(cx) { peer.reluctant_at } else { Instant::ZERO };
             peer.fit_since.is_some_and(|since| is_urgent || now >= since.max(reluctant_at) + probation(node))
         };
+        // A follower that has yet to apply a change of members would not campaign, and the handover would time out.
+        let knows_members = |id| self.followers.members_known_at(id) >= self.state.summary.members_changed_at;
         let is_fit = |follower: &&Follower| {
             let peer = cx
                 .view
@@ -692,6 +694,7 @@ impl Shard {
             self.state.summary.voters.contains(&follower.id.0)
                 && is_eligible(follower.id.node())
                 && self.followers.keeps_up(follower.id, now)
+                && (must_go || knows_members(follower.id))
                 && peer.is_some_and(|peer| has_passed_probation(follower.id.node(), peer))
         };
         // While the shard moves, its preferred leader may have no vote yet. One handover is enough.

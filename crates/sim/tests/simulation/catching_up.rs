@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use runnel_client::protocol::Operation;
 use runnel_sim::{ClientId, Setup, Subject, World};
 use runnel_store::Options;
 
@@ -50,4 +51,33 @@ fn a_follower_that_is_not_needed_catches_up_at_about_twice_the_traffic() {
 #[test]
 fn a_follower_that_is_needed_catches_up_at_once() {
     catch_up(|world| world.kill(B), |took| took < ABSENCE / 4);
+}
+
+/// Raft ignores a request to campaign while a change of members has yet to be applied.
+#[test]
+fn a_shard_is_not_handed_to_a_new_voter_that_has_stored_its_promotion_and_not_applied_it() {
+    play_so_often(
+        3,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            world.sent(client);
+            assert_eq!(world.joined(""), D);
+            // By then the node gets shards even while it says that it is settling.
+            world.run_for(seconds(61));
+            assert_eq!(world.ask(client, Operation::DrainNode(A)), Ok(()));
+            world.hang_reads(D);
+            for channel in 0..400 {
+                let (began, send) =
+                    (world.now(), world.send(client, &Subject::new("default", &channel.to_string()), 100));
+                world.outcome(send).unwrap();
+                assert!(
+                    world.now() - began < Duration::from_millis(200),
+                    "a send took {:?}",
+                    world.now() - began
+                );
+                world.run_for(Duration::from_millis(5));
+            }
+            assert!(world.voters(B).contains(&D.0), "the move has not got far enough to tell");
+        },
+    );
 }
