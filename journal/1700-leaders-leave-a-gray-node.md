@@ -40,3 +40,12 @@ Both verdicts now come from one `Symptom` type, in one file that holds every rea
 
 ## Figures
 
+`gray-zone`, cut to its loss and to 18 s, on 32 cores of which the host stole 3.4. This is one run. The loss is on in seconds 1 to 3, 7 to 9 and 13 to 15.
+
+| Second | 0 | 1 | 2 | 3 | 4 | 7 to 9 | 13 to 15 |
+|---|---|---|---|---|---|---|---|
+| p99 in ms | 36 | 243 | 230 | 189 | 105 | 31 to 50 | 28 to 49 |
+
+The first spell shows what every spell used to cost. There were 21 handovers, one for each shard that the zone led, and no election. `settled_p99_ms` was 37, and the longest stall, in the first spell, 897 ms.
+
+A thrifty leader was left as it is. It chooses one follower only at light load, and then waits 3 ms for it at most.

@@ -44,6 +44,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [221](221-leases-that-followers-grant.md) Followers grant each lease and report it with their votes, so the fence is short and slow links deliver.
 - [197](197-handing-a-shard-back.md) A shard is handed back only to a node that has caught up and is at rest.
 - [198](198-the-long-run.md) The first long run on 40 machines, and a floor for the election timeout after a mistaken election.
+- [1700](1700-leaders-leave-a-gray-node.md) Leaders leave a node that loses packets or syncs slowly, and a drained zone.
+- [1701](1701-stalls-at-the-peak.md) What failovers, restarts and growth cost at 1M messages a second, handovers that timed out, and the pace of catching up.
 
 ## Lost, old and damaged disks
 
