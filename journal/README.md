@@ -22,6 +22,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1620](1620-what-a-message-costs-the-workers.md) A message costs the workers a third less, through fewer copies and shared cache misses.
 - [1621](1621-a-chunk-still-carries-its-name.md) A chunk still carries its channel's name, and what it would take to drop it.
 - [1402](1402-full-size-runs-on-a-busy-host.md) Runs of `tokens` with all channels, beside Kafka, which a busy host spoilt.
+- [1610](1610-the-closing-measurements.md) Every run of `tokens` beside Kafka and of the older loads beside `4c8de10f`, and why the profile-guided build has no LTO.
 - [1430](1430-workers-that-pause-together.md) Workers pass input to each other as mail, confirm syncs by themselves, and pause together for the node.
 - [1440](1440-free-running-workers-or-fork-join.md) Free-running workers have half the p99 of fork-join under heavy load, for a quarter more CPU.
 - [1640](1640-shorter-pauses.md) Pauses took nearly a third of the workers' time at the ceiling, and now take about a tenth.
