@@ -73,8 +73,10 @@ impl Node {
 
     pub(super) fn delete_replicas(&mut self, log: &mut impl Log) {
         self.start_missed_children(log);
-        let is_placed =
-            |shard| self.view.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.view.node));
+        let is_placed = |shard| {
+            self.view.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.view.node))
+                || self.keeps_last_copies_in(shard)
+        };
         let childless = self.workers.shards().filter(|replica| replica.state.offspring.is_empty());
         let unplaced = childless.map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
         for shard in unplaced.collect::<Vec<_>>() {

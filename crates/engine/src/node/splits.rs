@@ -57,6 +57,7 @@ impl Node {
             // One that has been moved away gets no more entries.
             let stays = |parent: &Shard| {
                 self.view.cluster.shard(parent.shard).is_some_and(|it| it.is_on(self.view.node))
+                    || self.keeps_last_copies_in(parent.shard)
             };
             !child.is_pending
                 && parent.is_some_and(|it| it.owes_id_to(child) && !(it.has_data_of(child) && stays(it)))
@@ -136,6 +137,14 @@ impl Node {
     pub(super) fn unsplit_ancestor(&self, shard: ShardId) -> Option<ShardId> {
         let (ancestor, link) = self.ancestor_of(self.view.cluster.shard(shard)?)?;
         ancestor.has_data_of(link).then_some(ancestor.shard)
+    }
+
+    /// Whether a replica has the data of a descendant that has moved away, and still lists this node only for its missing messages.
+    pub(super) fn keeps_last_copies_in(&self, shard: ShardId) -> bool {
+        let me = self.view.node;
+        let has_left = |it: &&wire::Shard| it.joining.is_empty() && it.leaving.contains(&me.0);
+        let mut left = self.view.cluster.shards_on(me).filter(has_left);
+        left.any(|it| self.unsplit_ancestor(ShardId(it.id)) == Some(shard))
     }
 
     /// Whether a shard may yet get its replica here from a split, so that no empty one must be made.

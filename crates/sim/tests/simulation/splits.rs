@@ -94,32 +94,82 @@ fn a_leader_that_is_elected_while_a_split_is_due_catches_its_follower_up() {
     });
 }
 
+/// Leaves C down, with the only intact copy of a message whose shard has been split off since.
+fn split_without_the_last_copy(world: &mut World, client: ClientId) -> Subject {
+    let mut names = (0..).map(|number| format!("upper-{number}"));
+    let name = names.find(|name| runnel_proto::name::hash(b"", name.as_bytes()) > 1 << 31).unwrap();
+    let subject = Subject::new("default", &name);
+    world.isolate(B);
+    let body = world.stored_body(client, &subject);
+    talk(world, client, 3, 16 << 10);
+    world.kill(C);
+    assert!(world.damage_body(A, &body, Damage::Flip));
+    world.rejoin(B);
+    world.run_until("B has a tombstone", seconds(30), |world| world.counter(B, "missing_messages") == 1);
+    world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+    talk(world, client, 25, 100);
+    subject
+}
+
+fn await_lower_half_leaving_c(world: &mut World) {
+    let has_left = |world: &mut World| !world.cluster().shard(SHARD).unwrap().is_on(C);
+    world.run_until("the lower half has left C", seconds(60), has_left);
+}
+
+fn assert_repaired_from_c(world: &mut World) {
+    world.start(C);
+    // Searches for missing messages are up to 30 s apart.
+    world.run_until("no message is missing", seconds(40), |world| {
+        world.node_ids().into_iter().all(|node| world.counter(node, "missing_messages") == 0)
+    });
+    world.await_whole();
+    assert_eq!(world.counter(C, "splits"), 0, "it has missed the split");
+}
+
 #[test]
 fn a_replica_that_has_missed_a_split_gives_up_no_last_copy_of_the_upper_half() {
     play_so_often(6, with(|_| ()), |world, client| {
-        let mut names = (0..).map(|number| format!("upper-{number}"));
-        let name = names.find(|name| runnel_proto::name::hash(b"", name.as_bytes()) > 1 << 31).unwrap();
-        let subject = Subject::new("default", &name);
-        world.isolate(B);
-        let body = world.stored_body(client, &subject);
-        talk(world, client, 3, 16 << 10);
-        world.kill(C);
-        assert!(world.damage_body(A, &body, Damage::Flip));
-        world.rejoin(B);
-        world.run_until("B has a tombstone", seconds(30), |world| world.counter(B, "missing_messages") == 1);
-        world.ask(client, Operation::SplitShard(SHARD)).unwrap();
-        talk(world, client, 25, 100);
+        split_without_the_last_copy(world, client);
         // After a restart, a log begins at its checkpoint.
         for node in [A, B] {
             world.kill(node);
             world.start(node);
             world.run_for(seconds(3));
         }
-
-        world.start(C);
-        world.run_for(seconds(10));
-        assert_eq!(world.counter(C, "splits"), 0, "it has missed the split");
-        assert_eq!([A, B, C].map(|node| world.counter(node, "missing_messages")), [0; 3]);
-        assert!(world.is_whole());
+        assert_repaired_from_c(world);
     });
+}
+
+#[test]
+fn a_replica_that_has_missed_a_split_keeps_a_last_copy_although_both_halves_have_moved_away() {
+    play_so_often(
+        6,
+        |seed| Setup::plain(5, seed),
+        |world, client| {
+            split_without_the_last_copy(world, client);
+            world.set_least_heal_after();
+            await_lower_half_leaving_c(world);
+            world.run_for(seconds(5));
+            assert_repaired_from_c(world);
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "waited in vain until no message is missing")]
+fn a_replica_that_has_missed_a_split_keeps_a_last_copy_while_only_the_upper_half_is_still_moving() {
+    play_so_often(
+        6,
+        |seed| Setup::plain(5, seed),
+        |world, client| {
+            let subject = split_without_the_last_copy(world, client);
+            for _ in 0..60 {
+                world.send(client, &subject, 512 << 10);
+                world.run_for(seconds(1) / 10);
+            }
+            world.set_least_heal_after();
+            await_lower_half_leaving_c(world);
+            assert_repaired_from_c(world);
+        },
+    );
 }
