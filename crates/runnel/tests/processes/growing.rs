@@ -114,6 +114,24 @@ async fn three_nodes_grow_to_twelve_and_move_no_more_than_needed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn three_nodes_grow_to_seven_under_load_while_their_shards_split_by_themselves() {
+    let mut cluster = Cluster::start_sharded(3, 14, 0);
+    cluster.prepare_to_grow(NodeId(3));
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+    let traffic = Traffic::start_light(&cluster).await;
+    for _ in 4..=7 {
+        cluster.add_node().unwrap();
+    }
+    cluster.until_even(7).await;
+    until("each node has four shards", async || client.describe().await.unwrap().shards.len() > 4 * 7).await;
+    cluster.until_even(7).await;
+    traffic.finish().await;
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_to_join_founds_nothing_and_waits_for_its_cluster() {
     let _turn = Turn::wait();
     let root = tempfile::tempdir().unwrap();
