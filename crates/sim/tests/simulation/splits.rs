@@ -136,7 +136,11 @@ fn a_replica_that_has_missed_a_split_gives_up_no_last_copy_of_the_upper_half() {
             world.start(node);
             world.run_for(seconds(3));
         }
-        assert_repaired_from_c(world);
+        world.start(C);
+        world.run_for(seconds(10));
+        assert_eq!(world.counter(C, "splits"), 0, "it has missed the split");
+        assert_eq!([A, B, C].map(|node| world.counter(node, "missing_messages")), [0; 3]);
+        assert!(world.is_whole());
     });
 }
 
