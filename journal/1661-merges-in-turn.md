@@ -31,3 +31,6 @@ A shard's replicas see the same traffic, so the three nodes merged in the same s
 It merges the newest tables once there are twelve, and a busy node had added that many meanwhile, half of them tiny ones from reclaiming. So all records were rewritten every few seconds.
 
 The tree is now asked again only if a level has overflowed. A node's turn comes once in 12 s, which also makes merges rarer at the highest rates, and reclaiming gathers segments for 0.7 s.
+
+Two later runs of `tokens` at 2M a second each lasted 9 s and killed a node. Checkpoints, compaction and reclaiming took 0.47, 0.19 and 0.16 µs with 593 B written, and 0.48, 0.06 and 0.14 µs with 559 B.
+Both were shorter than a round of turns, so they understate compaction. No run has lasted 60 s.

@@ -11,3 +11,5 @@ all progress, which is hours for a terabyte, and the senders kept their logs thr
 | **The same, but each wave from as few senders as possible** | Chosen. Of 60 shards, an interruption loses at most 16, and the two logs are read five times in all, not twice. |
 
 Transfers of under 1 GiB in all still go at once, and so do the few large shards of a node in a large cluster. One shard is still the unit that is lost.
+
+A rebuild of 1.9 GB under load ended with every answer right, on a busy machine. **The speed of waves has not been measured,** and may be below the 133 MB/s of 1471.

@@ -15,7 +15,10 @@ A trace of a start's system calls showed three costs:
 | 14 ms to read each segment, and 5 ms to check it. A start reads up to six. | Four are read at once. |
 | A lookup for each of 18,000 sessions | None. `4c8de10f` has it too. |
 
-I had expected the longer replay of streams to be what made 2M slow, and had not thought of the spares. They could be used again instead of removed, but each would first have to be checked against its hashes.
+**The one run after these changes was worse.** At 2M a second the node served after 795 ms, and the longest stall was 5.0 s, against 1.2 s before. That cluster was already behind when the measured time began:
+0.57 cores were stolen, the logs made a quarter as many syncs, and half of their files were new. So it shows no gain, and the goal counts as missed. `dense` was not run again.
+
+A node that is behind also has more to replay, since its checkpoint takes longer. Applying that on several workers is the next thing to try.
 
 ## Background threads woke for every sync
 
