@@ -160,7 +160,9 @@ impl Shard {
             && !summary.is_exchanging()
             && has_just_its_voters
             && self.voters().all(knows);
-        let keeps_old_copies = placed.leaving.iter().any(|&node| self.may_have_last_copy(NodeId(node), cx));
+        let keeps_old_copies = placed.leaving.iter().copied().map(NodeId).any(|node| {
+            self.may_have_last_copy(node, cx) || cx.view.awaited_copies.contains_key(&(node, self.shard))
+        });
         is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version, keeps_old_copies })
     }
 }

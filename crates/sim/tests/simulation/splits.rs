@@ -112,7 +112,9 @@ fn split_without_the_last_copy(world: &mut World, client: ClientId) -> Subject {
 }
 
 fn await_lower_half_leaving_c(world: &mut World) {
-    let has_left = |world: &mut World| !world.cluster().shard(SHARD).unwrap().is_on(C);
+    let has_left = |world: &mut World| {
+        world.cluster().shard(SHARD).is_some_and(|it| !it.nodes.contains(&C.0) && it.joining.is_empty())
+    };
     world.run_until("the lower half has left C", seconds(60), has_left);
 }
 
@@ -160,7 +162,6 @@ fn a_replica_that_has_missed_a_split_keeps_a_last_copy_although_both_halves_have
 }
 
 #[test]
-#[should_panic(expected = "waited in vain until no message is missing")]
 fn a_replica_that_has_missed_a_split_keeps_a_last_copy_while_only_the_upper_half_is_still_moving() {
     play_so_often(
         6,
@@ -173,6 +174,21 @@ fn a_replica_that_has_missed_a_split_keeps_a_last_copy_while_only_the_upper_half
             }
             world.set_least_heal_after();
             await_lower_half_leaving_c(world);
+            assert_repaired_from_c(world);
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "waited in vain until no message is missing")]
+fn a_replica_that_has_missed_a_split_keeps_a_last_copy_although_its_sender_lacks_the_upper_half() {
+    play_so_often(
+        6,
+        |seed| Setup::plain(5, seed),
+        |world, client| {
+            split_without_the_last_copy(world, client);
+            world.ask(client, Operation::DrainNode(A)).unwrap();
+            world.run_for(seconds(30));
             assert_repaired_from_c(world);
         },
     );
