@@ -13,7 +13,7 @@ These were written side by side, and no test had them meet. Someone who wrote no
 
 | Find | By | Outcome |
 |---|---|---|
-| **One damaged disk lost acknowledged messages.** A replica that had missed a split gave up their last intact copy when it received the lower half. | Seed 2000024181041 | Fixed but for one case, as below |
+| **One damaged disk lost acknowledged messages.** A replica that had missed a split gave up their last intact copy when it received the lower half. | Seed 2000024181041 | Fixed, as below |
 | A replica that was elected while a split was due kept what it knew of its followers from an earlier term. It stepped down at its first tick, and could wait for ever for a read that had ended. A shard with a majority then never served. | Seed 2000044179145 | Fixed. Without the fix, the new script goes through 390 terms in 10 s. |
 | The Python adapters' listing left out the upper half of a split that the client heard of just then. A deletion of a session goes by that listing. | Reading, and then 32 listers, within nine splits | Fixed: it lists again if the shards have changed. |
 | Both halves inherited the parent's count of missing messages. One then said until its restart that no node had an intact copy. | Seeds 2000044178014, 2000028179055 and 2000000180013 | Fixed |
@@ -35,7 +35,8 @@ A's copy is damaged. B was behind, and gets a tombstone by a transfer. C has the
 | **C's old replica answers the child's requests, and nodes that have the child hold back the lower half and its move until it has** | Chosen. It costs nothing while no message is missing, and changes no format. |
 
 The child's requests name its own terms, which may collide with the parent's. So C must not commit by them, and the parent sends its own along.
-A sender that has only the lower half knows of no missing message. That needs a move as well, and is a [known issue](../docs/known-issues.md). The second option would close it.
+A sender that has only the lower half knows of no missing message. That needs a move as well. So the child's nodes also tell C in their heartbeats that they await its copy.
+C then drops a transfer from such a sender, and tries again after 10 s. It does the same while it hears none of them, which can delay the lower half's majority.
 
 **A wrong guess.** Seed 2000013179118 had shown the same step, and I judged that it took two bad disks. A replica that is merely behind does as well as a second bad disk.
 

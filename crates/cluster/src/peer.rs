@@ -286,6 +286,9 @@ pub struct Heartbeat {
     /// For the control group: the topics that have too many eras in a shard that the sender leads.
     #[prost(uint32, repeated, tag = "919")]
     pub topics_with_excess_eras: Vec<u32>,
+    /// The receiver's replicas of these shards may have the last copies of messages that their children lack on the sender.
+    #[prost(uint32, repeated, tag = "459")]
+    pub awaited_copies: Vec<u32>,
 }
 
 /// What a replica knows of its shard's voters. It tells a node with an empty disk whether they can do without its former one.

@@ -192,6 +192,7 @@ impl Node {
         let has_newer_topics = peer.topics_in_force != heartbeat.topics_in_force;
         peer.topics_in_force = take(&mut heartbeat.topics_in_force);
         peer.topics_with_excess_eras = take(&mut heartbeat.topics_with_excess_eras);
+        peer.awaited_copies = take(&mut heartbeat.awaited_copies);
         peer.is_provisional = heartbeat.is_provisional;
         peer.loss.incoming = heartbeat.link_loss;
         peer.shard_rooms.clone_from(&heartbeat.shard_rooms);
@@ -388,7 +389,9 @@ impl Node {
         };
         let has_seat = self.view.cluster.shard(ShardId::CONTROL).is_some_and(|control| control.is_on(node));
         let (usage, sums) = self.usage_for(node);
+        let awaited = self.view.awaited_copies.keys().filter(|&&(source, _)| source == node);
         Heartbeat {
+            awaited_copies: awaited.map(|(_, shard)| shard.0).collect(),
             usage,
             sums,
             needed: peer.is_needed(self.now),

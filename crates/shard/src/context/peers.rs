@@ -50,6 +50,7 @@ pub struct Peer {
     pub shard_rooms: Vec<ShardRoom>,
     pub topics_in_force: Vec<TopicsInForce>,
     pub topics_with_excess_eras: Vec<u32>,
+    pub awaited_copies: Vec<u32>,
     pub sums: Vec<Usage>,
     pub asks_about: Vec<u32>,
     /// It asks for heartbeats, and for frequent ones.

@@ -112,7 +112,7 @@ fn is_given_up(node: NodeId, cx: ReadContext) -> bool {
     cx.view.cluster.member(node).is_none_or(|member| member.dead && member.draining)
 }
 
-fn is_within_reach(node: NodeId, cx: ReadContext) -> bool {
+pub(super) fn is_within_reach(node: NodeId, cx: ReadContext) -> bool {
     let peer = cx.view.peers.all.get(&node).filter(|peer| peer.heard_within(cx.now, SILENCE));
     node == cx.view.node || peer.is_some_and(|peer| peer.health.serving)
 }

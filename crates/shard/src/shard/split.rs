@@ -23,7 +23,7 @@
 //! **A replica that misses the entry** gets the lower half by a transfer. It passes its id to a child that has no copy, so that one
 //! keeps its vote and is sent the upper half. A replica that has the entry in its log takes no transfer that would skip it. The
 //! majority that committed a split therefore has the child's data. If that lacks damaged messages, the absent replica may have their
-//! last copies. So it answers the child's requests for them, and is sent the lower half only once it has.
+//! last copies. So it answers the child's requests for them, and takes the lower half only once it has.
 //!
 //! **After a salvage or a restore** the parent may be back before a split that has happened. It then repeats the split, and the
 //! offspring has no voters. That becomes a replica only on the disk from which a salvage has the child go on.
@@ -38,7 +38,7 @@ use runnel_proto::{NodeId, ShardId, wire};
 
 use super::Shard;
 use super::lease::Leases;
-use super::message_repair::MessageRepair;
+use super::message_repair::{MessageRepair, is_within_reach};
 use crate::consensus::{Consensus, EntryLog, Vote};
 use crate::context::{Context, NodeEvent, ReadContext};
 use crate::state::State;
@@ -150,6 +150,33 @@ impl Shard {
         cx.send(node, Kind::Wanted(request));
         cx.out.emit(NodeEvent::RepairAwaited(child));
         true
+    }
+
+    /// Whether `received` would replace messages that a descendant may need, and `sender` could not know that.
+    ///
+    /// A sender that has the descendant [withholds](Shard::withholds_transfer) the transfer itself. Otherwise some other node of the
+    /// descendant must be within reach, and none of those may await this copy.
+    pub(super) fn must_keep_upper_half(&self, sender: NodeId, received: &Summary, cx: ReadContext) -> bool {
+        let (own, cluster) = (&self.state.summary, &cx.view.cluster);
+        if !self.can_apply() || received.end_hash == 0 || !own.covers(received.end_hash) {
+            return false;
+        }
+        let is_given_up = |it: &&wire::Shard| {
+            it.parent != 0 && own.covers(it.first_hash) && !received.covers(it.first_hash)
+        };
+        let may_need_copy = |it: &wire::Shard| {
+            let has_copy = |node: &NodeId| !it.joining.contains(&node.0) && *node != cx.view.node;
+            let holders = Vec::from_iter(it.all_node_ids().filter(has_copy));
+            if holders.contains(&sender) && !it.leaving.contains(&sender.0) {
+                return false;
+            }
+            let awaits = |node: NodeId| cx.view.peers.all[&node].awaited_copies.contains(&self.shard.0);
+            let mut heard =
+                it.all_node_ids().filter(|&node| node != cx.view.node && is_within_reach(node, cx));
+            heard.any(awaits) || !holders.iter().any(|&node| is_within_reach(node, cx))
+        };
+        let knows_of_split = cluster.shards.iter().any(|it| it.first_hash == received.end_hash);
+        !knows_of_split || cluster.shards_on(cx.view.node).filter(is_given_up).any(may_need_copy)
     }
 
     /// Whether this replica has yet to pass its id to one of its shard's children.

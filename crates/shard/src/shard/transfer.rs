@@ -273,7 +273,7 @@ impl Shard {
             };
             return;
         }
-        let own_index = pull.own_index;
+        let Pull { from, own_index, .. } = *pull;
         self.transfer = Transfer::default();
         let saved = result.map(|saved| saved.expect("it was the last chunk"));
         match saved.and_then(|saved| Ok((saved.missing_messages, State::restore(saved, cx.local.random())?)))
@@ -283,6 +283,15 @@ impl Shard {
                     shard = self.shard.0,
                     "a transfer lacks messages that this replica may have, and will start again"
                 )
+            }
+            Ok((_, state)) if self.must_keep_upper_half(from, &state.summary, cx.read()) => {
+                tracing::info!(
+                    shard = self.shard.0,
+                    "a shard that has been split off may need this replica's messages, so its transfer will start again"
+                );
+                // It can give only the messages that it knows to be committed.
+                self.consensus.commit_within(&state.summary.term_ends());
+                self.transfer.retry_at = cx.now + TIMEOUT;
             }
             Ok((missing_messages, state)) => self.install(state, missing_messages, cx),
             Err(_) if cx.view.health.nearly_full => {

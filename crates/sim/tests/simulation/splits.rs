@@ -180,7 +180,6 @@ fn a_replica_that_has_missed_a_split_keeps_a_last_copy_while_only_the_upper_half
 }
 
 #[test]
-#[should_panic(expected = "waited in vain until no message is missing")]
 fn a_replica_that_has_missed_a_split_keeps_a_last_copy_although_its_sender_lacks_the_upper_half() {
     play_so_often(
         6,
