@@ -56,7 +56,7 @@ They were made with development builds of `f75d20dd` to `d06814dd`, on crowded c
 | `cold-rebuild` | 17807 | 1.2 GB |
 | The stored folders of formats 2 and 5 | | |
 
-Seed 2000009178000 fails with "the log's time is ahead". A split's fault restarts a lone node while its clock is wrong, which is beyond the assumptions.
+Seeds 2000009178000, 2000023185055 and 2000023185120 failed with wrong times. In each, a lone node restarts while its clock is wrong, which is beyond the assumptions.
 
 ## Planted bugs
 
