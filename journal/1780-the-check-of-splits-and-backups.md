@@ -68,3 +68,10 @@ Seeds 2000009178000, 2000023185055 and 2000023185120 failed with wrong times. In
 | Reclaiming takes one unread message for read | Caught, once the case gave a verdict for a holder that waits for ever |
 | Reclaiming trusts the parent's unread lives for a shared piece | Missed. A split begins an era, which probably prevents that shortcut anyway. |
 | A backup's leaders go on before all have paused | Missed. On one machine, no call fits into that moment. |
+
+## After the last fix
+
+At `e34c44ce`, 2,500 fresh splitting seeds, two runs of `features-under-faults`, the audit's `faults` and `http` with splits, and the exact model with losses of power showed no loss and no wrong answer.
+Seeds 2000023185055 and 2000023185120 fail as 2000009178000 does. In `tokens` with faults, half of the sends failed on starved cores.
+
+`chaos-short` with splits and seed 17815 was aborted. The benchmark's fault `split` waits for its answer in the thread that also heals faults, so an earlier pause and cut never ended. That is not fixed.
