@@ -34,3 +34,5 @@ The tree is now asked again only if a level has overflowed. A node's turn comes 
 
 Two later runs of `tokens` at 2M a second each lasted 9 s and killed a node. Checkpoints, compaction and reclaiming took 0.47, 0.19 and 0.16 µs with 593 B written, and 0.48, 0.06 and 0.14 µs with 559 B.
 Both were shorter than a round of turns, so they understate compaction. No run has lasted 60 s.
+
+The switches for the trials are in `e5a84c1c`, and `194ca0b7` removes them.

@@ -27,3 +27,5 @@ The last row is chosen from 16 MiB a second on. It pays 0.7 ms at the median for
 
 A busy log with a long `history` stays in this state, since it recycles only files that are still cached. Hashes that the writer left at the end of each segment would lift that, and save 0.1 µs a message in `tokens`.
 But a bit that rotted in the old file could then make a tear look like damage, so that was not built.
+
+The switches for the trials are in `e5a84c1c`, and `194ca0b7` removes them.

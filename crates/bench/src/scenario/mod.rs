@@ -35,6 +35,8 @@ pub struct Scenario {
     #[serde(default, with = "humantime_serde")]
     pub heal_after: Option<Duration>,
     /// The shards of a cluster of the run's own split by themselves.
+    /// That lets a cluster which grows lead evenly. It is off because the light generator can't follow a split, and so that
+    /// runs keep their number of shards. Turn it on to measure growth, as `outgrow` does (journal 1681).
     #[serde(default)]
     pub auto_split: bool,
     /// A cluster of the run's own speaks TLS.
