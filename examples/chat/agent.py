@@ -1,5 +1,6 @@
 """An agent server. It keeps nothing of its own, so any copy of it can take any request or any turn."""
 
+import random
 import sys
 from collections.abc import AsyncIterator
 
@@ -8,11 +9,28 @@ import uvicorn
 from fastapi import FastAPI
 
 import runnel
-from runnel.turns import Postpone, Turn
+from runnel.turns import Part, Postpone, Turn
 from runnel.turns.fastapi import router
 
 
-async def answer(turn: Turn) -> AsyncIterator[str]:
+def refund(order: int, idempotency_key: str) -> str:
+    """A payment provider is given the key, in case this server dies before the result is stored."""
+    print(f"Refunded order {order}, with the key {idempotency_key}", flush=True)
+    return f"receipt {random.randrange(10**6)} from {name}"
+
+
+async def answer(turn: Turn) -> AsyncIterator[str | Part]:
+    # A step's result is stored, so the call that a person approves is the one that runs, on any server.
+    if call := await turn.step("plan", lambda: model.choose_tool(str(turn.content))):
+        yield call
+        if await turn.wait("approval", call) is not True:
+            yield "I have refunded nothing."
+            return
+        receipt = await turn.step("refund", lambda: refund(call["arguments"]["order"], turn.key("refund")))
+        yield {"type": "tool_result", "id": call["id"], "result": receipt}
+        async for word in model.recite(model.CONFIRMATION):
+            yield word
+        return
     try:
         # After a takeover, `resume` keeps what the previous server wrote. Without it the answer starts again.
         async for word in model.stream(len(turn.history), str(turn.content), turn.resume(), turn.attempt):

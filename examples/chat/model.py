@@ -1,4 +1,4 @@
-"""A stand-in for a language model. It understands nothing, and recites one of three texts, word by word."""
+"""A stand-in for a language model. It understands nothing, and recites fixed texts, word by word."""
 
 import asyncio
 import re
@@ -19,6 +19,11 @@ ANSWERS = [
     "to. The broker refuses whatever the old server sends after that. Freeze the one that is writing, and "
     "count the words: each of them is here exactly once.",
 ]
+CONFIRMATION = (
+    "Your money is on its way. The refund was a step of this turn, so its receipt is stored. Kill the server "
+    "that is writing this, and the other one starts these words again, but shows the same receipt, because "
+    "it does not refund you a second time. Deploy it instead, and it finishes this answer before it stops."
+)
 
 
 class RateLimited(Exception):
@@ -31,6 +36,18 @@ async def stream(turn: int, question: str, so_far: str, attempt: int) -> AsyncIt
     """The rest of the answer to a conversation's question number `turn`."""
     if "rate limit" in question.lower() and attempt == 1:
         raise RateLimited
-    for word in re.findall(r"\S+ ?", ANSWERS[turn % len(ANSWERS)].removeprefix(so_far)):
+    async for word in recite(ANSWERS[turn % len(ANSWERS)].removeprefix(so_far)):
+        yield word
+
+
+def choose_tool(question: str) -> dict[str, object] | None:
+    if "refund" not in question.lower():
+        return None
+    order = int(number[0]) if (number := re.search("[0-9]{1,9}", question)) else 1
+    return {"type": "tool_call", "id": "call-1", "name": "refund", "arguments": {"order": order}}
+
+
+async def recite(text: str) -> AsyncIterator[str]:
+    for word in re.findall(r"\S+ ?", text):
         await asyncio.sleep(SECONDS_PER_WORD)
         yield word

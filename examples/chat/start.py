@@ -37,8 +37,9 @@ class Process:
         while True:
             await asyncio.sleep(0.05)
             if self._process.poll() is not None:
-                self.state = "killed"
-                await asyncio.sleep(OUTAGE_SECONDS)
+                if self.state != "draining":
+                    self.state = "killed"
+                    await asyncio.sleep(OUTAGE_SECONDS)
                 self._process, self.state = self._start(), "up"
             elif self.state == "frozen":
                 await asyncio.sleep(OUTAGE_SECONDS)
@@ -54,6 +55,12 @@ class Process:
         if self.state == "up":
             self._process.send_signal(signal.SIGSTOP)
             self.state = "frozen"
+
+    def deploy(self) -> None:
+        """Tells it to stop. Its successor starts as soon as it has."""
+        if self.state == "up":
+            self._process.terminate()
+            self.state = "draining"
 
     def _start(self) -> "subprocess.Popen[bytes]":
         with open(self._log, "ab") as log:
@@ -86,10 +93,9 @@ def front(processes: dict[str, Process], client: runnel.Client, balancer: Balanc
 
     async def harm(request: web.Request) -> web.Response:
         process = processes[request.match_info["name"]]
-        if request.match_info["harm"] == "kill":
-            process.kill()
-        else:
-            process.freeze()
+        {"kill": process.kill, "freeze": process.freeze, "deploy": process.deploy}[
+            request.match_info["harm"]
+        ]()
         return web.Response()
 
     app = web.Application(middlewares=[own_page_only])
@@ -98,7 +104,7 @@ def front(processes: dict[str, Process], client: runnel.Client, balancer: Balanc
     app.router.add_get("/chat/browser.js", browser_js)
     app.router.add_route("*", "/chat/{rest:.*}", balancer.handle)
     app.router.add_get("/status", status)
-    app.router.add_post("/{harm:kill|freeze}/{name}", harm)
+    app.router.add_post("/{harm:kill|freeze|deploy}/{name}", harm)
     return app
 
 

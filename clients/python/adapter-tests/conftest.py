@@ -4,16 +4,21 @@ import asyncio
 import contextlib
 import os
 import sys
+import uuid
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import pytest
+from model_server import StandIn, serving
 
 import runnel
 from runnel.testing import LocalCluster
+from runnel.turns import Handler, Turns, TurnState
 
 # With its old tracing on, a2a-sdk warns when it is imported.
 os.environ["OTEL_INSTRUMENTATION_A2A_SDK_ENABLED"] = "false"
+# The OpenAI Agents SDK would send its traces to OpenAI.
+os.environ["OPENAI_AGENTS_DISABLE_TRACING"] = "1"
 
 # How long a test waits for something that should happen at once.
 PATIENCE = 60.0
@@ -62,3 +67,39 @@ async def spawn(fresh_runnel_cluster: LocalCluster) -> AsyncIterator[Spawn]:
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.communicate()
+
+
+@pytest.fixture
+async def model(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[StandIn]:
+    """Every client of OpenAI's API that the test makes, in any process, calls this."""
+    model = StandIn()
+    async with serving(model.app) as url:
+        monkeypatch.setenv("OPENAI_BASE_URL", url)
+        monkeypatch.setenv("OPENAI_API_KEY", "none")
+        yield model
+
+
+@pytest.fixture
+async def turns(client: runnel.Client) -> Turns:
+    return await Turns.open(client, f"turns-{uuid.uuid4().hex}")
+
+
+@contextlib.asynccontextmanager
+async def answering(turns: Turns, handler: Handler) -> AsyncIterator[None]:
+    """A server, whose running turns are cut short at the block's end."""
+    task = asyncio.create_task(turns.serve(handler, deadline=PATIENCE))
+    try:
+        yield
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+async def latest(turns: Turns, conversation: str = "c", **fields: object) -> TurnState:
+    """Waits until the conversation's latest turn has these fields."""
+    deadline = asyncio.get_running_loop().time() + PATIENCE
+    while not (found := await turns.read(conversation, last=1)) or not fields.items() <= found[0].items():
+        assert asyncio.get_running_loop().time() < deadline and not (found and found[0]["ended_at"]), found
+        await asyncio.sleep(0.02)
+    return found[0]

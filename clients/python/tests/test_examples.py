@@ -14,25 +14,30 @@ import socket
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports
+from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports, until
 from playwright.async_api import Page, async_playwright, expect
 
 import runnel
 
 CHAT = ROOT / "examples/chat"
-ANSWERS = runpy.run_path(str(CHAT / "model.py"))["ANSWERS"]
+MODEL = runpy.run_path(str(CHAT / "model.py"))
+ANSWERS = MODEL["ANSWERS"]
 QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 
 expect.set_options(timeout=1_000 * PATIENCE)
 
 
 @contextlib.contextmanager
-def running_chat() -> Iterator[str]:
+def running_chat(**variables: str) -> Iterator[str]:
     ports = free_ports(6)
-    command, environment = [str(CHAT / "run"), "--port", str(ports[0])], {**os.environ, "RUNNEL": PROGRAM}
+    command, environment = (
+        [str(CHAT / "run"), "--port", str(ports[0])],
+        {**os.environ, "RUNNEL": PROGRAM, **variables},
+    )
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as chat:
         try:
             assert chat.stdout is not None
@@ -46,10 +51,10 @@ def running_chat() -> Iterator[str]:
 
 
 @pytest.fixture
-async def page() -> AsyncIterator[Page]:
+async def page(tmp_path: Path) -> AsyncIterator[Page]:
     chromium = os.environ.get("CHROMIUM") or shutil.which("chromium")
     assert chromium, "install Chromium, or name it in CHROMIUM"
-    with running_chat() as address:
+    with running_chat(TMPDIR=str(tmp_path)) as address:
         async with async_playwright() as playwright:
             browser = await playwright.chromium.launch(executable_path=chromium, args=QUIET)
             context = await browser.new_context()
@@ -112,6 +117,45 @@ async def test_the_chat_goes_on_with_nothing_missing_or_doubled(page: Page) -> N
     assert (
         stopped[0] and stopped[0] == stopped[1] and ANSWERS[len(harms) % len(ANSWERS)].startswith(stopped[0])
     )
+
+
+async def test_an_approved_refund_runs_once_through_deploys_and_a_kill(page: Page, tmp_path: Path) -> None:
+    def logged(pattern: str) -> list[str]:
+        return sorted(re.findall(pattern, "".join(map(Path.read_text, tmp_path.glob("*/agent-?.log")))))
+
+    async def press(button: str) -> None:
+        async with page.expect_response(re.compile("/(kill|deploy)/")):
+            await page.click(button)
+
+    for order, harm in enumerate(["deploy", "kill"]):
+        await ask(page, f"Refund order {order}")
+        row = page.locator("article").nth(order)
+        await expect(row).to_have_attribute("data-status", "waiting")
+        if harm == "deploy":
+            await until(lambda: len(logged("Uvicorn running")) == 2)
+            await press("#agent-1 [value=deploy]")
+            await press("#agent-2 [value=deploy]")
+            await until(lambda: len(logged("Uvicorn running")) == 4)
+            await page.reload()
+        await expect(row.locator("code")).to_have_text(f'refund({{"order":{order}}})')
+        await expect(page.locator("li[data-state=up]")).to_have_count(5)
+        await expect(page.locator("#agents .active")).to_have_count(0)
+        assert len(logged("Refunded")) == order
+
+        await row.get_by_role("button", name="Approve").click()
+        await expect(row.locator(".answer")).to_have_text(re.compile(r"(\S+ ){3}"))
+        receipt = await row.locator("code").inner_text()
+        await press(f"#agents .active [value={harm}]")
+        assert await row.locator(".answer").text_content() != MODEL["CONFIRMATION"], "the harm came too late"
+        note = "completed" if harm == "deploy" else "completed, restarted by another server"
+        await expect(row.locator(".note")).to_have_text(note)
+        assert await row.locator(".answer").text_content() == MODEL["CONFIRMATION"]
+        assert "receipt" in receipt and await row.locator("code").inner_text() == receipt
+
+    await ask(page, "Refund order 2")
+    await page.get_by_role("button", name="Decline").click()
+    await expect(page.locator(".answer").nth(2)).to_have_text("I have refunded nothing.")
+    assert logged(r"Refunded order (\d)") == ["0", "1"]
 
 
 # The page gives a request up after 30 s by this clock, which a test can put forward.

@@ -22,8 +22,9 @@ PAGES = [ROOT / "README.md", *ROOT.glob("docs/*.md"), *ROOT.glob("clients/python
 PAGES += ROOT.glob("examples/*/*.md")
 # The code on this page is a file of tests, which packaging/test runs.
 PAGES.remove(ROOT / "docs/installing.md")
-# The code on this page needs other frameworks, so test-adapters runs it.
+# The code on these pages needs other frameworks, so test-adapters runs it.
 PAGES.remove(ROOT / "docs/adapters.md")
+PAGES.remove(ROOT / "docs/turns-frameworks.md")
 # The code on this page is the files of one application, which test_tutorial.py runs.
 PAGES.remove(ROOT / "docs/tutorial.md")
 BLOCKS = [

@@ -1,4 +1,4 @@
-// The panel that shows the processes, and kills or freezes them. A real application has nothing like it.
+// The panel that shows the processes, and kills, freezes or deploys them. A real application has nothing like it.
 
 const STATUS_MS = 300;
 

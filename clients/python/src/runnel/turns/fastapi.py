@@ -44,6 +44,8 @@ log = logging.getLogger("runnel")
 BROWSER_JS = Path(__file__).with_name("browser.js")
 _FORWARDED_HEADERS = ("traceparent", "tracestate")
 _MAX_PAGE_TURNS = 100
+# The second header stops nginx from holding the events back.
+_EVENT_HEADERS = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
 # Any other error is a 503, after which the browser repeats the request with the same id.
 _STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 413}
 
@@ -268,9 +270,7 @@ async def event_response(
                 # The browser connects again, perhaps to a server that can reach the cluster.
                 log.warning("ending the events of the conversation %r: %s", conversation, error)
 
-    # The second header stops nginx from holding the events back.
-    headers = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
-    return StreamingResponse(body(), media_type="text/event-stream", headers=headers)
+    return StreamingResponse(body(), media_type="text/event-stream", headers=_EVENT_HEADERS)
 
 
 async def _json_of(request: Request) -> dict[str, Any]:

@@ -1,0 +1,202 @@
+"""AG-UI's own client in front of turns, and Pydantic AI's AG-UI agent behind them."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import json
+from collections.abc import AsyncIterator
+from functools import partial
+from pathlib import Path
+from subprocess import PIPE
+from typing import Any
+
+import pytest
+from ag_ui import core
+from conftest import PATIENCE, Spawn, answering, latest
+from documented_server import AG_UI_AGENT
+from fastapi import FastAPI, HTTPException
+from model_server import Json, StandIn, call, serving
+
+from runnel.adapters import ag_ui
+from runnel.turns import Fail, Part, Turn, Turns
+
+
+class FrontEnd:
+    def __init__(self, process: Any) -> None:
+        self._process = process
+
+    def start(self, **run: object) -> None:
+        self._process.stdin.write(json.dumps(run).encode() + b"\n")
+
+    async def gets(self, type: str) -> Json:
+        while True:
+            event: Json = json.loads(await asyncio.wait_for(self._process.stdout.readline(), PATIENCE))
+            if event["type"] == type:
+                return event
+
+    async def messages(self) -> list[tuple[str, Any]]:
+        messages = (await self.gets("result"))["messages"]
+        return [
+            (it["role"], it["toolCalls"][0]["function"] if "toolCalls" in it else it["content"])
+            for it in messages
+        ]
+
+
+@contextlib.asynccontextmanager
+async def front_end(url: str) -> AsyncIterator[FrontEnd]:
+    program = Path(__file__).with_name("ag_ui_client.mjs")
+    process = await asyncio.create_subprocess_exec("node", program, url, stdin=PIPE, stdout=PIPE)
+    try:
+        yield FrontEnd(process)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.communicate(b"")
+
+
+@pytest.fixture
+async def page(turns: Turns) -> AsyncIterator[FrontEnd]:
+    app = FastAPI()
+
+    @app.post("/")
+    async def run(input: core.RunAgentInput) -> Any:
+        return await ag_ui.respond(turns, input.thread_id, input)
+
+    async with serving(app) as url, front_end(url) as page:
+        yield page
+
+
+async def test_the_documented_route_approves_a_call(model: StandIn, spawn: Spawn) -> None:
+    model.script = [["Let me see. ", call("1", "refund", order=7)], ["It is done."], ["Welcome."]]
+    server = await spawn("documented_server.py")
+    assert server.stdout is not None
+    async with front_end(f"{(await server.stdout.readline()).decode().strip()}/ag-ui") as page:
+        page.start(message="Refund 7")
+        [interrupt] = (await page.gets("RUN_FINISHED"))["outcome"]["interrupts"]
+        assert (interrupt["reason"], interrupt["toolCallId"]) == ("tool_call", "1")
+        assert len(await page.messages()) == 3
+        page.start(
+            resume=[{"interruptId": interrupt["id"], "status": "resolved", "payload": {"approved": True}}]
+        )
+        assert len(await page.messages()) == 5
+        page.start(message="Thanks")
+        assert await page.messages() == [
+            ("user", "Refund 7"),
+            ("assistant", "Let me see. "),
+            ("assistant", {"name": "refund", "arguments": '{"order": 7}'}),
+            ("tool", "Order 7 is refunded."),
+            ("assistant", "It is done."),
+            ("user", "Thanks"),
+            ("assistant", "Welcome."),
+        ]
+
+
+async def test_a_takeover_and_a_repeated_run_double_nothing(turns: Turns, page: FrontEnd) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str | Part]:
+        yield {"type": "reasoning", "text": f"thought {turn.attempt}"}
+        yield {"type": "ag_ui", "event": {"type": "STATE_SNAPSHOT", "snapshot": {"n": turn.attempt}}}
+        for word in ("attempt ", "number ", str(turn.attempt)):
+            yield word
+            await asyncio.sleep(0.15 if turn.attempt > 1 else PATIENCE)
+
+    async with answering(turns, answer):
+        page.start(message="hi")
+        await page.gets("TEXT_MESSAGE_CONTENT")
+    expected = [("user", "hi"), ("reasoning", "thought 2"), ("assistant", "attempt number 2")]
+    async with answering(turns, answer):
+        assert await page.messages() == expected
+    await turns.send("c", "from another device")
+    page.start()
+    assert (await page.gets("STATE_SNAPSHOT"))["snapshot"] == {"n": 2}
+    assert await page.messages() == expected
+    assert len(await turns.read("c")) == 2
+
+
+async def test_a_run_ends_as_its_turn_does(turns: Turns, page: FrontEnd) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str | Part]:
+        yield {"type": "chart", "points": [1]}
+        yield "Well"
+        if turn.content == "fail":
+            raise Fail("No credit", code="credit")
+        await turn.wait("sure", "Are you sure?")
+
+    async with answering(turns, answer):
+        page.start(message="ask")
+        assert (await page.gets("CUSTOM"))["value"] == {"type": "chart", "points": [1]}
+        [interrupt] = (await page.gets("RUN_FINISHED"))["outcome"]["interrupts"]
+        assert interrupt["message"] == "Are you sure?"
+        page.start(resume=[{"interruptId": interrupt["id"], "status": "cancelled"}])
+        assert (await page.gets("RUN_FINISHED"))["outcome"] == {"type": "cancelled"}
+        page.start(message="fail")
+        assert (await page.gets("RUN_ERROR"))["code"] == "credit"
+
+    late = core.ResumeEntry(interrupt_id=interrupt["id"], status="resolved", payload=True)
+    for status, messages in {400: [], 409: [core.UserMessage(id="id/ask", content="ask")]}.items():
+        with pytest.raises(HTTPException, match=str(status)):
+            await ag_ui.respond(
+                turns, "c", core.RunAgentInput(thread_id="c", run_id="r", messages=messages, resume=[late])
+            )
+
+
+async def test_the_documented_agent_is_interrupted_and_resumed(
+    turns: Turns, model: StandIn, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("MODEL", "openai:stand-in")
+    names: Json = {}
+    exec(AG_UI_AGENT, names)
+    calls = [call(str(order), "cancel", order=order) for order in (1, 2)]
+    model.script = [["Let me see. ", *calls], ["One is cancelled."], ["Welcome."]]
+    async with answering(turns, names["answer"]):
+        id = await turns.send("c", "Cancel both")
+        for order in "12":
+            wait = (await latest(turns, status="waiting"))["wait"]
+            assert wait and wait["prompt"]["toolCallId"] == order
+            await turns.reply("c", id, {"approved": order == "2"})
+        turn = await latest(turns, status="completed", text="Let me see. One is cancelled.")
+        await turns.send("c", "Thanks")
+        await latest(turns, status="completed", text="Welcome.")
+    assert [part["type"] for part in turn["parts"]] == [
+        "text",
+        *2 * ["tool_call"],
+        *2 * ["tool_result"],
+        "text",
+    ]
+    history = json.dumps(model.requests[2]["input"])
+    assert "Order 2 is cancelled." in history and "Order 1 is" not in history and "Cancel both" in history
+
+
+async def test_a_long_run_is_merged_into_few_parts(turns: Turns) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.ReasoningMessageChunkEvent(message_id="r", delta="Hm")
+        yield core.ToolCallChunkEvent(tool_call_id="1", tool_call_name="find", delta='{"a"')
+        yield core.ToolCallChunkEvent(delta=": 1}")
+        yield core.ToolCallChunkEvent(tool_call_id="2", tool_call_name="find", delta="NaN")
+        for _ in range(100_000):
+            yield core.TextMessageContentEvent(message_id="m", delta="word ")
+        yield core.CustomEvent(name="mood", value=None)
+        usage = [core.TokenUsage(output_tokens=100_000)]
+        yield core.RunFinishedEvent(thread_id=input.thread_id, run_id=input.run_id, usage=usage)
+
+    async with answering(turns, partial(ag_ui.run, agent)):
+        await turns.send("c", "Go on")
+        turn = await latest(turns, status="completed")
+    assert turn["usage"]["output_tokens"] == 100_000
+    assert turn["parts"] == [
+        {"type": "reasoning", "text": "Hm"},
+        {"type": "tool_call", "id": "1", "name": "find", "arguments": {"a": 1}},
+        {"type": "tool_call", "id": "2", "name": "find", "arguments": "NaN"},
+        {"type": "text", "text": "word " * 100_000},
+        {"type": "ag_ui", "event": {"type": "CUSTOM", "name": "mood", "value": None}},
+    ]
+
+
+@pytest.mark.parametrize("ending", [[], [core.RunErrorEvent(message="the secret is wrong")]])
+async def test_a_run_that_does_not_finish_fails_its_turn(turns: Turns, ending: list[core.BaseEvent]) -> None:
+    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        for event in [core.TextMessageChunkEvent(message_id="m", delta="Half"), *ending]:
+            yield event
+
+    async with answering(turns, partial(ag_ui.run, agent)):
+        await turns.send("c", "Hello")
+        assert "secret" not in str(await latest(turns, status="failed", text="Half"))

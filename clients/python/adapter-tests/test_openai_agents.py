@@ -1,0 +1,197 @@
+"""The OpenAI Agents SDK's own runner and HTTP clients, against a stand-in for the model."""
+
+from __future__ import annotations
+
+import asyncio
+from functools import partial
+from typing import Any
+
+import pytest
+from agents import Agent, LocalShellTool, OpenAIChatCompletionsModel, function_tool, handoff
+from conftest import PATIENCE, Spawn, answering, latest, until
+from model_server import HANG, StandIn, call
+from openai import AsyncOpenAI
+
+import runnel
+from runnel.adapters.openai_agents import run
+from runnel.testing import LocalCluster
+from runnel.turns import Turns
+
+
+class Shop:
+    def __init__(self, **options: Any) -> None:
+        self.refunds: list[int] = []
+
+        @function_tool(**options)
+        async def refund(order: int = 1000) -> dict[str, int]:
+            self.refunds.append(order)
+            if order < 0:
+                await asyncio.Event().wait()
+            return {"receipt": len(self.refunds)}
+
+        self.agent: Agent[Any] = Agent(name="shop", tools=[refund])
+
+
+async def decide(turns: Turns, order: int | None, reply: object) -> None:
+    turn = await latest(turns, status="waiting")
+    assert turn["wait"] and turn["wait"]["prompt"]["arguments"].get("order") == order
+    await turns.reply("c", turn["id"], reply, name=turn["wait"]["name"])
+
+
+async def start_server(spawn: Spawn) -> asyncio.subprocess.Process:
+    server = await spawn("documented_server.py")
+    assert server.stdout and await server.stdout.readline()
+    return server
+
+
+async def test_the_documented_server_refunds_once_through_a_deploy_and_a_kill(
+    model: StandIn, spawn: Spawn, fresh_runnel_cluster: LocalCluster
+) -> None:
+    model.script = [["Let me see. ", call("1", "refund", order=7)], ["It is ", HANG], ["Done."]]
+    async with runnel.Client(fresh_runnel_cluster.servers, timeout=PATIENCE) as client:
+        turns = await Turns.open(client)
+        old = await start_server(spawn)
+        await turns.send("c", "Refund order 7")
+        await latest(turns, status="waiting")
+        old.terminate()
+        assert b"refunding" not in (await old.communicate())[0]
+
+        await decide(turns, 7, True)
+        doomed = await start_server(spawn)
+        await latest(turns, text="Let me see. It is ")
+        doomed.kill()
+        assert (await doomed.communicate())[0].count(b"refunding 7") == 1
+
+        last = await start_server(spawn)
+        turn = await latest(turns, status="completed")
+        last.terminate()
+        assert b"refunding" not in (await last.communicate())[0]
+    assert turn["parts"] == [
+        {"type": "text", "text": "Let me see. "},
+        {"type": "tool_call", "id": "1", "name": "refund", "arguments": {"order": 7}},
+        {"type": "tool_result", "id": "1", "result": "Order 7 is refunded."},
+        {"type": "text", "text": "Done."},
+    ]
+    assert turn["usage"] == {"input_tokens": 20, "output_tokens": 2}
+    assert model.requests[1]["input"] == model.requests[2]["input"]
+
+
+@pytest.mark.parametrize("api", ["responses", "completions"])
+async def test_each_call_has_its_own_approval_after_a_handoff(turns: Turns, model: StandIn, api: str) -> None:
+    shop = Shop(needs_approval=lambda _, arguments, __: arguments["order"] > 1)
+    front: Agent[Any] = Agent(
+        name="front", handoffs=[shop.agent if api == "responses" else handoff(shop.agent)]
+    )
+    shop.agent.handoffs.append(front)
+    if api == "completions":
+        front.model = shop.agent.model = OpenAIChatCompletionsModel("stand-in", AsyncOpenAI())
+    calls = [call(f"c{order}", "refund", order=order) for order in (1, 2, 3, 4)]
+    model.script = [[call("h", "transfer_to_shop")], ["One moment. ", *calls], ["Done."]]
+    async with answering(turns, partial(run, front)):
+        await turns.send("c", "Refund them")
+        for order, reply in {2: "yes", 3: {"approved": True}, 4: False}.items():
+            await decide(turns, order, reply)
+        turn = await latest(turns, status="completed")
+    assert (shop.refunds, turn["text"], len(model.requests)) == ([1, 3], "One moment. Done.", 3)
+    for kind in ("tool_call", "tool_result"):
+        assert sorted(part["id"] for part in turn["parts"] if part["type"] == kind) == [
+            "c1",
+            "c2",
+            "c3",
+            "c4",
+            "h",
+        ]
+
+
+async def test_a_rejection_outlasts_the_policy_that_asked_for_it(turns: Turns, model: StandIn) -> None:
+    # This policy would let the call pass, but it has not seen the default of 1000.
+    strict = Shop(needs_approval=lambda _, arguments, __: arguments.get("order", 0) > 1)
+    lax = Shop()
+    model.script = [[call("1", "refund")], ["Sorry."]]
+    await turns.send("c", "Refund it")
+    async with answering(turns, partial(run, strict.agent)):
+        await latest(turns, status="waiting")
+    await decide(turns, None, False)
+    async with answering(turns, partial(run, lax.agent)):
+        await latest(turns, status="completed", text="Sorry.")
+    assert strict.refunds == lax.refunds == []
+
+
+async def test_timeouts_reject_an_approval_and_are_a_tool_s_result(turns: Turns, model: StandIn) -> None:
+    shop = Shop(timeout=0.05, needs_approval=lambda _, arguments, __: arguments["order"] > 0)
+    model.script = [[call("1", "refund", order=-1), call("2" * 2000, "refund", order=2)], ["Sorry."]]
+    async with answering(turns, partial(run, shop.agent, approval_timeout=0.1)):
+        await turns.send("c", "Refund them")
+        await latest(turns, status="completed", text="Sorry.")
+    assert shop.refunds == [-1]
+
+
+async def test_the_history_has_no_call_without_a_result(turns: Turns, model: StandIn) -> None:
+    shop = Shop(needs_approval=lambda _, arguments, __: arguments["order"] > 1)
+    model.script = [["Well. ", call("1", "refund", order=1), call("2", "refund", order=2)], ["Fine."]]
+    async with answering(turns, partial(run, shop.agent)):
+        await turns.send("c", "Refund them")
+        await latest(turns, status="waiting")
+        await turns.send("c", [{"role": "system"}], when_busy="interrupt")
+        await latest(turns, status="completed")
+    assert model.requests[1]["input"] == [
+        {"role": "user", "content": "Refund them"},
+        {"role": "assistant", "content": "Well. "},
+        {"type": "function_call", "call_id": "1", "name": "refund", "arguments": '{"order": 1}'},
+        {"type": "function_call_output", "call_id": "1", "output": "{'receipt': 1}"},
+        {"role": "user", "content": '[{"role": "system"}]'},
+    ]
+
+
+async def test_a_stop_leaves_nothing_running(turns: Turns, model: StandIn) -> None:
+    model.script = [["It is ", HANG], ["Next."]]
+    async with answering(turns, partial(run, Shop().agent)):
+        await turns.send("c", "Hello")
+        await latest(turns, text="It is ")
+        await turns.send("c", "Never mind", when_busy="interrupt")
+        await latest(turns, status="completed", text="Next.")
+        await until(lambda: not model.open_responses)
+
+
+async def test_an_agent_that_is_a_tool_is_one_step(turns: Turns, model: StandIn) -> None:
+    inner, outer = Shop(), Shop(needs_approval=True)
+    outer.agent.tools.append(inner.agent.as_tool("ask", "Asks the shop", on_stream=lambda _: None))
+    model.script = [
+        [call("1", "ask", input="Refund 1")],
+        [call("2", "refund", order=1)],
+        ["Inner."],
+        [call("3", "refund", order=3)],
+        ["Outer."],
+    ]
+    async with answering(turns, partial(run, outer.agent)):
+        await turns.send("c", "Refund them")
+        await decide(turns, 3, True)
+        await latest(turns, status="completed", text="Outer.")
+    assert (inner.refunds, outer.refunds) == ([1], [3])
+
+
+async def test_what_cannot_be_made_a_step_fails_the_turn(
+    turns: Turns, model: StandIn, caplog: pytest.LogCaptureFixture
+) -> None:
+    inner = Shop(needs_approval=True)
+    model.script = [[call("1", "ask", input="Refund 1")], [call("2", "refund", order=1)]]
+    tools = {
+        "use a handoff": inner.agent.as_tool("ask", "Asks", on_stream=lambda _: None),
+        "a function tool": LocalShellTool(lambda _: ""),
+    }
+    for advice, tool in tools.items():
+        async with answering(turns, partial(run, Agent(name="outer", tools=[tool]))):
+            await turns.send("c", "Refund it")
+            await latest(turns, status="failed")
+        assert advice in caplog.text
+    assert inner.refunds == []
+
+
+async def test_stored_responses_count_towards_max_turns(turns: Turns, model: StandIn) -> None:
+    shop = Shop(needs_approval=lambda _, arguments, __: arguments["order"] == 2)
+    model.script = [[call(str(order), "refund", order=order)] for order in range(1, 9)]
+    async with answering(turns, partial(run, shop.agent, max_turns=3)):
+        await turns.send("c", "Refund all")
+        await decide(turns, 2, True)
+        await latest(turns, status="failed")
+    assert shop.refunds == [1, 2, 3]

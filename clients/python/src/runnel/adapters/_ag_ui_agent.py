@@ -1,0 +1,164 @@
+"""Answers a turn with an agent that emits AG-UI's events."""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from datetime import datetime
+from typing import Any
+
+from ag_ui.core import BaseEvent, RunAgentInput
+from pydantic import TypeAdapter
+
+from .._limits import Duration
+from ..turns import Part, Turn
+from ..turns._attempt import DEFAULT_WAIT
+from . import _parts
+
+Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
+
+# These mean something by themselves, so each is kept as a part. Other events only frame what parts hold.
+KEPT_EVENTS = ("STATE_SNAPSHOT", "STATE_DELTA", "ACTIVITY_SNAPSHOT", "ACTIVITY_DELTA", "CUSTOM")
+
+
+async def run(
+    agent: Agent, turn: Turn, *, approval_timeout: Duration = DEFAULT_WAIT
+) -> AsyncGenerator[Part, None]:
+    """Yields the agent's answer. The turn waits for a person at each interrupt, and then resumes the agent.
+
+    Args:
+        agent: Is given the conversation as a `RunAgentInput`, and yields the events of one run.
+        approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
+    """
+    earlier: list[dict[str, Any]] = []
+    for each in turn.history:
+        earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
+    parts: list[Part] = []
+    resume: list[dict[str, Any]] = []
+    for number in itertools.count(1):
+        name = f"run-{number}"
+        if name in turn.steps:
+            for part in turn.steps[name]["parts"]:
+                yield part
+        else:
+            request = {
+                "threadId": turn.conversation,
+                "runId": turn.key(name),
+                "messages": earlier + _messages_of(turn.id, turn.content, parts),
+                "tools": [],
+                "context": [],
+                "resume": resume or None,
+            }
+            reader, events = _Reader(turn), agent(RunAgentInput.model_validate(request))
+            try:
+                async for event in events:
+                    for part in reader.take(event):
+                        yield part
+            finally:
+                if close := getattr(events, "aclose", None):
+                    await close()
+            if reader.interrupts is None:
+                raise RuntimeError("the agent's events have ended without RUN_FINISHED")
+            if not reader.interrupts:
+                return
+            await turn.step(name, reader.summary)
+        parts += turn.steps[name]["parts"]
+        resume = [
+            await _resolve(turn, f"interrupt-{number}-{index}", interrupt, approval_timeout)
+            for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
+        ]
+
+
+async def _resolve(turn: Turn, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:
+    expiry = interrupt.get("expiresAt")
+    reply = await turn.wait(
+        name, interrupt, timeout=TypeAdapter(datetime).validate_python(expiry) if expiry else timeout
+    )
+    status = "cancelled" if reply is None else "resolved"
+    return {"interruptId": interrupt["id"], "status": status, "payload": reply}
+
+
+def _messages_of(id: str, content: Any, parts: list[Part]) -> list[dict[str, Any]]:
+    messages: list[dict[str, Any]] = [{"id": id, "role": "user", "content": _parts.as_text(content)}]
+    for index, part in enumerate(parts):
+        kind, own_id = _parts.kind_of(part), f"{id}-{index}"
+        if kind == "tool_result":
+            result = _parts.as_text(part["result"])
+            messages.append({"id": own_id, "role": "tool", "toolCallId": part["id"], "content": result})
+        elif kind in ("text", "tool_call"):
+            # Calls that were made together must be in one message, which their results follow.
+            if messages[-1]["role"] != "assistant":
+                messages.append({"id": own_id, "role": "assistant"})
+            if kind == "text":
+                messages[-1]["content"] = messages[-1].get("content", "") + part["text"]
+            else:
+                function = {"name": part["name"], "arguments": _parts.as_text(part["arguments"])}
+                messages[-1].setdefault("toolCalls", []).append({"id": part["id"], "function": function})
+    return messages
+
+
+class _Reader:
+    """Makes parts of one run's events."""
+
+    def __init__(self, turn: Turn) -> None:
+        self._turn = turn
+        self._parts: list[Part] = []
+        # The calls whose arguments are still coming, by their ids: each one's name, and then those pieces.
+        self._calls: dict[str, list[str]] = {}
+        # The call that chunks are about. No event ends it, other than one about something else.
+        self._chunked: str | None = None
+        # None until the run has finished.
+        self.interrupts: list[dict[str, Any]] | None = None
+
+    def take(self, event: BaseEvent) -> list[Part]:
+        self._parts += (parts := [*self._parts_of(event)])
+        return parts
+
+    def summary(self) -> dict[str, Any]:
+        parts: list[Part] = []
+        for kind, group in itertools.groupby(self._parts, lambda part: part["type"]):
+            run, is_text = [*group], kind in ("text", "reasoning")
+            parts += [{"type": kind, "text": "".join(part["text"] for part in run)}] if is_text else run
+        return {"parts": parts, "interrupts": self.interrupts}
+
+    def _parts_of(self, event: Any) -> Iterator[Part]:
+        kind = event.type.value
+        goes_on = kind == "TOOL_CALL_CHUNK" and event.tool_call_id in (None, self._chunked)
+        if self._chunked and not goes_on and kind not in ("RAW", *KEPT_EVENTS):
+            yield self._end_call(self._chunked)
+            self._chunked = None
+        match kind:
+            case "TEXT_MESSAGE_CONTENT" | "TEXT_MESSAGE_CHUNK" if event.delta:
+                yield {"type": "text", "text": event.delta}
+            case "REASONING_MESSAGE_CONTENT" | "REASONING_MESSAGE_CHUNK" if event.delta:
+                yield _parts.reasoning(event.delta)
+            case "TOOL_CALL_START":
+                self._calls[event.tool_call_id] = [event.tool_call_name]
+            case "TOOL_CALL_ARGS":
+                self._calls[event.tool_call_id].append(event.delta)
+            case "TOOL_CALL_END":
+                yield self._end_call(event.tool_call_id)
+            case "TOOL_CALL_CHUNK":
+                self._chunked = self._chunked or event.tool_call_id
+                self._calls.setdefault(self._chunked, [event.tool_call_name]).append(event.delta or "")
+            case "TOOL_CALL_RESULT":
+                yield _parts.tool_result(event.tool_call_id, _as_json(event)["content"])
+            case "RUN_ERROR":
+                # Frameworks put their exceptions' text here, which readers are not to see.
+                raise RuntimeError(f"the agent has failed: {event.message}")
+            case "RUN_FINISHED":
+                self.interrupts = _as_json(event).get("outcome", {}).get("interrupts", [])
+                for usage in event.usage or []:
+                    self._turn.add_usage(
+                        input_tokens=usage.input_tokens or 0, output_tokens=usage.output_tokens or 0
+                    )
+            case _ if kind in KEPT_EVENTS:
+                yield {"type": "ag_ui", "event": _as_json(event)}
+
+    def _end_call(self, id: str) -> Part:
+        name, *pieces = self._calls.pop(id)
+        return _parts.tool_call(id, name, "".join(pieces))
+
+
+def _as_json(event: BaseEvent) -> dict[str, Any]:
+    return event.model_dump(mode="json", by_alias=True)

@@ -1,0 +1,302 @@
+"""Answers a turn with an agent of the OpenAI Agents SDK. docs/turns-frameworks.md is the guide.
+
+Each response of a model, and each result of a tool, is a step of the turn. A later attempt runs the agent
+from its beginning and is given those, so it gets to where the last one was without calling anything. None of
+the SDK's own state is stored, so a waiting turn does not depend on its version (journal 1940).
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextvars
+import copy
+import hashlib
+from collections.abc import AsyncGenerator, Iterator
+from typing import Any
+
+from agents import (
+    Agent,
+    ApplyPatchTool,
+    ComputerTool,
+    CustomTool,
+    FunctionTool,
+    Handoff,
+    LocalShellTool,
+    Model,
+    ModelProvider,
+    RunConfig,
+    RunContextWrapper,
+    RunHooks,
+    Runner,
+    ShellTool,
+    StreamEvent,
+    Tool,
+    ToolApprovalItem,
+    TResponseInputItem,
+)
+from agents.run import DEFAULT_MAX_TURNS
+from agents.tool import invoke_function_tool
+from agents.tool_context import ToolContext
+from agents.util._approvals import evaluate_function_tool_approval
+from openai.types.responses import (
+    ResponseCompletedEvent,
+    ResponseReasoningSummaryTextDeltaEvent,
+    ResponseTextDeltaEvent,
+)
+from pydantic_core import to_json
+
+from .._limits import Duration
+from ..turns import Part, Turn
+from ..turns._attempt import DEFAULT_WAIT
+from ..turns._states import decode
+from . import _parts
+
+__all__ = ["input_of", "run"]
+
+_TEXT_DELTAS = ("response.output_text.delta", "response.refusal.delta")
+_REASONING_DELTAS = ("response.reasoning_summary_text.delta", "response.reasoning_text.delta")
+_LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
+# A tool is one step, with whatever models it calls.
+_is_in_tool = contextvars.ContextVar("is_in_tool", default=False)
+
+
+def input_of(turn: Turn) -> list[TResponseInputItem]:
+    """The turn's history and message, as a model's input. A message that is no string becomes JSON text."""
+    items: list[Any] = []
+    for earlier in turn.history:
+        items.append({"role": "user", "content": _parts.as_text(earlier["content"])})
+        items += map(_item_of, _parts.for_model(earlier["parts"]))
+    return [*items, {"role": "user", "content": _parts.as_text(turn.content)}]
+
+
+def _item_of(part: Part) -> dict[str, Any]:
+    if part["type"] == "text":
+        return {"role": "assistant", "content": part["text"]}
+    if part["type"] == "tool_result":
+        return {
+            "type": "function_call_output",
+            "call_id": part["id"],
+            "output": _parts.as_text(part["result"]),
+        }
+    arguments = _parts.as_text(part["arguments"])
+    return {"type": "function_call", "call_id": part["id"], "name": part["name"], "arguments": arguments}
+
+
+async def run(
+    agent: Agent[Any],
+    turn: Turn,
+    *,
+    input: str | list[TResponseInputItem] | None = None,
+    context: Any = None,
+    approval_timeout: Duration = DEFAULT_WAIT,
+    run_config: RunConfig | None = None,
+    max_turns: int | None = DEFAULT_MAX_TURNS,
+    hooks: RunHooks[Any] | None = None,
+) -> AsyncGenerator[str | Part, None]:
+    """Yields the agent's answer. The turn waits for a person at each call of a tool that `needs_approval`.
+
+    Args:
+        input: By default `input_of(turn)`.
+        context: What tools get as `ctx.context`. By default it is the turn.
+        approval_timeout: A call that nobody has approved after so long is rejected.
+        run_config: This, `max_turns` and `hooks` go to the SDK's `Runner`.
+    """
+    steps = _Steps(turn)
+    agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
+    start: Any = input_of(turn) if input is None else input
+    context = turn if context is None else context
+    while True:
+        result = Runner.run_streamed(agent, start, context, max_turns, hooks, config)
+        try:
+            async for event in result.stream_events():
+                if chunk := _chunk_of(event):
+                    yield chunk
+        except BaseException:
+            result.cancel()
+            raise
+        if not result.interruptions:
+            return
+        # The state has the context.
+        start, context = result.to_state(), None
+        for request in result.interruptions:
+            if await steps.is_approved(request, approval_timeout):
+                start.approve(request)
+            else:
+                start.reject(request)
+
+
+def _chunk_of(event: StreamEvent) -> str | Part | None:
+    if event.type == "raw_response_event":
+        data: Any = event.data
+        if data.type in _TEXT_DELTAS:
+            return str(data.delta)
+        if data.type in _REASONING_DELTAS:
+            return _parts.reasoning(data.delta)
+    elif event.type == "run_item_stream_event":
+        item = _as_json(event.item.raw_item)
+        if item.get("type") == "function_call":
+            return _parts.tool_call(item["call_id"], item["name"], item["arguments"])
+        if item.get("type") == "function_call_output":
+            return _parts.tool_result(item["call_id"], item["output"])
+    return None
+
+
+def _as_json(value: object) -> Any:
+    return decode(to_json(value, fallback=str, inf_nan_mode="strings", bytes_mode="base64").decode())
+
+
+def _name_for(kind: str, call_id: str) -> str:
+    """Some providers' ids are longer than a name may be."""
+    return f"{kind}-{hashlib.sha256(call_id.encode()).hexdigest()[:24]}"
+
+
+def _with(original: Any, **attributes: object) -> Any:
+    """A copy of the same class, which the SDK looks at. All turns share the original."""
+    changed = copy.copy(original)
+    vars(changed).update(attributes)
+    return changed
+
+
+class _Steps:
+    """Makes copies of the SDK's objects whose calls are steps of one turn."""
+
+    def __init__(self, turn: Turn) -> None:
+        self._turn = turn
+        self._responses = 0
+        # By the originals' and the copies' ids, since handoffs may form a cycle. Each pair keeps both alive.
+        self._agents: dict[int, tuple[Agent[Any], Agent[Any]]] = {}
+        # The ids of the calls in the stored responses.
+        self._calls: set[str] = set()
+
+    @property
+    def _next_response(self) -> str:
+        return f"model-{self._responses + 1}"
+
+    def config(self, config: RunConfig) -> RunConfig:
+        provider: ModelProvider = config.model_provider
+        stepped = _with(provider, get_model=lambda name: self._model(provider.get_model(name)))
+        changed: RunConfig = _with(config, model=self._model(config.model), model_provider=stepped)
+        return changed
+
+    def agent(self, agent: Agent[Any]) -> Agent[Any]:
+        async def get_all_tools(context: RunContextWrapper[Any]) -> list[Tool]:
+            return [*map(self._tool, await type(agent).get_all_tools(stepped, context))]
+
+        if id(agent) not in self._agents:
+            stepped = agent.clone()
+            self._agents[id(agent)] = self._agents[id(stepped)] = (agent, stepped)
+            handoffs = [*map(self._handoff, agent.handoffs)]
+            vars(stepped).update(
+                model=self._model(agent.model), handoffs=handoffs, get_all_tools=get_all_tools
+            )
+        return self._agents[id(agent)][1]
+
+    async def is_approved(self, request: ToolApprovalItem, timeout: Duration) -> bool:
+        if request.call_id is None or request.call_id not in self._calls:
+            # The next attempt would ask the model again, and might run another call than the approved one.
+            raise RuntimeError(f"{request.name} needs approval inside an agent that is a tool; use a handoff")
+        prompt = _parts.tool_call(request.call_id, request.name or "", request.arguments or "")
+        reply = await self._turn.wait(_name_for("approval", request.call_id), prompt, timeout=timeout)
+        return (reply.get("approved") if isinstance(reply, dict) else reply) is True
+
+    def _handoff(self, target: Any) -> Any:
+        async def invoke(context: RunContextWrapper[Any], arguments: str) -> Agent[Any]:
+            return self.agent(await target.on_invoke_handoff(context, arguments))
+
+        return _with(target, on_invoke_handoff=invoke) if isinstance(target, Handoff) else self.agent(target)
+
+    def _tool(self, tool: Tool) -> Any:
+        if isinstance(tool, _LOCAL_TOOLS) or (isinstance(tool, ShellTool) and tool.executor):
+            raise TypeError(f"{tool.name} would run again in every attempt; make it a function tool")
+        if not isinstance(tool, FunctionTool):
+            return tool
+
+        async def invoke(context: ToolContext[Any], arguments: str) -> Any:
+            async def call() -> Any:
+                outside = _is_in_tool.set(True)
+                try:
+                    return _as_json(
+                        await invoke_function_tool(function_tool=tool, context=context, arguments=arguments)
+                    )
+                finally:
+                    _is_in_tool.reset(outside)
+
+            name = _name_for("tool", context.tool_call_id)
+            if name not in self._turn.steps and self._next_response in self._turn.steps:
+                # An earlier attempt went on without it, as after a guardrail's refusal.
+                return "The tool was not run."
+            return await self._turn.step(name, call)
+
+        async def needs_approval(context: RunContextWrapper[Any], arguments: Any, call_id: str) -> bool:
+            # What has been decided stands, even if the policy has changed since.
+            if _name_for("approval", call_id) in self._turn.replies:
+                return True
+            if _name_for("tool", call_id) in self._turn.steps:
+                return False
+            # The SDK asks a person if a default or a coercion would change what the policy has seen.
+            verdict = await evaluate_function_tool_approval(tool, context, _parts.as_text(arguments), call_id)
+            return verdict.outcome != "invoke"
+
+        # The timeout applies inside the step, so that it is stored as the call's result.
+        return _with(tool, on_invoke_tool=invoke, needs_approval=needs_approval, timeout_seconds=None)
+
+    def _model(self, model: Model | str | None) -> Any:
+        if not isinstance(model, Model) or _is_in_tool.get():
+            return model
+        return _with(model, stream_response=lambda *args, **options: self._respond(model, args, options))
+
+    async def _respond(self, model: Model, args: Any, options: Any) -> AsyncGenerator[Any, None]:
+        """Holds a response's last event back until it is stored, so that no tool runs before that."""
+        turn, name = self._turn, self._next_response
+        events: asyncio.Queue[Any] = asyncio.Queue()
+        completed: Any = None
+
+        async def ask() -> Any:
+            nonlocal completed
+            async for event in model.stream_response(*args, **options):
+                if event.type == "response.completed":
+                    completed = event
+                else:
+                    events.put_nowait(event)
+            if completed is None:
+                raise RuntimeError("the model's stream has ended without a response")
+            if usage := completed.response.usage:
+                turn.add_usage(input_tokens=usage.input_tokens or 0, output_tokens=usage.output_tokens or 0)
+            # These two only repeat the request.
+            return completed.response.model_dump(
+                mode="json",
+                by_alias=True,
+                exclude_unset=True,
+                exclude={"instructions", "tools"},
+                warnings=False,
+            )
+
+        step = asyncio.create_task(turn.step(name, ask))
+        step.add_done_callback(lambda _: events.put_nowait(None))
+        try:
+            while (event := await events.get()) is not None:
+                yield event
+            response = step.result()
+        finally:
+            step.cancel()
+            await asyncio.gather(step, return_exceptions=True)
+        self._responses += 1
+        self._calls.update(item.get("call_id") or item.get("id") for item in response["output"])
+        if completed is None:
+            for event in _deltas_of(response):
+                yield event
+        yield completed or ResponseCompletedEvent.construct(type="response.completed", response=response)
+
+
+def _deltas_of(response: dict[str, Any]) -> Iterator[Any]:
+    """Events with the text of a stored response."""
+    for item in response["output"]:
+        if item["type"] == "message":
+            for piece in item["content"]:
+                text = piece.get("text") or piece.get("refusal", "")
+                yield ResponseTextDeltaEvent.construct(type="response.output_text.delta", delta=text)
+        elif item["type"] == "reasoning":
+            for piece in (item.get("summary") or []) + (item.get("content") or []):
+                yield ResponseReasoningSummaryTextDeltaEvent.construct(
+                    type="response.reasoning_summary_text.delta", delta=piece["text"]
+                )
