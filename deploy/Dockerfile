@@ -3,6 +3,7 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY clients/python/src/runnel/turns/browser.js clients/python/src/runnel/turns/
 RUN cargo build --release --locked --package runnel
 
 FROM debian:bookworm-slim

@@ -84,7 +84,7 @@ SUITES = [
         "python",
         f"clients/python/test --numprocesses {SOME} --dist worksteal",
         "python-env",
-        system=("chromium",),
+        system=("chromium", "go"),
         clusters=SOME,
     ),
     waiting("unit", f"{CARGO_TEST} $(scripts/testing/unit-targets)"),

@@ -72,3 +72,8 @@ pub use runtime::{
     BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report,
     Survey, Worker, node_status, vouch,
 };
+#[doc(hidden)]
+pub use {
+    runnel_turns::Event as TurnsEvent,
+    runtime::{TurnsCall, TurnsLink},
+};

@@ -15,6 +15,7 @@ mod output;
 mod quota;
 mod serve;
 mod token;
+mod turns;
 mod units;
 
 use std::process::ExitCode;

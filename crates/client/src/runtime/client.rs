@@ -499,6 +499,12 @@ impl Client {
         self.handle.turn(|state| state.machine.abort());
     }
 
+    /// The turns of a topic, for Runnel's own programs.
+    #[doc(hidden)]
+    pub fn turns(&self, topic: &str, max_bytes: u64) -> super::TurnsLink {
+        super::TurnsLink::new(self.handle.clone(), self.patience, topic, max_bytes)
+    }
+
     fn call<T>(&self, operation: Operation, finish: Finish<T>) -> Pending<T> {
         Pending::call(&self.handle, self.patience, finish, operation)
     }

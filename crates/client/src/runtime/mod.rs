@@ -20,6 +20,7 @@ mod shared;
 mod socket;
 mod stream;
 mod survey;
+mod turns;
 mod waiters;
 
 pub use client::{Builder, Client};
@@ -31,3 +32,4 @@ pub use node::{BackupConnection, node_status, vouch};
 pub use pending::Pending;
 pub use pool::{Loan, Worker};
 pub use survey::{Report, Survey};
+pub use turns::{TurnsCall, TurnsLink};

@@ -29,6 +29,7 @@ pub(super) enum Order {
 pub(super) struct State {
     pub machine: Machine,
     pub waiters: Waiters,
+    pub turns: Option<Box<super::turns::Host>>,
     /// The tasks of the connections that are established.
     pub sockets: BTreeMap<ConnectionId, Waker>,
     pub orders: Vec<Order>,
@@ -50,6 +51,7 @@ impl Shared {
         let state = State {
             machine,
             waiters: Waiters::default(),
+            turns: None,
             sockets: BTreeMap::new(),
             orders: Vec::new(),
             driver: Waker::noop().clone(),
@@ -88,19 +90,33 @@ impl State {
 
     /// Sets the alarm for the machine's next timer, and returns whether that is due already.
     pub fn set_alarm(&mut self) -> bool {
-        let Some(due) = self.machine.poll_timeout() else { return false };
+        let Some(due) = self.next_timer() else { return false };
         self.alarm.as_mut().reset(due.into());
         self.alarm.as_mut().poll(&mut Context::from_waker(&self.driver)).is_ready()
     }
 
+    fn next_timer(&self) -> Option<std::time::Instant> {
+        let due = self.machine.poll_timeout();
+        self.turns.as_ref().map_or(due, |turns| due.into_iter().chain(turns.poll_timeout()).min())
+    }
+
     fn settle(&mut self, woken: &mut Woken) {
         let mut wake_driver = false;
-        while let Some(output) = self.machine.poll_output() {
-            wake_driver |= self.act_on(output, woken);
+        loop {
+            while let Some(output) = self.machine.poll_output() {
+                let own = match &mut self.turns {
+                    Some(turns) => turns.claim(&mut self.machine, output),
+                    None => Some(output),
+                };
+                wake_driver |= own.is_some_and(|output| self.act_on(output, woken));
+            }
+            if !self.turns.as_mut().is_some_and(|turns| turns.run(&mut self.machine)) {
+                break;
+            }
         }
         self.waiters.just_served = None;
         // An alarm that has become too early is left to ring: that is cheaper than moving it each time.
-        if self.machine.poll_timeout().is_some_and(|due| due < self.alarm.deadline().into_std()) {
+        if self.next_timer().is_some_and(|due| due < self.alarm.deadline().into_std()) {
             wake_driver |= self.set_alarm();
         }
         if wake_driver {
@@ -143,7 +159,7 @@ impl State {
                 true
             }
             Output::Closed => {
-                self.is_closed = true;
+                (self.is_closed, self.turns) = (true, None);
                 true
             }
         }

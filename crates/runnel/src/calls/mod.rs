@@ -50,6 +50,9 @@ pub enum Command {
     /// Drain, remove or vouch for a node
     #[command(arg_required_else_help = true)]
     Node(Connected<Nested<node::Command>>),
+    /// Answer turns with a handler in any language
+    #[command(arg_required_else_help = true)]
+    Turns(Box<Connected<Nested<crate::turns::Command>>>),
 }
 
 #[derive(Debug, Args)]
@@ -77,6 +80,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Topic(call) => call.run(async |args, to| topic::run(args.command, to).await),
         Command::Cluster(call) => call.run(async |args, to| cluster::run(args.command, to).await),
         Command::Node(call) => call.run(async |args, to| node::run(args.command, to).await),
+        Command::Turns(call) => call.run(async |args, to| crate::turns::run(args.command, to).await),
     }
 }
 

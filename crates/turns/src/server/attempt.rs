@@ -64,6 +64,7 @@ enum News {
     Records,
     Step(Step),
     Ending(Ending),
+    Death(String),
 }
 
 impl Worker<'_> {
@@ -128,7 +129,9 @@ impl Worker<'_> {
     async fn attend(&mut self, draft: &Watched<Draft>) -> Outcome<Ending> {
         loop {
             let own = draft.until(|it| {
-                it.steps.pop_front().map(News::Step).or_else(|| it.ending.clone().map(News::Ending))
+                (it.steps.pop_front().map(News::Step))
+                    .or_else(|| it.ending.clone().map(News::Ending))
+                    .or_else(|| it.cause_of_death.take().map(News::Death))
             });
             let records = self.loan.news_after(self.conversation.transcript.position);
             match race(own.map(Ok), records.map(|news| news.map(|()| News::Records))).await? {
@@ -140,6 +143,7 @@ impl Worker<'_> {
                     }
                     _ = done.send(());
                 }
+                News::Death(cause) => return Err(refused(Code::BadRequest, cause)),
                 News::Ending(ending) => {
                     self.handler.iter_mut().for_each(Handler::cancel);
                     return Ok(ending);

@@ -41,8 +41,10 @@ pub enum Note {
         wait: Wait,
         until: u64,
     },
-    /// The handler has returned or raised. This is always the last note.
+    /// The handler has returned or raised. This or `Died` is always the last note.
     Done(Ending),
+    /// A handler in another process has died, for this reason. That counts as a failure of the loan.
+    Died(String),
 }
 
 #[derive(Clone, Deserialize)]
@@ -89,6 +91,9 @@ pub struct Draft {
     /// What was wrong with a chunk.
     pub problem: Option<Error>,
     pub is_handler_done: bool,
+    pub cause_of_death: Option<String>,
+    /// The names of the waits that have had their replies.
+    replied: Vec<String>,
 }
 
 /// How many bytes of an answer fit in one record.
@@ -140,6 +145,8 @@ impl Draft {
             ending: None,
             problem: None,
             is_handler_done: false,
+            cause_of_death: None,
+            replied: turn.replies.keys().cloned().collect(),
         }
     }
 
@@ -187,7 +194,7 @@ impl Draft {
     }
 
     fn take_note(&mut self, note: Note) -> Outcome<Option<oneshot::Receiver<()>>> {
-        self.is_handler_done |= matches!(note, Note::Done(_));
+        self.is_handler_done |= matches!(note, Note::Done(_) | Note::Died(_));
         match note {
             _ if self.ending.is_some() => return attempt_over(),
             Note::Resume => self.wants_to_resume = true,
@@ -203,10 +210,17 @@ impl Draft {
             }
             Note::Wait { wait, until } => {
                 check_label("a wait's name", &wait.name)?;
+                if self.replied.contains(&wait.name) {
+                    return Err(refused(
+                        Code::BadRequest,
+                        "that wait has had its reply; give each its own name",
+                    ));
+                }
                 check_size("a prompt", wait.prompt.get().len(), self.max_record_bytes / 2)?;
                 self.ending =
                     Some(Ending { until: Some(until), wait: Some(wait), ..Ending::halted(Status::Waiting) });
             }
+            Note::Died(cause) => self.cause_of_death = Some(cause),
             Note::Done(mut ending) => {
                 if ending.status == Status::Completed {
                     self.begin();
