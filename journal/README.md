@@ -190,6 +190,8 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1761](1761-conversations-of-any-length.md) Checkpoints, pages, trimming, and the list of a folder's conversations.
 - [1762](1762-steps-waits-and-tokens.md) Steps, waiting for a person, deploys, typed parts, and what a token costs.
 - [1940](1940-adapters-of-turns.md) The OpenAI Agents SDK is replayed from steps, and AG-UI has an adapter at each end.
+- [1941](1941-turns-in-any-language.md) A command hosts turns for a handler that speaks lines of JSON over HTTP.
+- [1942](1942-watching-turns.md) Metrics and traces of turns, and how a backlog is found beside suspended channels.
 - [1790](1790-one-approval-passed-for-two.md) A review of turns found that one reply answered every wait of its name, so a second use now raises.
 - [1370](1370-the-routes-require-a-check.md) The routes of turns require `authorize`, and each router has its own `Turns`.
 - [1371](1371-the-broker-knows-a-topic-of-turns.md) The broker refuses a short `history` on a topic of turns, and a worker may mark its topic.

@@ -280,11 +280,12 @@ tests:
           - exp_labels: { severity: warning, topic: chat }
             exp_annotations: { summary: "Parked channels in chat: 3" }
 
-  - name: what is unread for being suspended wakes nobody
+  - name: what is unread for being suspended wakes nobody, and hides no backlog
     interval: 1m
     input_series:
       - { series: 'runnel_oldest_unread_age_seconds{instance="a",topic="chat"}', values: 7200+60x20 }
-      - { series: 'runnel_suspended_channels{instance="a",topic="chat"}', values: 1x9 0x10 }
+      - { series: 'runnel_suspended_channels{instance="a",topic="chat"}', values: 1x20 }
+      - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="chat"}', values: 0x9 7200+60x10 }
     alert_rule_test:
       - { alertname: RunnelUnreadTooLong, eval_time: 9m }
       - alertname: RunnelUnreadTooLong
@@ -292,3 +293,52 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, topic: chat }
             exp_annotations: { summary: "A message in chat has been unread for over an hour" }
+
+  - name: only a topic that needs a pool misses its members
+    interval: 1m
+    input_series:
+      - { series: 'runnel_pool_members{instance="a",topic="turns"}', values: 0x20 }
+      - { series: 'runnel_pool_members{instance="b",topic="turns"}', values: 2x9 0x10 }
+      - { series: 'runnel_due_turns{instance="a",topic="turns"}', values: 1x20 }
+      - { series: 'runnel_pool_members{instance="a",topic="jobs"}', values: 1x9 0x10 }
+      - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="jobs"}', values: 5x20 }
+      - { series: 'runnel_pool_members{instance="a",topic="done"}', values: 1x9 0x10 }
+      - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="done"}', values: 0x20 }
+      - { series: 'runnel_pool_members{instance="a",topic="held"}', values: 0x20 }
+      - { series: 'runnel_oldest_due_age_seconds{instance="a",topic="held"}', values: 5x20 }
+    alert_rule_test:
+      - { alertname: RunnelPoolWithoutMembers, eval_time: 11m }
+      - alertname: RunnelPoolWithoutMembers
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: critical, topic: turns }
+            exp_annotations: { summary: "turns has work, and no worker" }
+          - exp_labels: { severity: critical, topic: jobs }
+            exp_annotations: { summary: "jobs has work, and no worker" }
+
+  - name: full pools, slow first tokens and ending certificates
+    interval: 1m
+    input_series:
+      - { series: 'runnel_pool_queued_channels{instance="a",topic="turns"}', values: 3x20 }
+      - { series: 'runnel_pool_queued_channels{instance="a",topic="bursts"}', values: 3x7 0 3x10 }
+      - { series: 'runnel_first_token_seconds_bucket{topic="turns",le="10"}', values: 0+8x20 }
+      - { series: 'runnel_first_token_seconds_bucket{topic="turns",le="30"}', values: 0+10x20 }
+      - { series: 'runnel_first_token_seconds_bucket{topic="turns",le="+Inf"}', values: 0+10x20 }
+      - { series: 'runnel_certificate_left_seconds{instance="a"}', values: 86400x20 }
+      - { series: 'runnel_certificate_left_seconds{instance="b"}', values: 8640000x20 }
+    alert_rule_test:
+      - alertname: RunnelPoolFull
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: turns }
+            exp_annotations: { summary: "Channels in turns keep waiting for a worker to have room" }
+      - alertname: RunnelSlowFirstTokens
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, topic: turns }
+            exp_annotations: { summary: "One turn in ten waits over 10 s for its first token in turns" }
+      - alertname: RunnelCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "The certificate of a ends within 14 days. Run `runnel certs renew`" }

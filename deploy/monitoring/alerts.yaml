@@ -143,10 +143,39 @@ groups:
         annotations:
           summary: "Parked channels in {{ $labels.topic }}: {{ $value }}"
 
-      # The age takes in suspended channels too. So this heeds only nodes on which none of the topic's is.
       - alert: RunnelUnreadTooLong
-        expr: max by (job, topic) (runnel_oldest_unread_age_seconds unless runnel_suspended_channels > 0) > 3600
+        expr: max by (job, topic) (runnel_oldest_due_age_seconds) > 3600
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "A message in {{ $labels.topic }} has been unread for over an hour"
+
+      - alert: RunnelCertificateExpiring
+        expr: runnel_certificate_left_seconds < 14 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 14 days. Run `runnel certs renew`"
+
+      # A topic needs a pool if it has turns to answer, or has a backlog and has had a pool in the last day.
+      - alert: RunnelPoolWithoutMembers
+        expr: max by (job, topic) (runnel_pool_members) == 0 and (sum by (job, topic) (runnel_due_turns) > 0 or max by (job, topic) (runnel_oldest_due_age_seconds * max_over_time(runnel_pool_members[1d])) > 0)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.topic }} has work, and no worker"
+
+      - alert: RunnelPoolFull
+        expr: sum by (job, topic) (runnel_pool_queued_channels) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Channels in {{ $labels.topic }} keep waiting for a worker to have room"
+
+      # The servers of turns export this, under any job.
+      - alert: RunnelSlowFirstTokens
+        expr: histogram_quantile(0.9, sum by (job, topic, le) (rate(runnel_first_token_seconds_bucket[5m]))) > 10
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "One turn in ten waits over 10 s for its first token in {{ $labels.topic }}"

@@ -225,6 +225,11 @@ async def test_the_routes_are_those_of_the_libraries(
         async with http.get(f"{server.url}/browser.js") as response:
             assert await response.text() == BROWSER_JS.read_text()
 
+        async with http.get(f"{server.url}/metrics") as response:
+            metrics = (await response.text()).replace(f'topic="{topic}"', "").splitlines()
+        assert 'runnel_turn_attempts_total{,status="completed"} 2' in metrics
+        assert "runnel_first_token_seconds_count{} 2" in metrics
+
         bodies: list[object] = [[], {}, {"id": 1, "content": 1}, {"content": 1, "parent": "nobody"}]
         assert [await post(http, f"{url}/messages", body) for body in bodies] == [400] * len(bodies)
         assert await post(http, f"{server.url}/{'x' * 231}/messages", first) == 400

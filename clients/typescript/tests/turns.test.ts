@@ -8,6 +8,9 @@ import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { context, propagation, trace } from "@opentelemetry/api";
+import { NodeTracerProvider } from "@opentelemetry/sdk-trace-node";
+
 import { Conversation } from "../dist/turns/browser.js";
 import type { Handler, ServeOptions, Turn, TurnEvent, TurnState } from "../dist/turns/index.js";
 import {
@@ -1101,4 +1104,38 @@ test("conversations are listed, renamed, trimmed and deleted", async (t) => {
     ["kept"],
   );
   deepEqual([await turns.deleteAll("ada/"), await titles(), (await turns.list("bo/")).length], [2, [], 1]);
+});
+
+test("the route's span is active in the handler, and the first token is timed", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  new NodeTracerProvider().register();
+  t.after(() => [context, propagation, trace].forEach((api) => api.disable()));
+  serve(async function* () {
+    yield "span ";
+    await sleep(1);
+    yield trace.getActiveSpan()?.spanContext().spanId ?? "none";
+  }, LONG);
+  const headers = {
+    "Content-Type": "application/json",
+    traceparent: `00-${"a".repeat(32)}-${"b".repeat(16)}-01`,
+  };
+  const post = (id: string) =>
+    fetchHandler(
+      turns,
+      OPEN,
+    )(
+      new Request("http://127.0.0.1/c/messages", {
+        method: "POST",
+        headers,
+        body: JSON.stringify({ id, content: "" }),
+      }),
+    );
+  const span = await trace
+    .getTracer("test")
+    .startActiveSpan("route", async (span) => (await post("a"), span));
+  await sees("a", { text: `span ${span.spanContext().spanId}` });
+  await post("b");
+  await sees("b", { text: `span ${"b".repeat(16)}` });
+  await sees(await turns.send("c", ""), { text: "span none", status: "completed" });
+  match(await turns.metrics(), /^runnel_first_token_seconds_count\S+ 3$/m);
 });

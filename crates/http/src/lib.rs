@@ -4,11 +4,13 @@
 //! own node by the [`Vitals`], and the rest of the cluster only as any client does.
 
 mod access;
+mod backlogs;
 mod console;
 mod listener;
 mod metrics;
 mod probes;
 mod problem;
+mod roles;
 mod streams;
 
 use std::io;
@@ -136,7 +138,9 @@ impl Server {
 fn routes(config: Arc<Config>, connection_table: Arc<ConnectionTable>, threads: usize) -> Router {
     let admins_only = from_fn_with_state(config.clone(), access::check_admin);
     let tally = streams::Tally::default();
-    let metrics = get(metrics::scrape).layer((Extension(tally.clone()), Extension(connection_table)));
+    let backlogs = Extension(Arc::new(backlogs::Backlogs::default()));
+    let metrics =
+        get(metrics::scrape).layer((Extension(tally.clone()), Extension(connection_table), backlogs));
     let api = console::api(console::Pollers::new(config.client.clone(), config.vitals.clone()))
         .layer(from_fn_with_state(config.clone(), access::check_console))
         .layer(admins_only.clone());

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
@@ -19,9 +20,11 @@ use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::{Cluster, NodeStatus, ReplicaRole, ReplicaStatus};
 use runnel_node::WorkerTimes;
 use runnel_proto::timing::BOUNDS;
-use runnel_proto::wire::{Timing, TopicCensus};
+use runnel_proto::wire::{PoolCensus, Timing, TopicCensus};
 
+use crate::backlogs::Backlogs;
 use crate::listener::{ConnectionTable, Figures};
+use crate::roles::Role;
 use crate::streams::Tally;
 use crate::{Config, probes};
 
@@ -143,6 +146,9 @@ struct Scrape {
     http: Figures,
     key_file: KeyFile,
     has_refused_tls_files: bool,
+    certificate_time_left: Option<Duration>,
+    /// In milliseconds, by topic.
+    oldest_due_ages: BTreeMap<String, u64>,
     worker_times: WorkerTimes,
 }
 
@@ -150,6 +156,7 @@ pub async fn scrape(
     State(config): State<Arc<Config>>,
     Extension(tally): Extension<Tally>,
     Extension(connection_table): Extension<Arc<ConnectionTable>>,
+    Extension(backlogs): Extension<Arc<Backlogs>>,
 ) -> impl IntoResponse {
     // The next scrape shows an idle shard whose probe has stalled.
     config.vitals.probe_shards();
@@ -157,6 +164,8 @@ pub async fn scrape(
     let cluster = config.vitals.cluster();
     let key_file = config.token_keys.as_ref().map(|keys| keys.key_file()).unwrap_or_default();
     let has_refused_tls_files = config.tls.as_ref().is_some_and(|tls| tls.has_refused_files());
+    let certificate_time_left = config.tls.as_ref().map(|tls| tls.time_left());
+    let oldest_due_ages = status.as_ref().map(|status| backlogs.look(&config, status)).unwrap_or_default();
     let worker_times = config.vitals.worker_times();
     let disk = tokio::task::spawn_blocking(move || disk(&config.data)).await.ok().flatten();
     let (mut registry, mut page) = (Registry::default(), String::new());
@@ -169,6 +178,8 @@ pub async fn scrape(
         http: connection_table.figures(),
         key_file,
         has_refused_tls_files,
+        certificate_time_left,
+        oldest_due_ages,
         worker_times,
     }));
     text::encode(&mut page, &registry).expect("a string takes anything");
@@ -212,6 +223,12 @@ impl Collector for Scrape {
             "Signing keys in the file that it can't use.",
             self.key_file.skipped_keys as f64,
         )?;
+        let left = self.certificate_time_left.map_or(f64::INFINITY, |left| left.as_secs_f64());
+        page.gauge(
+            "certificate_left_seconds",
+            "How long its certificate is still valid. Infinite without TLS.",
+            left,
+        )?;
         if let Some((size, free)) = self.disk {
             page.gauge("disk_size_bytes", "The size of the data folder's file system.", size)?;
             page.gauge("disk_free_bytes", "What is free of it.", free)?;
@@ -219,6 +236,7 @@ impl Collector for Scrape {
         page.stream_requests(&self.stream_requests)?;
         let Some(status) = &self.status else { return Ok(()) };
         page.status(status)?;
+        page.backlogs(status, &self.cluster, &self.oldest_due_ages)?;
         page.worker_times(&self.worker_times)?;
         page.diagnosis(&Diagnosis::from_one_node(&self.cluster, status))
     }
@@ -255,6 +273,33 @@ impl Page<'_> {
         let backlog = "The age of a message that is pushed after waiting.";
         self.histogram("backlog_delivery", backlog, timings.backlog_delivery)?;
         self.histogram("sync", "Writing and syncing one batch of the log.", timings.sync)
+    }
+
+    fn backlogs(
+        &mut self,
+        status: &NodeStatus,
+        cluster: &Cluster,
+        ages: &BTreeMap<String, u64>,
+    ) -> fmt::Result {
+        let pools = BTreeMap::from_iter(status.pools.iter().map(|pools| (&pools.topic[..], pools)));
+        let topics = || status.topics.iter().map(|census| &census.topic[..]);
+        let of_pools = |figure: fn(&PoolCensus) -> u64| {
+            Vec::from_iter(topics().map(|topic| (topic, pools.get(topic).copied().map_or(0, figure) as f64)))
+        };
+        let help = "Members of the topic's largest pool.";
+        self.gauges("pool_members", help, "topic", of_pools(|pools| pools.members))?;
+        let help = "At least so many channels wait for a member to have room.";
+        self.gauges("pool_queued_channels", help, "topic", of_pools(|pools| pools.queued_channels))?;
+        let ages = topics().map(|topic| (topic, ages.get(topic).map_or(0.0, |&age| age as f64 / 1e3)));
+        let help = "Age of the oldest unread message that is neither suspended nor parked.";
+        self.gauges("oldest_due_age_seconds", help, "topic", ages)?;
+        let conversations =
+            status.topics.iter().filter(|census| Role::of(cluster, &census.topic) == Role::Conversations);
+        let due = conversations.map(|census| {
+            let paused = census.suspended_channels + census.parked_channels;
+            (&census.topic[..], census.unread_channels.saturating_sub(paused) as f64)
+        });
+        self.gauges("due_turns", "Conversations whose turn is running, or waits for a server.", "topic", due)
     }
 
     fn diagnosis(&mut self, diagnosis: &Diagnosis) -> fmt::Result {

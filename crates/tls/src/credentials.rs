@@ -9,6 +9,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
+use rustls::CertificateError::ExpiredContext;
+use rustls::Error::InvalidCertificate;
 use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -131,6 +133,23 @@ impl Credentials {
         self.has_refused_files.load(Relaxed)
     }
 
+    /// How long the node's certificate, and any intermediate ones, will still be valid.
+    pub fn time_left(&self) -> Duration {
+        let (loaded, now) = (self.current.read().clone(), UnixTime::now());
+        let (first, rest) = (&loaded.own.cert[0], &loaded.own.cert[1..]);
+        // The verifier names the end of a certificate that has expired by the time given, so no parser is needed.
+        let mut end = UnixTime::since_unix_epoch(Duration::MAX);
+        loop {
+            match loaded.verifier.verify_client_cert(first, rest, end) {
+                Ok(_) => return Duration::from_secs(end.as_secs().saturating_sub(now.as_secs())),
+                Err(InvalidCertificate(ExpiredContext { not_after, .. })) if not_after < end => {
+                    end = not_after
+                }
+                Err(_) => return Duration::ZERO,
+            }
+        }
+    }
+
     fn take_up(&self, contents: Contents) -> Result<(), Error> {
         let loaded = Loaded::new(&self.files, contents, &self.node_name)?;
         *self.current.write() = Arc::new(loaded);
@@ -139,9 +158,7 @@ impl Credentials {
     }
 
     fn warn_of_the_end(&self) {
-        let loaded = self.current.read().clone();
-        let soon = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + NOTICE);
-        if loaded.verifier.verify_client_cert(&loaded.own.cert[0], &loaded.own.cert[1..], soon).is_err() {
+        if self.time_left() < NOTICE {
             let file = self.files.certificate.display();
             tracing::warn!("{file} ends within 14 days, or has ended; renew it with `runnel certs renew`");
         }

@@ -46,6 +46,7 @@ enum Op {
     Delete { conversation: String },
     DeleteAll { folder: String },
     Serve(server::Serve),
+    Metrics {},
     Sweep { quiet: u64 },
     Attempt { attempt: u64, note: draft::Note },
 }
@@ -90,6 +91,7 @@ pub fn begin(
         Op::Delete { conversation } => task(removal::delete(topic, conversation)),
         Op::DeleteAll { folder } => task(removal::delete_all(topic, folder)),
         Op::Serve(settings) => task(server::serve(topic, call, control, settings)),
+        Op::Metrics {} => task(ready(Ok(topic.with_metrics(|metrics| metrics.to_text(&topic.name))))),
         Op::Sweep { quiet } => task(async move { outputs::sweep(&topic, quiet).await }),
         Op::Attempt { attempt, note } => {
             task(draft::take_note(lock(registry).drafts.get(&attempt).cloned(), note))

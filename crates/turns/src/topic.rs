@@ -15,7 +15,8 @@ use serde::Deserialize;
 use crate::conversation::Shared;
 use crate::io::{Io, refused, unless};
 use crate::server::draft::Draft;
-use crate::watched::Watched;
+use crate::server::metrics::Metrics;
+use crate::watched::{Watched, lock};
 
 const OUTPUT_IDLE: u64 = 3_600_000;
 /// An output channel's name is the conversation's, a slash and a fencing token, and has to fit in 255 bytes.
@@ -29,6 +30,8 @@ pub struct Registry {
     /// The number of each conversation's latest write that has not ended, and what tells of its end.
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,
+    /// By topic.
+    metrics: BTreeMap<String, Metrics>,
 }
 
 #[derive(Clone)]
@@ -70,6 +73,10 @@ pub fn check_label(what: &str, label: &str) -> Outcome<()> {
 impl Topic {
     pub fn new(io: Io, registry: Arc<Mutex<Registry>>, name: String, max_bytes: u64) -> Topic {
         Topic { io, registry, outputs: format!("{name}.output"), name, max_bytes }
+    }
+
+    pub fn with_metrics<T>(&self, act: impl FnOnce(&mut Metrics) -> T) -> T {
+        act(lock(&self.registry).metrics.entry(self.name.clone()).or_default())
     }
 
     pub fn channel(&self, name: &str) -> Channel {

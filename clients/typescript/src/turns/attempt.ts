@@ -7,6 +7,7 @@ import { ignore } from "../errors.js";
 import * as limits from "../limits.js";
 import { type Part, type TurnState, withParts } from "./browser.js";
 import { type Link, encode } from "./link.js";
+import { continuing } from "./tracing.js";
 
 const DEFAULT_WAIT_MS = 7 * 24 * 3_600_000;
 
@@ -126,13 +127,15 @@ export class Attempt<Content> {
     let ending: object = { status: "completed" };
     try {
       turn.signal.throwIfAborted();
-      for await (const chunk of handler(turn)) {
-        if (turn.signal.aborted) break;
-        const isUrgent = this.isIdle;
-        this.isIdle = false;
-        engine.commands.chunk(this.number, encode(chunk));
-        engine.flushSoon(isUrgent);
-      }
+      await continuing(turn.headers, async () => {
+        for await (const chunk of handler(turn)) {
+          if (turn.signal.aborted) break;
+          const isUrgent = this.isIdle;
+          this.isIdle = false;
+          engine.commands.chunk(this.number, encode(chunk));
+          engine.flushSoon(isUrgent);
+        }
+      });
     } catch (error) {
       const { code, message } =
         error instanceof Fail ? error : new Fail("the handler has failed", "handler_error");

@@ -5,9 +5,9 @@ import { MAX_MESSAGE_BYTES, checkOptions } from "../limits.js";
 import type { Code } from "../wire/runnel.js";
 import { BROWSER_JS } from "./browser-text.js";
 import { HttpError } from "./browser.js";
+import { TRACE_HEADERS, activeHeaders } from "./tracing.js";
 import { Busy, LINK, NotWaiting, type Turns, type WhenBusy } from "./turns.js";
 
-const FORWARDED_HEADERS = ["traceparent", "tracestate"];
 const MAX_PAGE_TURNS = 100;
 /** Any other error is a 503, after which the browser repeats the request with the same id. */
 const STATUSES: Partial<Record<Code, number>> = { BAD_REQUEST: 400, BAD_NAME: 400, MESSAGE_TOO_LARGE: 413 };
@@ -72,9 +72,9 @@ export function fetchHandler<Content>(
       return new Response(null, { status: 204 });
     }
     if (!("content" in body)) throw new HttpError(400, "the body must have a `content`");
-    const headers = Object.fromEntries(
-      [...request.headers].filter(([name]) => FORWARDED_HEADERS.includes(name)),
-    );
+    const headers =
+      activeHeaders() ??
+      Object.fromEntries([...request.headers].filter(([name]) => TRACE_HEADERS.includes(name)));
     const parent = body.parent as string | null | undefined;
     const sent = await turns.send(conversation, body.content as Content, { id, parent, whenBusy, headers });
     return Response.json({ id: sent }, { status: 202 });

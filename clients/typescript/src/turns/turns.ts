@@ -16,6 +16,7 @@ import { Attempt, type Handler } from "./attempt.js";
 import { type TurnEvent, type TurnPage, type TurnState, withParts } from "./browser.js";
 import { Link } from "./link.js";
 import { Shared } from "./shared.js";
+import { activeHeaders } from "./tracing.js";
 
 const DEFAULT_IDLE_MS = 30 * 24 * 3_600_000;
 const DEFAULT_MAX_BYTES = 16 << 20;
@@ -135,14 +136,21 @@ export class Turns<Content = unknown> {
   async send(conversation: string, content: Content, options: SendTurnOptions = {}): Promise<string> {
     limits.checkOptions(options, ["id", "parent", "whenBusy", "headers"]);
     const { id = randomUUID(), parent, whenBusy = "queue", headers = {} } = options;
+    const trace = headers?.traceparent ? undefined : activeHeaders();
     await this[LINK].ask("send", {
-      ...{ conversation, id, headers },
+      ...{ conversation, id },
+      headers: trace ? { ...trace, ...headers } : headers,
       content: content ?? null,
       is_id_new: options.id === undefined,
       parent: parent === undefined ? null : [parent],
       when_busy: whenBusy,
     }).catch(throwing(Busy));
     return id;
+  }
+
+  /** This server's metrics for the topic, in Prometheus's text format. See docs/monitoring.md. */
+  metrics(): Promise<string> {
+    return this[LINK].ask("metrics", {});
   }
 
   /**

@@ -963,6 +963,7 @@ export interface NodeStatus {
   joiners: Joiner[];
   isReady: boolean;
   httpAddress: string;
+  pools: PoolCensus[];
   erasure: ErasureStatus | undefined;
 }
 
@@ -1166,6 +1167,12 @@ export interface PeerStatus {
 export interface Joiner {
   address: string;
   remedy: string;
+}
+
+export interface PoolCensus {
+  topic: string;
+  members: bigint;
+  queuedChannels: bigint;
 }
 
 export interface TopicCensus {
@@ -6719,6 +6726,7 @@ function createBaseNodeStatus(): NodeStatus {
     joiners: [],
     isReady: false,
     httpAddress: "",
+    pools: [],
     erasure: undefined,
   };
 }
@@ -6772,6 +6780,9 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.httpAddress !== "") {
       writer.uint32(1066).string(message.httpAddress);
+    }
+    for (const v of message.pools) {
+      PoolCensus.encode(v!, writer.uint32(15522).fork()).join();
     }
     if (message.erasure !== undefined) {
       ErasureStatus.encode(message.erasure, writer.uint32(1122).fork()).join();
@@ -6905,6 +6916,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.httpAddress = reader.string();
+            continue;
+          }
+          case 1940: {
+            if (tag !== 15522) {
+              break;
+            }
+
+            message.pools.push(PoolCensus.decode(reader, reader.uint32()));
             continue;
           }
           case 140: {
@@ -7250,6 +7269,80 @@ export const Joiner: MessageFns<Joiner> = {
             }
 
             message.remedy = reader.string();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePoolCensus(): PoolCensus {
+  return { topic: "", members: 0n, queuedChannels: 0n };
+}
+
+export const PoolCensus: MessageFns<PoolCensus> = {
+  encode(message: PoolCensus, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.topic !== "") {
+      writer.uint32(10).string(message.topic);
+    }
+    if (message.members !== 0n) {
+      if (BigInt.asUintN(64, message.members) !== message.members) {
+        throw new globalThis.Error("value provided for field message.members of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.members);
+    }
+    if (message.queuedChannels !== 0n) {
+      if (BigInt.asUintN(64, message.queuedChannels) !== message.queuedChannels) {
+        throw new globalThis.Error("value provided for field message.queuedChannels of type uint64 too large");
+      }
+      writer.uint32(24).uint64(message.queuedChannels);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): PoolCensus {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePoolCensus();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 10) {
+              break;
+            }
+
+            message.topic = reader.string();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.members = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.queuedChannels = reader.uint64() as bigint;
             continue;
           }
         }

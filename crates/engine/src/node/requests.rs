@@ -12,8 +12,8 @@ use runnel_proto::grants::Grants;
 use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
-    Cluster, Empty, Hello, NodeStatus, ReplicaStatus, Request, TopicCensus, Welcome, event, node_status,
-    request,
+    Cluster, Empty, Hello, NodeStatus, PoolCensus, ReplicaStatus, Request, TopicCensus, Welcome, event,
+    node_status, request,
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::context::Connection;
@@ -442,11 +442,24 @@ impl Node {
             peers: self.peer_statuses(),
             joiners: self.joiners.recent(self.now),
             erasure,
+            pools: self.pool_census(),
             is_ready: self.is_ready(),
             http_address: self.view.config.http_address.clone(),
             topics: self.view.cluster.topics.iter().map(|topic| self.stats(topic, self.led())).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }
+    }
+
+    fn pool_census(&self) -> Vec<PoolCensus> {
+        let mut census = std::collections::BTreeMap::new();
+        for leader in self.workers.shards().filter_map(Shard::leader) {
+            leader.pools().add_to(&mut census);
+        }
+        let named = self.view.cluster.topics.iter().filter_map(|topic| {
+            let pools = census.remove(&runnel_model::ids::TopicId(topic.id))?;
+            Some(PoolCensus { topic: topic.name.clone(), ..pools })
+        });
+        named.collect()
     }
 
     fn replica_status(&self, replica: &Shard, leaders: usize) -> ReplicaStatus {

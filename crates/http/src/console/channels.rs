@@ -13,9 +13,9 @@ use serde_json::{Value, json};
 
 use super::poller::{Poller, Pollers};
 use super::shapes::{Written, describe, message};
-use super::turns::{self, Role};
 use crate::Problem;
 use crate::access::Subject;
+use crate::roles::{self, Role};
 
 const MESSAGES: u32 = 20;
 const NAMES_PER_SHARD: usize = 20;
@@ -124,7 +124,7 @@ pub async fn suspend(
 ) -> Result<Written, Problem> {
     let (poller, duration) = (pollers.visit()?, named.seconds.map_or(Duration::MAX, Duration::from_secs));
     let role = poller.role(&named.topic).await?;
-    if role.for_group(named.group.as_deref().unwrap_or(turns::GROUP)) == Role::Outputs {
+    if role.for_group(named.group.as_deref().unwrap_or(roles::GROUP)) == Role::Outputs {
         let why = "this channel only has the text of an answer, which would go on; suspend its conversation instead";
         return Err(Problem::new(StatusCode::CONFLICT, why));
     }

@@ -8,8 +8,8 @@ use runnel_proto::wire::TopicCensus;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::turns::Role;
 use crate::probes;
+use crate::roles::Role;
 
 pub struct Health(pub Survey);
 

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::health::Health;
 use super::shapes::describe;
-use super::turns::Role;
+use crate::roles::Role;
 
 /// What has been unread for fewer milliseconds than this is on its way, and not lagging.
 const LEAST_AGE: u64 = 3_000;

@@ -12,7 +12,6 @@ mod page;
 mod poller;
 mod recent;
 mod shapes;
-mod turns;
 
 use axum::Router;
 use axum::extract::State;

@@ -17,8 +17,8 @@ use super::lagging::Lagging;
 use super::pace::Pace;
 use super::recent::Recent;
 use super::shapes::Written;
-use super::turns::Role;
 use crate::Problem;
+use crate::roles::Role;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A round takes this much more for each node.

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use runnel_client::{ChannelInfo, Expiry, GroupInfo, Message, Position};
 use serde_json::{Value, json};
 
-use super::turns::Role;
+use crate::roles::Role;
 
 const SHOWN_BODY_BYTES: usize = 2 << 10;
 const SHOWN_HEADER_BYTES: usize = 256;

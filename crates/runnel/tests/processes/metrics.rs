@@ -4,7 +4,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use runnel_bench::cluster::free_addresses;
-use runnel_client::{NodeId, ShardId, TopicChange};
+use runnel_client::{NodeId, Pool, ShardId, TopicChange};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -69,6 +69,34 @@ async fn metrics_count_what_clients_did_and_name_no_channel() {
     assert!(scrape.sum("acknowledgment_seconds_sum") > 0.0 && scrape.sum("sync_seconds_sum") > 0.0);
     assert!((1.0..=scrape.sum("disk_size_bytes")).contains(&scrape.sum("disk_free_bytes")));
     assert!(scrape.0.iter().all(|(name, _)| !name.contains("secret")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn suspended_channels_are_no_backlog_and_hide_none_and_a_full_pool_shows() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.builder().connect().await.unwrap();
+    let figure = |name| Scrape::of(&http).sum(name);
+    let shard = |name: &String| client.locate(name.clone()).unwrap().shard;
+    let names = (0..).map(|number| format!("c{number}"));
+    let neighbours = Vec::from_iter(names.filter(|name| shard(name) == shard(&"c0".into())).take(4));
+    client.send("c0", "waits").await.unwrap();
+    client.suspend_for("c0", Duration::MAX).await.unwrap();
+    until("it has aged", async || figure("oldest_unread_age_seconds") >= 2.0).await;
+    assert_eq!((figure("oldest_due_age_seconds"), figure("pool_members")), (0.0, 0.0));
+
+    for name in &neighbours[1..] {
+        client.send(name.clone(), "due").await.unwrap();
+    }
+    until("the backlog shows", async || figure("oldest_due_age_seconds") > 0.0).await;
+    assert!(figure("oldest_due_age_seconds") < figure("oldest_unread_age_seconds"));
+    let worker = client.join(Pool::new().room(1)).unwrap();
+    until("channels queue", async || figure("pool_queued_channels") > 0.0).await;
+    assert_eq!(figure("pool_members{topic=\"default\"}"), 1.0);
+    drop(worker);
+    for name in &neighbours[1..] {
+        client.delete(name.clone(), true).await.unwrap();
+    }
+    until("all is well", async || figure("oldest_due_age_seconds") + figure("pool_members") == 0.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

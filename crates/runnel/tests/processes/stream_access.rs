@@ -256,6 +256,10 @@ async fn the_metrics_show_a_file_of_keys_or_certificates_while_it_is_refused() {
     let admin = format!("Bearer {}", guarded.token("ops", &[on_prefix(Action::Admin, "*", "")]));
     let shows =
         |line: &str| expect(200, http, "GET /metrics", &[("Authorization", &admin)], "").body.contains(line);
+    let page = expect(200, http, "GET /metrics", &[("Authorization", &admin)], "").body;
+    let left = page.lines().find_map(|line| line.strip_prefix("runnel_certificate_left_seconds ")).unwrap();
+    let life = runnel_tls::authority::AUTHORITY_LIFE.as_secs_f64();
+    assert!((life - 3_600.0..=life).contains(&left.parse::<f64>().unwrap()), "{left}");
     let own = guarded.cluster.certificates().join(guarded.cluster.address(NodeId(1)).ip().to_string());
     for (label, file) in [("token_keys", guarded.keys_file()), ("tls", own.join("node.pem"))] {
         let sound = std::fs::read(&file).unwrap();

@@ -165,6 +165,11 @@ impl Leader {
         self.parts.holds.len()
     }
 
+    /// The shard's worker pools.
+    pub fn pools(&self) -> &pools::Pools {
+        &self.parts.pools
+    }
+
     pub fn follow_count(&self) -> usize {
         self.parts.follows.len()
     }

@@ -57,6 +57,7 @@ impl Drop for Handler<'_> {
     fn drop(&mut self) {
         self.cancel();
         lock(&self.server.topic.registry).drafts.remove(&self.attempt);
+        self.server.topic.with_metrics(|metrics| metrics.running -= 1);
     }
 }
 
@@ -76,11 +77,15 @@ impl Worker<'_> {
         let (attempt, draft) = (io.new_number(), Watched::new(Draft::new(turn, self.max_record_bytes)));
         lock(&server.topic.registry).drafts.insert(attempt, draft.clone());
         self.handler = Some(Handler { server, attempt, draft: draft.clone(), is_cancelled: false });
+        server.topic.with_metrics(|metrics| metrics.running += 1);
         io.emit(Event::AttemptBegun { call: server.call, attempt, turn: described });
 
-        let writing = write_output(server, attempt, &draft, server.topic.output(&name, token));
+        // The time that a person has taken to reply says nothing about the servers.
+        let asked_at = (turn.answer.parts().is_empty() && turn.replies.is_empty()).then_some(turn.created_at);
+        let writing = write_output(server, attempt, &draft, server.topic.output(&name, token), asked_at);
         let (last, ending) = try_join(writing, self.attend(&draft)).await?;
         self.outputs.insert(token, last);
+        server.topic.with_metrics(|metrics| metrics.count_attempt(ending.status));
         let (answer, kept, usage, resumed, problem) = draft.with(|it| {
             (
                 std::mem::take(&mut it.answer),
@@ -160,11 +165,13 @@ impl Worker<'_> {
 ///
 /// A chunk after a silence is stored at once. Those that follow it closely wait for a tick that all of the client's
 /// attempts share, so that they travel in one frame to each node, and wake the readers' server once.
+/// `asked_at` is the message's time, if the first chunk is to be timed.
 async fn write_output(
     server: &Server,
     attempt: u64,
     draft: &Watched<Draft>,
     output: Channel,
+    mut asked_at: Option<u64>,
 ) -> Outcome<Position> {
     let (io, interval) = (&server.topic.io, u64::from(server.settings.flush_interval) * 1_000);
     loop {
@@ -179,7 +186,7 @@ async fn write_output(
             io.within(Duration::from_millis(server.settings.renewal.into()), news).await;
         }
         let (records, is_last) = draft.with(|draft| (draft.take_news(), draft.ending.is_some()));
-        let count = records.len();
+        let (count, has_chunks) = (records.len(), draft.with(|draft| draft.is_streaming()));
         for (index, record) in records.into_iter().enumerate() {
             let closed = is_last && index + 1 == count;
             let (messages, form) =
@@ -188,6 +195,10 @@ async fn write_output(
             let appended =
                 unless(&[Code::ChannelClosed, Code::NoSuchChannel], io.append(output.clone(), append).await)?
                     .ok_or_else(|| refused(Code::Displaced, "another worker has taken the turn over"))?;
+            if let Some(time) = asked_at.take_if(|_| has_chunks) {
+                let millis = io.time().saturating_sub(time);
+                server.topic.with_metrics(|metrics| metrics.count_first_token(millis));
+            }
             if closed {
                 return Ok(appended.end.unwrap_or_default());
             }

@@ -2,6 +2,7 @@
 
 mod attempt;
 pub mod draft;
+pub mod metrics;
 pub mod outputs;
 mod worker;
 

@@ -14,6 +14,7 @@ from typing import Any
 
 from .. import _limits as limits
 from .. import _records as records
+from . import _tracing as tracing
 from ._link import Link, encode
 from ._states import Part, TurnState, decode, with_parts
 
@@ -189,7 +190,8 @@ class Attempt:
         del described
         self.task.set_name(f"turn of {turn.conversation}")
         try:
-            await self._pass_on(handler(turn))
+            with tracing.continuing(turn.headers):
+                await self._pass_on(handler(turn))
             return {"status": "completed"}
         except Postpone as postponement:
             return {"status": "postponed", "until": postponement.until_ms}

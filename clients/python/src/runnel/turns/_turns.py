@@ -19,6 +19,7 @@ from .._client import Client
 from .._errors import Error, Refused
 from .._pool import loan_deadline
 from ..wire.codes import Code
+from . import _tracing as tracing
 from ._attempt import Attempt, Handler
 from ._link import Link
 from ._states import Event, History, Listed, Shared, TurnState, with_parts
@@ -92,9 +93,11 @@ class Turns:
                 turn's own `parent`, which is None for a first one.
             when_busy: What happens if an earlier turn is unfinished. "queue" answers this one afterwards,
                 "interrupt" stops all earlier ones, and "reject" raises `Busy`.
-            headers: They reach the handler, but not the watchers.
+            headers: They reach the handler, but not the watchers. Unless they have a `traceparent`, that of
+                OpenTelemetry's active span is added.
         """
         own_id = str(uuid.uuid4()) if id is None else id
+        trace = {} if headers and "traceparent" in headers else tracing.active_headers()
         sending = self._link.ask(
             "send",
             conversation=conversation,
@@ -103,7 +106,7 @@ class Turns:
             content=content,
             parent=None if parent is ... else [parent],
             when_busy=when_busy,
-            headers=dict(headers or {}),
+            headers=trace | dict(headers or {}),
         )
         await _raising(Busy, sending)
         return own_id
@@ -197,6 +200,10 @@ class Turns:
     async def delete_all(self, folder: str) -> int:
         """Deletes every conversation in or below a folder, such as "ada/", and counts them."""
         return int(await self._link.ask("delete_all", folder=folder))
+
+    async def metrics(self) -> str:
+        """This server's metrics for the topic, in Prometheus's text format. See docs/monitoring.md."""
+        return str(await self._link.ask("metrics"))
 
     async def serve(
         self,

@@ -25,6 +25,7 @@ from .._limits import MAX_MESSAGE_BYTES, Duration
 from ..wire.codes import Code
 from ._attempt import Handler
 from ._link import encode
+from ._tracing import active_headers
 from ._turns import (
     DEFAULT_CONCURRENCY,
     DEFAULT_DEADLINE,
@@ -192,7 +193,9 @@ def router(
         body = await _json_of(request)
         if "content" not in body:
             raise HTTPException(400, "the body must have a `content`")
-        headers = {name: request.headers[name] for name in _FORWARDED_HEADERS if name in request.headers}
+        headers = active_headers() or {
+            name: request.headers[name] for name in _FORWARDED_HEADERS if name in request.headers
+        }
         with _http_errors():
             content, id, parent = body["content"], body.get("id"), body.get("parent", ...)
             return {

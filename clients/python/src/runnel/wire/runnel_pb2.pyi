@@ -913,7 +913,7 @@ class StatusRequest(_message.Message):
     def __init__(self, probe: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address", "erasure")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address", "pools", "erasure")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -943,6 +943,7 @@ class NodeStatus(_message.Message):
     JOINERS_FIELD_NUMBER: _ClassVar[int]
     IS_READY_FIELD_NUMBER: _ClassVar[int]
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    POOLS_FIELD_NUMBER: _ClassVar[int]
     ERASURE_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
@@ -958,8 +959,9 @@ class NodeStatus(_message.Message):
     joiners: _containers.RepeatedCompositeFieldContainer[Joiner]
     is_ready: bool
     http_address: str
+    pools: _containers.RepeatedCompositeFieldContainer[PoolCensus]
     erasure: ErasureStatus
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ...) -> None: ...
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., pools: _Optional[_Iterable[_Union[PoolCensus, _Mapping]]] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ...) -> None: ...
 
 class ErasureStatus(_message.Message):
     __slots__ = ("erased_before", "is_overdue", "has_set_aside", "stage", "done", "total", "obstacle", "shard")
@@ -1030,6 +1032,16 @@ class Joiner(_message.Message):
     address: str
     remedy: str
     def __init__(self, address: _Optional[str] = ..., remedy: _Optional[str] = ...) -> None: ...
+
+class PoolCensus(_message.Message):
+    __slots__ = ("topic", "members", "queued_channels")
+    TOPIC_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    QUEUED_CHANNELS_FIELD_NUMBER: _ClassVar[int]
+    topic: str
+    members: int
+    queued_channels: int
+    def __init__(self, topic: _Optional[str] = ..., members: _Optional[int] = ..., queued_channels: _Optional[int] = ...) -> None: ...
 
 class TopicCensus(_message.Message):
     __slots__ = ("topic", "channels", "unread_channels", "unread_bytes", "suspended_channels", "parked_channels", "oldest_unread_age", "is_incomplete")

@@ -9,7 +9,7 @@
 mod members;
 mod waiting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use runnel_model::channel::{Key, Record};
 use runnel_model::ids::{ConnectionId, GroupId, Map, SubjectId, TopicId};
 use runnel_model::storage::{JobId, Records};
 use runnel_model::time::Instant;
-use runnel_proto::wire::{Empty, Offer, Pass, Rejoin, answer, event};
+use runnel_proto::wire::{Empty, Offer, Pass, PoolCensus, Rejoin, answer, event};
 use runnel_proto::{Code, Error, Token};
 
 use super::context::LeaderContext;
@@ -109,6 +109,15 @@ impl Pools {
     #[inline]
     pub fn has_members(&self) -> bool {
         self.with_members().next().is_some()
+    }
+
+    /// Adds this shard's pools to the census of their topics.
+    pub fn add_to(&self, census: &mut BTreeMap<TopicId, PoolCensus>) {
+        for pool in self.with_members() {
+            let sum = census.entry(pool.scope.topic).or_default();
+            sum.members = sum.members.max(pool.members.ids().count() as u64);
+            sum.queued_channels += pool.waiting.ready_count() as u64;
+        }
     }
 
     /// Whether that pool has members.

@@ -125,6 +125,11 @@ impl Waiting {
         self.all.is_empty() && self.sweep_at.is_none()
     }
 
+    /// How many of the channels in memory could be lent now.
+    pub fn ready_count(&self) -> usize {
+        self.ready.iter().map(BTreeMap::len).sum()
+    }
+
     /// How many channels a sweep may bring at a time, if it may go on or, with `anew`, begin.
     ///
     /// A sweep keeps the queue fuller than news may, so under a lasting backlog every channel has to

@@ -1,4 +1,4 @@
-//! What the console knows of turns, which use unread messages differently from a queue.
+//! What the console and the metrics know of turns, which use unread messages differently from a queue.
 //!
 //! A turn's message stays unread until its answer has ended. The answer's text goes to a channel of another topic, and
 //! is unread until the conversation has a copy. Both concern only the group `default`. See `docs/turns-reference.md`.
