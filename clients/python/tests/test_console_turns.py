@@ -12,10 +12,11 @@ import pytest
 from cluster import PATIENCE, PROGRAM
 from playwright.async_api import Page, expect
 from test_console import card, find, page
+from turns_kit import background
 
 import runnel
 from runnel.testing import LocalCluster
-from runnel.turns import Turns
+from runnel.turns import Fail, Part, Turn, Turns
 
 __all__ = ["page"]
 
@@ -119,3 +120,41 @@ async def test_a_turn_lags_only_while_nobody_answers_it_and_its_outputs_never(
     await client.delete("ada/42", topic="turns", force=True)
     await expect(lagging.get_by_role("link")).to_have_text(["younger"])
     assert [leftover async for leftover in client.channels(topic="turns.output", unread=True)]
+
+
+async def test_a_conversation_is_shown_as_its_turns(
+    nodes: LocalCluster, client: runnel.Client, page: Page
+) -> None:
+    markup, goes_on = "<img src=x onerror=alert(1)>", asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str | Part]:
+        if turn.content != markup:
+            yield "\ud83d" if turn.content else "long " * 10_000
+            return
+        yield {"type": "tool_call", "name": markup}
+        await turn.wait("approval", "May I?")
+        yield "Refunding"
+        await goes_on.wait()
+        raise Fail("No credit")
+
+    turns = await Turns.open(client)
+    for content in [*range(10), markup]:
+        id = await turns.send("ada/42", content)
+    async with background() as spawn:
+        spawn(turns.serve(answer))
+        await page.goto(nodes.urls[0])
+        await find(page, "ada/42")
+        await card(page, "In all topics").get_by_role("link").click()
+        rows = card(page, "Turns").locator(".turn")
+        await expect(rows.locator(".pill")).to_have_text(["waiting", *9 * ["completed"]])
+        await expect(rows.first.locator("pre")).to_have_text([markup, f'tool_call: {{"name":"{markup}"}}'])
+        await expect(rows.first).to_contain_text("May I?")
+        await turns.reply("ada/42", id, True)
+        await expect(rows.first).to_contain_text(re.compile("running.*Refunding"))
+        goes_on.set()
+        await expect(rows.first).to_contain_text(re.compile("failed.*No credit"))
+
+    await page.get_by_role("button", name="Earlier turns").click()
+    await expect(rows.locator("pre")).to_have_text(["0", 409 * "long " + "lon…"])
+    await turns.delete("ada/42")
+    await expect(rows).to_have_count(0)

@@ -5,6 +5,7 @@ import { card, figure, fill, h, note, pill, prose, table } from "./elements.js";
 import { count, date, plural, position, size, span } from "./format.js";
 import { link, stateOf } from "./listing.js";
 import { messages, readUpTo } from "./messages.js";
+import { turns } from "./turns.js";
 
 const SUSPENSIONS = { "for 5 minutes": 300, "for an hour": 3600, "for a day": 86400, "until resumed": "" };
 /** How long an action's result is shown. */
@@ -65,7 +66,7 @@ function origin({ role, topic, name }) {
 }
 
 export function channel(main, query) {
-  const [summary, standing, log] = [h(".stack"), h(".readers"), h("div")];
+  const [summary, standing, conversation, log] = [h(".stack"), h(".readers"), h(".turns"), h("div")];
   const [problem, outcome] = [h("p.card.bad", { role: "alert", hidden: "" }), h("p", { role: "status" })];
   const group = h("select", { "aria-label": "Group" });
   const length = h("select", { "aria-label": "How long" }, Object.entries(SUSPENSIONS).map(([words, value]) => h("option", { value }, words)));
@@ -74,9 +75,10 @@ export function channel(main, query) {
   const readers = card("Readers", [group, suspend, length, resume], outcome, standing);
   // No action is offered until it is known what kind of channel this is.
   readers.hidden = true;
-  main.append(h(".row", h("h1.name", query.name), note(`in ${query.topic}`)), problem, summary, readers, log);
+  main.append(h(".row", h("h1.name", query.name), note(`in ${query.topic}`)), problem, summary, readers, conversation, log);
 
   const showMessages = messages(log, query, refresh);
+  const showTurns = turns(conversation, query, refresh);
   let [now, refreshing, clearing] = [0, Promise.resolve(), null];
 
   function report(tone, words) {
@@ -106,6 +108,7 @@ export function channel(main, query) {
     [readers.hidden, group.hidden, suspend.hidden, length.hidden] = [false, info.groups.length < 2, isOnlyText, isOnlyText];
     resume.hidden = isOnlyText && !info.groups[0]?.suspended_until;
     await showMessages(info);
+    await showTurns(info);
   }
 
   /** One at a time, so that an older answer never replaces a newer. */

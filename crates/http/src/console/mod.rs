@@ -12,6 +12,7 @@ mod page;
 mod poller;
 mod recent;
 mod shapes;
+mod turns;
 
 use axum::Router;
 use axum::extract::State;
@@ -29,6 +30,7 @@ pub fn api(pollers: Pollers) -> Router {
         .route("/api/search", get(channels::search))
         .route("/api/channel", get(channels::inspect))
         .route("/api/messages", get(channels::read))
+        .route("/api/turns", get(turns::read))
         .route("/api/suspend", post(channels::suspend))
         .route("/api/resume", post(channels::resume))
         .route("/api/skip", post(channels::skip))

@@ -20,6 +20,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/console/overview.js", SCRIPT, include_str!("../../page/overview.js")),
     ("/console/plot.js", SCRIPT, include_str!("../../page/plot.js")),
     ("/console/search.js", SCRIPT, include_str!("../../page/search.js")),
+    ("/console/turns.js", SCRIPT, include_str!("../../page/turns.js")),
 ];
 
 pub fn files() -> Router {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::roles::Role;
 
-const SHOWN_BODY_BYTES: usize = 2 << 10;
+pub const SHOWN_BODY_BYTES: usize = 2 << 10;
 const SHOWN_HEADER_BYTES: usize = 256;
 
 /// JSON that is written once, however many get it.

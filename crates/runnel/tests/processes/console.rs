@@ -13,11 +13,12 @@ use crate::harness::*;
 const OWN: (&str, &str) = ("Runnel-Console", "1");
 const JSON: (&str, &str) = ("Content-Type", "application/json");
 const CHAT: &str = r#"{"topic": "default", "name": "chat"}"#;
-const API: [&str; 6] = [
+const API: [&str; 7] = [
     "GET /api/cluster",
     "GET /api/search?topic=default&name=chat",
     "GET /api/channel?topic=default&name=chat",
     "GET /api/messages?topic=default&name=chat",
+    "GET /api/turns?topic=default&name=chat",
     "POST /api/resume",
     "POST /api/suspend",
 ];
