@@ -2,7 +2,11 @@
 //!
 //! This is "Finding a channel's leader" and "Sessions" of `docs/protocol.md`, with two simplifications: a
 //! thread's agents share what they learn of members and leaders, and none of them uses a relay.
+//!
+//! Every agent has a session in every shard, and a shard closes all of them when it splits. So the lower half's
+//! next `Opened` is enough to learn of each split, and descriptions serve only to name the new shards.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +31,7 @@ const REOPEN_AFTER: Duration = Duration::from_millis(50);
 const READ_BYTES: usize = 256 << 10;
 
 runnel_proto::id! {
-    /// One agent's session in one shard. They are numbered from 0 without gaps.
+    /// One agent's session in one shard. They are numbered from 0 by shard and then by agent, so a split adds to the end.
     SessionId(u32)
 }
 
@@ -44,6 +48,14 @@ impl LinkId {
     }
 }
 
+/// What an event has done to the sessions.
+pub enum Change {
+    /// If `invites`, the leader will invite the session's holds to reattach.
+    Opened { session: SessionId, invites: bool },
+    /// Each agent has a new session in each of `children`, and none of those or of the parent's is open.
+    Split { parent: ShardId, children: Vec<ShardId> },
+}
+
 struct Link {
     id: LinkId,
     connection: Option<Connection>,
@@ -56,9 +68,18 @@ struct Link {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
-    Closed { retry_at: Moment },
-    Opening { link: LinkId, timeout: Moment },
-    Open { link: LinkId },
+    /// The shard's split is not known to have happened, though that of a shard with a higher id is.
+    Pending,
+    Closed {
+        retry_at: Moment,
+    },
+    Opening {
+        link: LinkId,
+        timeout: Moment,
+    },
+    Open {
+        link: LinkId,
+    },
 }
 
 /// Where a session is open.
@@ -76,9 +97,12 @@ struct Binding {
 }
 
 impl Binding {
+    const PENDING: Binding =
+        Binding { state: State::Pending, term: 0, session: None, attempt: 0, failures: 0, holds: 0 };
+
     fn link(&self) -> Option<LinkId> {
         match self.state {
-            State::Closed { .. } => None,
+            State::Pending | State::Closed { .. } => None,
             State::Opening { link, .. } | State::Open { link } => Some(link),
         }
     }
@@ -94,6 +118,8 @@ pub struct Routing {
     hellos: Vec<Hello>,
     /// By node and then by agent, so that a new member adds to the end.
     links: Vec<Link>,
+    /// The shards that have channels, by their first hashes.
+    owners: BTreeMap<u32, ShardId>,
     /// By shard.
     routes: Vec<Route>,
     /// By [`SessionId`].
@@ -110,21 +136,23 @@ impl Routing {
             ..Hello::default()
         };
         let hellos: Vec<Hello> = share.items(stage.scenario.agents as u64).map(hello).collect();
-        ensure!(stage.description.shards.iter().all(|it| !it.is_pending), "a shard is being split");
-        let shards = stage.description.shards.len();
-        let state = State::Closed { retry_at: Moment(0) };
-        let closed = Binding { state, term: 0, session: None, attempt: 0, failures: 0, holds: 0 };
-        Ok(Routing {
+        let description = stage.description.clone();
+        let mut routing = Routing {
             cluster: Cluster::clone(&stage.description),
             poll: Poll::new()?,
             events: Events::with_capacity(hellos.len() * stage.description.members.len()),
             scratch: vec![0; READ_BYTES],
             links: vec![],
-            routes: vec![Route::default(); shards],
-            bindings: vec![closed; hellos.len() * (shards - 1)],
+            owners: BTreeMap::new(),
+            routes: vec![Route::default()],
+            bindings: vec![],
             hellos,
             stage,
-        })
+        };
+        for (shard, hashes) in description.hash_ranges() {
+            routing.add_shard(shard, hashes.start as u32);
+        }
+        Ok(routing)
     }
 
     pub fn agents(&self) -> usize {
@@ -137,15 +165,20 @@ impl Routing {
 
     /// The shard is not the control group.
     pub fn session(&self, agent: usize, shard: ShardId) -> SessionId {
-        SessionId(agent as u32 * self.shards() + shard.0 - 1)
+        SessionId((shard.0 - 1) * self.agents() as u32 + agent as u32)
     }
 
     pub fn agent_of(&self, session: SessionId) -> usize {
-        (session.0 / self.shards()) as usize
+        session.0 as usize % self.agents()
     }
 
     pub fn shard_of(&self, session: SessionId) -> ShardId {
-        ShardId(session.0 % self.shards() + 1)
+        ShardId(session.0 / self.agents() as u32 + 1)
+    }
+
+    /// The shard that has a channel's hash, after all the splits that are known.
+    pub fn owner_of(&self, hash: u32) -> ShardId {
+        *self.owners.range(..=hash).next_back().expect("every hash has a shard").1
     }
 
     pub fn is_open(&self, session: SessionId) -> bool {
@@ -163,9 +196,9 @@ impl Routing {
         sessions.map(move |session| (session, self.bindings[session.0 as usize].link() == Some(link)))
     }
 
-    /// Notes that a session has one more hold, for `Open.holds`.
-    pub fn count_hold(&mut self, session: SessionId) {
-        self.bindings[session.0 as usize].holds += 1;
+    /// Notes how many holds a session has, for `Open.holds`.
+    pub fn set_holds(&mut self, session: SessionId, holds: usize) {
+        self.bindings[session.0 as usize].holds = holds as u32;
     }
 
     /// Sends a request where the session is open. It is dropped if there is no such place.
@@ -209,14 +242,8 @@ impl Routing {
         (1..=self.shards()).for_each(|shard| self.close(id, shard, now));
     }
 
-    /// Takes an event that is not about a call or a hold. Returns the session that it has opened, and
-    /// whether the leader will invite the session's holds to reattach.
-    pub fn on_event(
-        &mut self,
-        link: LinkId,
-        event: event::Kind,
-        now: Moment,
-    ) -> Result<Option<(SessionId, bool)>> {
+    /// Takes an event that is not about a call or a hold.
+    pub fn on_event(&mut self, link: LinkId, event: event::Kind, now: Moment) -> Result<Option<Change>> {
         match event {
             event::Kind::Opened(opened) => return self.on_opened(link, opened, now),
             event::Kind::Closed(route) => {
@@ -326,21 +353,20 @@ impl Routing {
         );
     }
 
-    fn on_opened(&mut self, link: LinkId, opened: Opened, now: Moment) -> Result<Option<(SessionId, bool)>> {
+    fn on_opened(&mut self, link: LinkId, opened: Opened, now: Moment) -> Result<Option<Change>> {
         let Opened { shard, term, .. } = opened;
         let Some(session) = self.session_on(link, shard) else { return Ok(None) };
-        let binding = &mut self.bindings[session.0 as usize];
-        if opened.attempt != binding.attempt {
+        if opened.attempt != self.bindings[session.0 as usize].attempt {
             return Ok(None);
         }
         if term < self.routes[shard as usize].term {
             self.close(link, shard, now);
             return Ok(None);
         }
-        ensure!(
-            opened.end_hash == 0 || self.stage.description.owner_of(opened.end_hash) != Some(ShardId(shard)),
-            "shard {shard} has split, which the light generator does not follow"
-        );
+        if opened.end_hash != 0 && self.owner_of(opened.end_hash) == ShardId(shard) {
+            return Ok(self.on_split(link, ShardId(shard), opened.end_hash, now));
+        }
+        let binding = &mut self.bindings[session.0 as usize];
         let is_remembered = *binding.session.get_or_insert(opened.session) == opened.session;
         ensure!(
             is_remembered,
@@ -348,7 +374,43 @@ impl Routing {
         );
         (binding.state, binding.term, binding.failures) = (State::Open { link }, term, 0);
         self.learn_route(Route { shard, term, leader: link.node.0 }, false, now);
-        Ok(Some((session, opened.invites)))
+        Ok(Some(Change::Opened { session, invites: opened.invites }))
+    }
+
+    /// Forks every agent's session in a shard whose hashes now end at `end_hash`. If the description is too old to
+    /// name the new shards, this asks for a newer one instead, and the shard is opened again.
+    fn on_split(&mut self, link: LinkId, parent: ShardId, end_hash: u32, now: Moment) -> Option<Change> {
+        let children = self.cluster.children_of(parent).map(|child| (child.first_hash, ShardId(child.id)));
+        let children: BTreeMap<u32, ShardId> =
+            children.filter(|&(hash, _)| hash >= end_hash && self.owner_of(hash) == parent).collect();
+        if !children.contains_key(&end_hash) {
+            self.push_on(link, request::Kind::Cluster(Empty {}));
+            self.close(link, parent.0, now);
+            return None;
+        }
+        for (&first_hash, &child) in &children {
+            self.add_shard(child, first_hash);
+            for agent in 0..self.agents() {
+                let (old, new) =
+                    (self.session(agent, parent).0 as usize, self.session(agent, child).0 as usize);
+                self.bindings[old].state = State::Closed { retry_at: now };
+                self.bindings[old].failures = 0;
+                self.bindings[new].session = self.bindings[old].session;
+            }
+        }
+        Some(Change::Split { parent, children: children.into_values().collect() })
+    }
+
+    /// Gives a shard its hashes, and has each agent open a session there.
+    fn add_shard(&mut self, shard: ShardId, first_hash: u32) {
+        self.owners.insert(first_hash, shard);
+        let shards = self.shards().max(shard.0) as usize;
+        self.routes.resize(shards + 1, Route::default());
+        self.bindings.resize(shards * self.agents(), Binding::PENDING);
+        for agent in 0..self.agents() {
+            let session = self.session(agent, shard);
+            self.bindings[session.0 as usize].state = State::Closed { retry_at: Moment(0) };
+        }
     }
 
     fn close(&mut self, link: LinkId, shard: u32, now: Moment) {
@@ -369,6 +431,7 @@ impl Routing {
             let session = self.session(agent, ShardId(route.shard));
             let binding = &mut self.bindings[session.0 as usize];
             let is_on_course = match binding.state {
+                State::Pending => true,
                 State::Closed { .. } => false,
                 State::Opening { link, .. } => link.node.0 == route.leader,
                 State::Open { .. } => binding.term >= route.term,
@@ -399,7 +462,7 @@ impl Routing {
         }
     }
 
-    /// How many shards have channels.
+    /// The highest id of a shard that has channels.
     fn shards(&self) -> u32 {
         self.routes.len() as u32 - 1
     }

@@ -204,6 +204,36 @@ impl Session {
         self.written = 0;
     }
 
+    /// The same session in the upper half of a split shard, with all that is for the channels that have moved there.
+    /// Calls keep their numbers, so that the new shard knows a retry of what the old one has applied.
+    pub fn fork(&mut self, has_moved: impl Fn(ChannelId) -> bool, now: Instant) -> Session {
+        let take = |call: &mut Option<Call>| call.take_if(|call| call.channel().is_some_and(&has_moved));
+        let mut fork = Session {
+            calls: self.calls.iter_mut().map(take).collect(),
+            waiting: VecDeque::new(),
+            overload: None,
+            ..*self
+        };
+        (fork.waiting, self.waiting) = self.waiting.iter().partition(|it| has_moved(it.channel));
+        if let Some(old) = &mut self.overload {
+            let new = fork.overload.insert(Box::default());
+            new.throttled = old.throttled;
+            new.refused.extend(old.refused.extract_if(.., |(_, it)| has_moved(it.channel)));
+            for id in old.throttle.ids_where(|it| has_moved(it.channel)) {
+                new.throttle.insert_again(now, id, old.throttle.remove(id).expect("it has just been listed"));
+            }
+            // A new throttle's window is 0, and would never release those.
+            new.throttle.widen(now);
+        }
+        for half in [&mut *self, &mut fork] {
+            half.unanswered_sends =
+                half.awaited_calls().filter(|it| matches!(it, Call::Send { .. })).count() as u32;
+            half.forget_answered();
+            half.requeue_refused(now);
+        }
+        fork
+    }
+
     /// Stops awaiting a call, and returns it. If it is a send and `is_refused`, its message will be sent again.
     pub fn on_answer(&mut self, number: u64, is_refused: bool, now: Instant) -> Option<Call> {
         let call = self.calls.get_mut(number.checked_sub(self.forgotten + 1)? as usize)?.take()?;
@@ -261,11 +291,12 @@ mod tests {
         *START + Duration::from_millis(millis)
     }
 
-    /// Messages that are scheduled for these milliseconds wait in it.
+    /// Messages that are scheduled for these milliseconds wait in it. Even ones are for channel 0, and odd ones for 1.
     fn offered(times: &[u64]) -> Session {
         let mut session = Session::default();
         for &time in times {
-            let message = Message { channel: ChannelId(0), length: 24, scheduled: Moment::from_millis(time) };
+            let channel = ChannelId(time as u32 % 2);
+            let message = Message { channel, length: 24, scheduled: Moment::from_millis(time) };
             session.offer(message, &mut CallId(0), at(time));
         }
         session
@@ -306,6 +337,36 @@ mod tests {
         assert_eq!(write(&mut session, 50), [(10, 4, 0)]);
         session.on_answer(4, false, at(51));
         assert_eq!(write(&mut session, 51), [(20, 5, 0), (30, 6, 1)]);
+    }
+
+    #[test]
+    fn a_fork_takes_its_channels_calls_with_their_numbers_and_their_waiting_messages() {
+        let mut lower = offered(&[10, 11, 12, 13, 900, 901]);
+        write(&mut lower, 901);
+        let mut upper = lower.fork(|channel| channel.0 == 1, at(901));
+        for (half, first, odd) in [(&mut lower, 1, 0), (&mut upper, 2, 1)] {
+            half.on_opened();
+            assert_eq!(write(half, 902), [(10 + odd, first, 0), (12 + odd, first + 2, 2)]);
+            half.on_answer(first, false, at(903));
+            half.on_answer(first + 2, false, at(903));
+            assert_eq!(write(half, 903), [(900 + odd, 5, 0)]);
+        }
+    }
+
+    #[test]
+    fn a_fork_sends_what_was_refused_or_throttled_before_the_split() {
+        let mut lower = offered(&[10, 11]);
+        write(&mut lower, 11);
+        lower.on_answer(2, true, at(12));
+        assert_eq!(write(&mut lower.fork(|channel| channel.0 == 1, at(12)), 22), [(11, 3, 0)]);
+
+        let mut lower = offered(&[2, 4, 6, 8]);
+        write(&mut lower, 8);
+        lower.slow_down(at(8));
+        let message = Message { channel: ChannelId(1), length: 24, scheduled: Moment::from_millis(9) };
+        lower.offer(message, &mut CallId(0), at(9));
+        assert_eq!(write(&mut lower, 9), []);
+        assert_eq!(write(&mut lower.fork(|channel| channel.0 == 1, at(9)), 9), [(9, 5, 0)]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use runnel_proto::wire::{
 };
 use runnel_proto::{Code, Error, ShardId, frame};
 
-use super::routing::{LinkId, Routing, SessionId};
+use super::routing::{Change, LinkId, Routing, SessionId};
 use super::session::{Call, Message, Session};
 use crate::audit::body::{self, Key};
 use crate::audit::{REPLAYED, Sequence, Timing, Verdict, Violation};
@@ -49,6 +49,10 @@ struct Channel {
     key: Key,
     audit: Sequence,
     class: ClassId,
+    /// The shard that had it when the run began. [`Disturbance`] knows only those.
+    first_shard: ShardId,
+    /// Of its topic and name.
+    hash: u32,
     sender: SessionId,
     holder: SessionId,
     /// The call number of the latest send.
@@ -148,17 +152,23 @@ impl Worker {
     }
 
     pub fn shard_of(&self, class: ClassId, key: Key) -> ShardId {
-        let topic = &self.topics[usize::from(class.0)].name;
-        self.stage.description.shard_of(topic, &name(USUAL_PREFIX, key)).expect("every hash has a shard")
+        self.routing.owner_of(self.hash_of(class, key))
+    }
+
+    fn hash_of(&self, class: ClassId, key: Key) -> u32 {
+        runnel_proto::name::hash(&self.topics[usize::from(class.0)].name, &name(USUAL_PREFIX, key))
     }
 
     /// Adds the next channel, with the agents that are to send to it and to hold it.
     pub fn add_channel(&mut self, class: ClassId, key: Key, sender: usize, holder: usize) {
-        let shard = self.shard_of(class, key);
+        let hash = self.hash_of(class, key);
+        let shard = self.routing.owner_of(hash);
         self.channels.push(Channel {
             key,
             audit: Sequence::default(),
             class,
+            first_shard: shard,
+            hash,
             sender: self.routing.session(sender, shard),
             holder: self.routing.session(holder, shard),
             last_send: 0,
@@ -210,13 +220,13 @@ impl Worker {
         // Whether it was a bystander is decided when its wait ends.
         self.tally.begin_wait(class, Timing { scheduled: message.scheduled, bystander: true });
         if self.room == 0 {
-            return self.give_up(sender, message, End::NotMade);
+            return self.give_up(message, End::NotMade);
         }
         let (session, now) = (&mut self.sessions[sender.0 as usize], self.instant);
         if self.pressures[self.routing.agent_of(sender)]
             .refuses(now, || session.time_behind(last_throttled, now))
         {
-            return self.give_up(sender, message, End::Shed);
+            return self.give_up(message, End::Shed);
         }
         self.room -= 1;
         session.offer(message, &mut self.channels[message.channel.0 as usize].last_throttled, now);
@@ -278,7 +288,7 @@ impl Worker {
         }
         for session in self.routing.sessions() {
             while let Some(message) = self.sessions[session.0 as usize].next_expired(expired) {
-                self.give_up(session, message, End::NotMade);
+                self.give_up(message, End::NotMade);
             }
             self.write_calls(session);
         }
@@ -308,11 +318,11 @@ impl Worker {
         self.tally
     }
 
-    fn give_up(&mut self, session: SessionId, Message { scheduled, .. }: Message, end: End) {
+    fn give_up(&mut self, Message { channel, scheduled, .. }: Message, end: End) {
         self.ends.count("send", end);
         let Some(second) = self.tally.second(scheduled) else { return };
         second.failed += 1;
-        if self.disturbance.since(self.routing.shard_of(session), scheduled) {
+        if self.disturbance.since(self.channels[channel.0 as usize].first_shard, scheduled) {
             second.bystanders.withdraw();
         }
     }
@@ -397,8 +407,14 @@ impl Worker {
         else {
             if let event::Kind::SlowDown(_) = event {
                 self.on_slow_down(link);
-            } else if let Some((session, invites)) = self.routing.on_event(link, event, self.now)? {
-                self.on_opened(session, invites);
+                return Ok(());
+            }
+            match self.routing.on_event(link, event, self.now)? {
+                Some(Change::Opened { session, invites }) => self.on_opened(session, invites),
+                Some(Change::Split { parent, children }) => {
+                    children.into_iter().for_each(|child| self.on_split(parent, child));
+                }
+                None => {}
             }
             return Ok(());
         };
@@ -433,6 +449,34 @@ impl Worker {
             }
         }
         self.write_calls(session);
+    }
+
+    /// Moves the channels that now belong to `child` to its sessions, with their holds and calls.
+    fn on_split(&mut self, parent: ShardId, child: ShardId) {
+        let routing = &mut self.routing;
+        self.sessions.resize_with(routing.sessions().count(), Session::default);
+        self.holds.resize(self.sessions.len(), vec![]);
+        for channel in &mut self.channels {
+            if routing.shard_of(channel.holder) == parent && routing.owner_of(channel.hash) == child {
+                channel.sender = routing.session(routing.agent_of(channel.sender), child);
+                channel.holder = routing.session(routing.agent_of(channel.holder), child);
+            }
+        }
+        for agent in 0..routing.agents() {
+            let (old, new) = (routing.session(agent, parent), routing.session(agent, child));
+            let has_moved = |id: ChannelId| routing.shard_of(self.channels[id.0 as usize].holder) == child;
+            self.sessions[new.0 as usize] = self.sessions[old.0 as usize].fork(has_moved, self.instant);
+            self.holds[new.0 as usize] =
+                self.holds[old.0 as usize].extract_if(.., |id| has_moved(*id)).collect();
+            for &id in &self.holds[new.0 as usize] {
+                let token = self.channels[id.0 as usize].token;
+                self.by_token.remove(&(old, token));
+                self.by_token.insert((new, token), id);
+            }
+            for session in [old, new] {
+                routing.set_holds(session, self.holds[session.0 as usize].len());
+            }
+        }
     }
 
     fn on_invite(&mut self, session: SessionId, invite: Invite) {
@@ -530,7 +574,7 @@ impl Worker {
                 (channel.hold, channel.token, channel.round) = (Hold::Live, held.token, held.round);
                 self.by_token.insert((session, held.token), id);
                 self.holds[session.0 as usize].push(id);
-                self.routing.count_hold(session);
+                self.routing.set_holds(session, self.holds[session.0 as usize].len());
                 channel.audit.check_committed(held.committed.unwrap_or_default(), 0)
             }
             (Call::Reattach { committed, .. }, Some(answer::Kind::Held(held))) => {
@@ -568,7 +612,7 @@ impl Worker {
                 .push(session, request::Kind::Credit(wire::Credit { shard, topic, channel, token, cost }));
         }
         let verdict = channel.audit.on_delivery(channel.key, &message).map(|scheduled| {
-            let is_disturbed = self.disturbance.since(ShardId(shard), scheduled);
+            let is_disturbed = self.disturbance.since(channel.first_shard, scheduled);
             self.tally.end_wait(channel.class, Timing { scheduled, bystander: true }, self.now, is_disturbed);
             self.tally.count(self.now, |second| &mut second.delivered);
             self.delivered += 1;

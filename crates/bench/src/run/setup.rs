@@ -25,7 +25,6 @@ pub fn start_cluster(
     slow_disks: Option<&SlowDisks>,
 ) -> Result<Option<LocalCluster>> {
     let Brokers::Local { binary, .. } = &options.brokers else { return Ok(None) };
-    let is_this_build = *binary == std::env::current_exe()?;
     let addresses = cluster::free_addresses(scenario.nodes)?;
     let http = if scenario.consoles > 0 { cluster::http_addresses(&addresses)? } else { vec![] };
     let mut cluster = LocalCluster::start(cluster::Options {
@@ -42,8 +41,7 @@ pub fn start_cluster(
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;
-    // Another build may not know the setting.
-    if !scenario.auto_split && is_this_build {
+    if scenario.auto_split == Some(false) {
         Errand::new("cluster set --auto-split off").finish(&cluster, scenario.limits.patience)?;
     }
     if let Some(after) = scenario.heal_after {

@@ -34,11 +34,8 @@ pub struct Scenario {
     /// Absent means the cluster's default.
     #[serde(default, with = "humantime_serde")]
     pub heal_after: Option<Duration>,
-    /// The shards of a cluster of the run's own split by themselves.
-    /// That lets a cluster which grows lead evenly. It is off because the light generator can't follow a split, and so that
-    /// runs keep their number of shards. Turn it on to measure growth, as `outgrow` does (journal 1681).
-    #[serde(default)]
-    pub auto_split: bool,
+    /// The shards of a cluster of the run's own split by themselves. Absent means the cluster's default, which is that they do.
+    pub auto_split: Option<bool>,
     /// A cluster of the run's own speaks TLS.
     #[serde(default)]
     /// That shows what TLS costs: 9 to 18% more CPU in docs/performance.md, and less than the noise in
