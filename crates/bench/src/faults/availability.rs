@@ -1,19 +1,20 @@
 //! Judges promises 11 and 12 while the director's faults last, by the same [`Judge`] as the simulator's.
 //!
 //! One client sends a probe to every shard a few times a second, and holds the probes' channels. Beside it runs the
-//! survey that `runnel cluster status` takes.
+//! survey that `runnel cluster status` takes. When a split is ordered, the half that lacks the shard's probe gets a new one.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use futures_util::future::{join_all, try_join_all};
+use anyhow::Result;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use runnel_check::availability::{Conditions, Exercised, Judge, Machine};
-use runnel_client::{Builder, Client, Cluster, Hold, NodeId, ShardId};
-use tokio::time::sleep;
+use runnel_client::{Builder, Client, Cluster, Hold, NodeId};
+use runnel_proto::name;
+use tokio::time::{sleep, timeout};
 
 use super::director::{Director, Undo};
 use super::harm::CLIENTS;
@@ -85,8 +86,8 @@ struct Watch<'a> {
     judge: RefCell<Judge>,
     /// The newest description that a survey has found.
     cluster: RefCell<Arc<Cluster>>,
-    /// When each shard's last probe was delivered.
-    served_at: BTreeMap<u32, Cell<Duration>>,
+    /// When the last probe was delivered in each of the probes' channels, by the channel's hash.
+    served_at: RefCell<BTreeMap<u32, Duration>>,
     observed_at: Cell<Duration>,
     violations: RefCell<Vec<String>>,
 }
@@ -103,21 +104,13 @@ pub fn judge(stage: &Stage, schedule: &Schedule) -> Result<(Exercised, Vec<Strin
             stage,
             judge: Judge::new(conditions, cluster, now).into(),
             cluster: cluster.clone().into(),
-            served_at: cluster.shards[1..].iter().map(|shard| (shard.id, now.into())).collect(),
+            served_at: RefCell::default(),
             observed_at: now.into(),
             violations: RefCell::default(),
         };
-        let channels: Vec<String> = watch.served_at.keys().map(|&shard| channel_in(shard, cluster)).collect();
-        let holds = try_join_all(channels.iter().map(|channel| client.attach(channel.clone()))).await;
-        let probes = channels
-            .iter()
-            .zip(holds.context("attaching to the probes' channels")?)
-            .zip(watch.served_at.values());
-        let probes =
-            probes.map(|((channel, hold), served_at)| watch.probe(&client, channel, hold, served_at));
         tokio::select! {
             () = sleep(schedule.end.since(stage.clock.now())) => {}
-            _ = join_all(probes) => {}
+            () = watch.probe_every_shard(&client) => {}
             () = watch.judge_service() => {}
             () = watch.judge_status(builder.deadline(NODE_PATIENCE)) => {}
         }
@@ -129,18 +122,47 @@ fn now(stage: &Stage) -> Duration {
     Duration::from_micros(stage.clock.now().0)
 }
 
-fn channel_in(shard: u32, cluster: &Cluster) -> String {
-    let mut names = (0..).map(|number| format!("availability-{number}"));
-    names
-        .find(|name| cluster.shard_of(b"", name.as_bytes()) == Some(ShardId(shard)))
-        .expect("the names never end")
+/// The shard that has a hash once every pending split has happened.
+fn shard_at(hash: u32, cluster: &Cluster) -> u32 {
+    cluster.shard_at(hash).expect("every hash has a shard").id
+}
+
+fn hash(channel: &str) -> u32 {
+    name::hash(b"", channel.as_bytes())
 }
 
 impl Watch<'_> {
-    async fn probe(&self, client: &Client, channel: &str, mut hold: Hold, served_at: &Cell<Duration>) {
+    async fn probe_every_shard(&self, client: &Client) {
+        let mut probes = FuturesUnordered::new();
         loop {
-            if send_and_receive(client, channel, &mut hold).await.is_ok() {
-                served_at.set(now(self.stage));
+            probes.extend(self.add_channels().into_iter().map(|channel| self.probe(client, channel)));
+            // No probe ever ends, so this only lets them run.
+            let _ = timeout(PAUSE, probes.next()).await;
+        }
+    }
+
+    /// Chooses a channel in each shard that has none.
+    fn add_channels(&self) -> Vec<String> {
+        let (cluster, mut served_at) = (self.cluster.borrow(), self.served_at.borrow_mut());
+        let probed: BTreeSet<u32> = served_at.keys().map(|&hash| shard_at(hash, &cluster)).collect();
+        let unprobed = cluster.shards[1..].iter().filter(|shard| !probed.contains(&shard.id));
+        let names = (0..).map(|number| format!("availability-{number}"));
+        let channel_in = |shard| names.clone().find(|name| shard_at(hash(name), &cluster) == shard);
+        let channels: Vec<String> = unprobed.filter_map(|shard| channel_in(shard.id)).collect();
+        served_at.extend(channels.iter().map(|channel| (hash(channel), Duration::ZERO)));
+        channels
+    }
+
+    async fn probe(&self, client: &Client, channel: String) {
+        let mut hold = loop {
+            match client.attach(channel.clone()).await {
+                Ok(hold) => break hold,
+                Err(_) => sleep(PAUSE).await,
+            }
+        };
+        loop {
+            if send_and_receive(client, &channel, &mut hold).await.is_ok() {
+                self.served_at.borrow_mut().insert(hash(&channel), now(self.stage));
             }
             sleep(PAUSE).await;
         }
@@ -157,8 +179,10 @@ impl Watch<'_> {
         if now >= self.observed_at.replace(now) + STARVED {
             judge.resume_probes();
         }
-        for (&shard, served_at) in &self.served_at {
-            self.violations.borrow_mut().extend(judge.judge_service(shard, served_at.get()).err());
+        for (&hash, &served_at) in self.served_at.borrow().iter() {
+            self.violations
+                .borrow_mut()
+                .extend(judge.judge_service(shard_at(hash, &cluster), served_at).err());
         }
     }
 

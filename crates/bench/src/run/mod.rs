@@ -63,12 +63,6 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         scenario.consoles == 0 || (local && plan.of_nodes.is_empty() && !scenario.tls),
         "`consoles` needs a cluster of the run's own, without TLS or faults of nodes"
     );
-    let splits =
-        scenario.auto_split || scenario.faults.iter().any(|it| it.kind == crate::scenario::FaultKind::Split);
-    ensure!(
-        !splits || !scenario.judges_availability,
-        "availability is not judged in a run that splits shards"
-    );
     ensure!(local || !scenario.judges_availability, "with --servers, give --set judges_availability=false");
     ensure!(local || scenario.cold.is_none(), "`cold` needs a cluster of the run's own");
     ensure!(local || !scenario.access_tokens, "`access_tokens` needs a cluster of the run's own");

@@ -42,7 +42,8 @@ pub struct Judge {
     /// When a fault last began or ended.
     changed_at: Moment,
     status_judged_at: Moment,
-    /// By id, without the control group.
+    /// By id, without the control group. A child is watched from the order for its split on, since its channels
+    /// must be served throughout, by its parent or by itself.
     shards: BTreeMap<u32, Watched>,
     /// How much there was to judge.
     pub exercised: Exercised,
@@ -106,6 +107,10 @@ impl Judge {
         }
         if cluster.version > self.cluster.version {
             self.cluster.clone_from(cluster);
+            for shard in &cluster.shards[1..] {
+                let watched = cluster.lineage(shard).find_map(|ancestor| self.shards.get(&ancestor.id));
+                self.shards.insert(shard.id, *watched.expect("every shard descends from a founding one"));
+            }
         }
         self.now = now;
         self.obligations.observe(conditions, &self.cluster, now);
@@ -173,7 +178,10 @@ impl Judge {
         let is_steady = asked_at >= self.changed_at + PATIENCE;
         let mut verdict = Ok(());
         for health in &diagnosis.shards[1..] {
-            let (mut shard, problem) = (self.shards[&health.id], diagnosis.problem_of(health.id));
+            let mut shard = self.shards[&health.id];
+            // Status names the parent for the channels of a pending child.
+            let pending = self.cluster.shard(ShardId(health.id)).filter(|it| it.is_pending);
+            let problem = diagnosis.problem_of(pending.map_or(health.id, |child| child.parent));
             let is_unable = asked_at >= shard.maybe_able_at + PATIENCE;
             let is_out = asked_at >= shard.served_at + PATIENCE;
             let is_serving = asked_at >= shard.slow_at + PROMPT.1;

@@ -3,10 +3,16 @@
 use std::time::Duration;
 
 use runnel_check::availability::{Conditions, Judge, Machine};
+use runnel_client::Shard;
 use runnel_client::diagnosis::Diagnosis;
 use runnel_sim::{Setup, World};
 
 use crate::cast::*;
+
+fn whole() -> Conditions {
+    let machine = Machine { runs: true, is_near_client: true, ..Machine::default() };
+    Conditions { machines: [A, B, C].map(|node| (node, machine)).into(), ..Conditions::default() }
+}
 
 /// The second in which the judge objects, if the cuts are turned round in the second `turned_at`.
 fn objects_at(turned_at: u64, is_probe_delivered: impl Fn(u64) -> bool) -> Option<u64> {
@@ -14,13 +20,10 @@ fn objects_at(turned_at: u64, is_probe_delivered: impl Fn(u64) -> bool) -> Optio
     let client = world.add_client();
     world.sent(client);
     let healthy = Diagnosis::new(world.cluster(), &[A, B, C].map(|node| world.status(node).unwrap()));
-    let machine = Machine { runs: true, is_near_client: true, ..Machine::default() };
-    let whole =
-        Conditions { machines: [A, B, C].map(|node| (node, machine)).into(), ..Conditions::default() };
-    let (mut judge, mut served_at) = (Judge::new(whole.clone(), world.cluster(), Duration::ZERO), seconds(0));
+    let (mut judge, mut served_at) = (Judge::new(whole(), world.cluster(), Duration::ZERO), seconds(0));
     (1..30).find(|&second| {
         let cuts = if second < turned_at { [(A, B), (B, C), (C, A)] } else { [(B, A), (C, B), (A, C)] };
-        judge.observe(Conditions { cuts: cuts.into(), ..whole.clone() }, world.cluster(), seconds(second));
+        judge.observe(Conditions { cuts: cuts.into(), ..whole() }, world.cluster(), seconds(second));
         if is_probe_delivered(second) {
             served_at = seconds(second);
         }
@@ -38,4 +41,21 @@ fn a_shard_that_delivers_probes_without_a_majority_does_not_pass_for_one_that_ha
 fn a_shard_may_have_had_a_majority_between_two_faults_only_if_it_delivered_a_probe_then() {
     assert_eq!(objects_at(5, |_| false), Some(10));
     assert_eq!(objects_at(5, |second| second == 5), Some(15));
+}
+
+#[test]
+fn the_upper_half_of_a_split_shard_must_serve_within_ten_seconds_of_its_parents_last_probe() {
+    let mut cluster = World::ready(Setup::plain(3, 0)).cluster().clone();
+    let mut judge = Judge::new(whole(), &cluster, Duration::ZERO);
+    judge.judge_service(SHARD.0, seconds(5)).unwrap();
+    let (parent, id) = (cluster.shard(SHARD).unwrap().clone(), cluster.shards.len() as u32);
+    let first_hash = parent.first_hash + 1;
+    cluster.insert_shard(Shard { id, parent: SHARD.0, first_hash, is_pending: true, ..parent });
+    cluster.version += 1;
+    let objects_at = (6..30).find(|&second| {
+        judge.observe(whole(), &cluster, seconds(second));
+        judge.judge_service(SHARD.0, seconds(second)).unwrap();
+        judge.judge_service(id, Duration::ZERO).is_err()
+    });
+    assert_eq!(objects_at, Some(15));
 }
