@@ -82,6 +82,8 @@ pub struct Director {
     /// The nodes whose disks have had a fault since the cluster was last whole.
     pub(super) rebuilding: BTreeSet<NodeId>,
     pub(super) changes: Changes,
+    /// The splits that are due. Only the first has been ordered, and it may have to wait until another fault is undone.
+    pub(super) splits: VecDeque<Errand>,
     /// Only a run that changes members, or has a fault that waits, asks whether the cluster is at rest.
     asks_for_rest: bool,
     pub(super) is_at_rest: bool,
@@ -118,6 +120,7 @@ impl Director {
             rebuilding: BTreeSet::new(),
             asks_for_rest: !changes.is_empty() || faults.iter().any(|fault| fault.wait),
             changes: Changes::new(changes, stage.seed, Moves::new(stage.description.clone())),
+            splits: VecDeque::new(),
             is_at_rest: true,
             wait: Errand::new(WAIT),
             stage,
@@ -162,6 +165,11 @@ impl Director {
             self.publish_faults();
             self.tend_changes(schedule).context("in a change of members")?;
             self.publish_faults();
+            if let Some(split) = self.splits.front_mut()
+                && split.poll(&self.cluster)?
+            {
+                self.splits.pop_front();
+            }
             let pids = self.cluster.nodes().filter_map(|node| self.cluster.pid(node)).collect();
             *self.stage.pids.lock().expect("no holder panics") = pids;
             let unready = self.watch_recovery();
@@ -322,6 +330,7 @@ impl Director {
         // A run that never asks for rest would otherwise pass with a move that does not end.
         let survey = self.cluster.survey();
         let unready = survey.short_of_copies().or_else(|| survey.unready().filter(|_| !self.asks_for_rest));
+        let unready = unready.or_else(|| self.splits.front().map(Errand::trouble));
         let now = clock.now();
         self.next_survey = now + SURVEY_GAP;
         if unready.is_none() && self.starting.is_empty() {

@@ -63,8 +63,7 @@ impl Director {
                 let (cluster, member) = (self.changes.moves.latest(), self.member(node));
                 let led = cluster.shards[1..].iter().filter(|shard| shard.node_ids().next() == member);
                 for shard in led.take(fault.count) {
-                    Errand::new(format!("cluster split {}", shard.id))
-                        .finish(&self.cluster, self.stage.scenario.limits.patience)?;
+                    self.splits.push_back(Errand::new(format!("cluster split {}", shard.id)));
                     *what += &format!(", shard {}", shard.id);
                 }
                 Undo::Nothing

@@ -69,6 +69,31 @@ fn every_token_arrives_while_one_zone_loses_packets_and_another_syncs_slowly() {
 }
 
 #[test]
+fn every_token_arrives_and_every_shard_serves_while_shards_split_and_a_node_is_killed() {
+    let faults = r#"faults = [
+        { at = "0s", do = "split", node = "all" },
+        { at = "1s", do = "kill", node = 2, for = "1s" },
+        { at = "3s", do = "split", node = 1 },
+    ]"#;
+    let settings = ["measure=8s", "judges_availability=true", r#"serve_args=["--shards=3"]"#, faults];
+    let figures = figures_of(&mut small("tokens", &settings));
+    assert_all_arrived(&figures);
+    assert!(figures["fault_log"][0]["what"].as_str().unwrap().contains("shard 3"), "{figures}");
+}
+
+#[test]
+fn a_split_that_waits_for_a_majority_does_not_keep_the_nodes_from_being_healed() {
+    let faults = r#"faults = [
+        { at = "0s", do = "kill", node = 1, for = "2s" },
+        { at = "0s", do = "kill", node = 2, for = "2s" },
+        { at = "0s", do = "split", node = 3 },
+    ]"#;
+    let figures = figures_of(&mut small("tokens", &["measure=5s", r#"serve_args=["--shards=3"]"#, faults]));
+    assert_all_arrived(&figures);
+    assert!(figures["fault_log"][2]["what"].as_str().unwrap().contains("shard"), "{figures}");
+}
+
+#[test]
 fn the_client_library_can_offer_the_same_scenario() {
     assert_all_arrived(&figures_of(&mut small("tokens-secure", &["measure=2s", "generator=library"])));
 }
