@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::{Mutex, OnceLock};
 
+use anyhow::{Context, Result};
 use runnel_tls::Tls;
 use rustls::{ClientConnection, StreamOwned};
 
@@ -26,6 +27,16 @@ pub fn set(address: SocketAddr, tls: Option<Tls>) {
         Some(tls) => known.insert(address, tls),
         None => known.remove(&address),
     };
+}
+
+/// Resolves a member's advertised address. Its certificate is for that host, and is checked against it from now on.
+pub(crate) fn resolve(advertised: &str) -> Result<SocketAddr> {
+    let address = advertised.to_socket_addrs()?.next().with_context(|| format!("resolving {advertised}"))?;
+    if let Some(tls) = tls_of(address) {
+        let (_, host) = tls.towards(advertised)?;
+        set(address, Some(tls.expecting(&*host.to_str())));
+    }
+    Ok(address)
 }
 
 /// How to reach a node, if that takes TLS.

@@ -1,7 +1,7 @@
 //! Takes the workers through a run's phases, and meanwhile reads the machine once a second.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
@@ -13,6 +13,7 @@ use runnel_client::NodeId;
 
 use super::{Options, meeting};
 use crate::cluster::probe::Survey;
+use crate::cluster::secured;
 use crate::faults::{Director, Disturbance, Plan, availability, outside};
 use crate::machine::CoreSplit;
 use crate::measure::{Meter, Tally, Usage};
@@ -154,9 +155,7 @@ impl Conductor<'_> {
     }
 
     fn addresses(&self) -> Result<Vec<SocketAddr>> {
-        let resolve =
-            |address: &str| address.to_socket_addrs()?.next().with_context(|| format!("resolving {address}"));
-        self.stage.description.members.iter().map(|member| resolve(&member.address)).collect()
+        self.stage.description.members.iter().map(|member| secured::resolve(&member.address)).collect()
     }
 
     /// Whoever harms somebody else's cluster must heal it too. Returns a violation if it is not whole.

@@ -136,3 +136,21 @@ async fn a_node_refuses_to_listen_on_a_name_that_is_loopback_only_for_itself() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_benchmark_checks_a_certificate_against_the_name_that_its_node_advertises() {
+    isolated(async |namespaces| {
+        let root = tempfile::tempdir().unwrap();
+        let hosts = root.path().join("hosts");
+        fs::write(&hosts, "127.0.0.2 one.test\n").unwrap();
+        namespaces.use_hosts(&hosts);
+        run(runnel("certs create one.test").current_dir(&root)).await.ok();
+        let _node =
+            serve(root.path(), "one", "--listen one.test:7401 --peers one.test:7401 --tls certs/one.test");
+        let mut bench = runnel("bench --servers one.test:7401 --tls-ca certs/ca.pem --scale 0.001");
+        bench.args(["agents=2", "warm_up=0s", "measure=1s"].iter().flat_map(|setting| ["--set", setting]));
+        bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/tokens.toml"));
+        run(bench.current_dir(&root)).await.ok();
+    })
+    .await;
+}
