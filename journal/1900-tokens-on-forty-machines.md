@@ -22,3 +22,8 @@ Six machines come first. They are the smallest cluster in which the zones have m
 | Packets from 300 agents, each with 250 messages a second for this node | Up to 75,000 each way | The same machines' tunnels [were full at about 100,000 in all](088-fewer-packets.md) |
 
 So I expect packets to be the limit. A bare echo of the same packets will show whether that is the machines' limit or the broker's.
+
+## A question that the first runs added
+
+On six machines, one connection each of two agents carried no calls for 30 and 53 s after a zone was lost, while its deliveries went on. I suspect TCP with these machines' packets of 60,000 B.
+One machine does not reproduce that without help. So six are borrowed again, with each socket's window recorded, to run the node with and without a limit on its segments.
