@@ -155,6 +155,17 @@ fn connect(from: IpAddr, address: SocketAddr) -> io::Result<std::net::TcpStream>
     Ok(socket.into())
 }
 
+/// Keeps the TCP segments of all that a listener accepts, in both directions, to those of a jumbo frame.
+///
+/// Where packets may be far larger, as in some tunnels, a receiver's window can shrink below one segment. A Linux sender
+/// with a full segment then waits for a timer that each incoming packet restarts, so a burst of calls would wait
+/// until the deliveries on its connection pause (journal 1901).
+pub fn limit_segments(_listener: &std::net::TcpListener) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(_listener).set_tcp_mss(8_960)?;
+    Ok(())
+}
+
 /// The engine's end of a connection.
 pub struct Link {
     pub outlet: Arc<Outlet>,

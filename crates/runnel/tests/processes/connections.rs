@@ -264,3 +264,12 @@ async fn a_storm_of_handshakes_and_floods_cost_no_election_and_no_message() {
     assert_eq!(terms().await, before);
     traffic.finish().await;
 }
+
+/// Loopback allows segments of 64 KiB, and a sender stalls once the receiver's window is less than one.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_caller_is_held_to_the_segments_of_a_jumbo_frame() {
+    let cluster = Cluster::start(1);
+    let stream = TcpStream::connect(cluster.address(NODE)).unwrap();
+    assert!(socket2::SockRef::from(&stream).tcp_mss().unwrap() < 9_000);
+}
