@@ -1,7 +1,10 @@
 //! Decides which worker gets each shard and each connection.
 
-/// Nothing is moved off a worker that is within this share of the mean, since loads are never measured more exactly.
-const TOLERANCE: f64 = 0.1;
+/// Nothing is moved off a worker that is within this share of the mean. Workers with time to spare make smaller batches,
+/// so one that is falling behind is hardly busier than they are (journal 1820).
+const TOLERANCE: f64 = 0.02;
+/// Two workers may differ more, which lets them keep their roles.
+const TOLERANCE_OF_TWO: f64 = 0.1;
 
 /// A shard or a connection.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,15 +53,18 @@ pub fn deal(items: &mut [Item], workers: usize) {
 /// Moves a few items off the workers that have too much.
 pub fn even_out(items: &mut [Item], workers: usize) {
     let mut loads = loads(items, workers);
+    let tolerance = if workers == 2 { TOLERANCE_OF_TWO } else { TOLERANCE };
     let mean = loads.iter().sum::<f64>() / workers as f64;
-    if loads.iter().all(|&load| load <= mean * (1.0 + TOLERANCE)) {
+    if loads.iter().all(|&load| load <= mean * (1.0 + tolerance)) {
         return;
     }
     let mut movable = Vec::from_iter(largest_first(items).take_while(|item| item.cost > 0.0));
-    movable.sort_by_key(|item| workers == 2 && item.worker == item.best_of_two());
+    // A client costs next to nothing to move, whereas a shard leaves its cached memory behind.
+    movable
+        .sort_by_key(|item| if workers == 2 { item.worker == item.best_of_two() } else { !item.is_client });
     for item in movable {
         let (from, to) = (item.worker, lightest(&loads));
-        if loads[from] > mean * (1.0 + TOLERANCE / 2.0) && loads[to] + 1.5 * item.cost < loads[from] {
+        if loads[from] > mean * (1.0 + tolerance / 2.0) && loads[to] + 1.5 * item.cost < loads[from] {
             loads[from] -= item.cost;
             loads[to] += item.cost;
             item.worker = to;
@@ -128,6 +134,17 @@ mod tests {
         calibrate(&mut all, &[1.0, 0.5]);
         even_out(&mut all, 2);
         assert_eq!(loads(&all, 2), [0.75; 2]);
+    }
+
+    #[test]
+    fn a_worker_that_never_rests_gives_up_clients_although_the_others_are_nearly_as_busy() {
+        let mut all = Vec::from_iter((0..3).flat_map(|worker| items(worker, [2.0, 1.0].repeat(30))));
+        all.iter_mut().for_each(|item| item.is_client = item.cost == 1.0);
+        calibrate(&mut all, &[0.93, 0.82, 0.82]);
+        even_out(&mut all, 3);
+        let left =
+            |is_client| all.iter().filter(|item| item.worker == 0 && item.is_client == is_client).count();
+        assert_eq!((left(false), left(true)), (30, 23));
     }
 
     #[test]
