@@ -22,7 +22,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::peer::{Item, Kind, Lane};
-use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId};
+use runnel_model::channel::Key;
+use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId, TopicId};
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
@@ -30,10 +31,11 @@ use runnel_proto::frame::PlainCall;
 use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error, NodeId};
 use runnel_shard::context::NodeView;
+use runnel_shard::state::Table;
 
 use super::disk::Addressee;
 use super::mail::{Mail, peek_shard};
-use super::{Assignment, Stepped, Worker, shard_of_message, shard_of_request};
+use super::{Assignment, Shards, Stepped, Worker, shard_of_message, shard_of_request};
 use crate::driver::Driver;
 
 /// The sessions of so many requests are fetched from memory together.
@@ -352,6 +354,10 @@ impl Worker {
                     leader.expect_call(id);
                 }
             }
+            if view.config.needs_tokens {
+                let calls = mail.requests.places().take(EXPECTED_AT_ONCE);
+                expect_channels(calls.filter_map(|at| PlainCall::decode(&encoded[at])), &self.shards, view);
+            }
             for _ in 0..EXPECTED_AT_ONCE {
                 let mail = &mut self.parallel.inbox[0];
                 let Some((id, place)) = mail.requests.pop() else {
@@ -389,6 +395,16 @@ impl Worker {
             self.pass_to_shard(id, request, view, now);
         }
     }
+}
+
+/// A send that counts against a quota asks whether its channel has a record.
+#[inline(never)]
+fn expect_channels<'a>(calls: impl Iterator<Item = PlainCall<'a>>, shards: &Shards, view: &NodeView) {
+    Table::warm_names(calls.filter_map(|call| {
+        let (topic, name) = call.channel();
+        let key = Key { topic: TopicId(view.cluster.topic(topic)?.id), name };
+        Some((&shards.get(call.shard())?.state.table, key))
+    }));
 }
 
 #[cfg(test)]
