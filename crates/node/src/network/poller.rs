@@ -280,6 +280,12 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
+            if poller.is_write_due && !connection.staged.is_empty() {
+                // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
+                // write fails, the client's last calls must still be read.
+                let ending = connection.flush(broker, &network.totals).err();
+                poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
+            }
             while connection.readable && total < budget && connection.rest.is_none() {
                 if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
                     connection.link.received = std::mem::take(&mut poller.spare_for_nodes);

@@ -1,9 +1,10 @@
 //! One step of one of several workers.
 //!
-//! 1. It reads its sockets, and posts what is for other workers' shards, one batch for each.
+//! 1. It reads its sockets, and posts what is for other workers' shards, one batch for each. If the clients' interval is
+//!    over, it also writes to each of them.
 //! 2. It takes its own mail, and the news of syncs.
 //! 3. It advances its shards. They append to the shared log, and write to other nodes at once.
-//! 4. It posts its output for clients to the workers that have their sockets, and writes to its own.
+//! 4. It posts its output for clients to the workers that have their sockets.
 
 use std::time::{Duration, Instant};
 
@@ -74,8 +75,8 @@ impl WorkerThread {
         let began = Instant::now();
         shared.control_requests.begin_step(self.index);
         self.stand_in_for_heartbeats(began, shared);
-        self.read(events, shared);
-        self.post_mail(shared);
+        self.take_mail(shared);
+        self.serve_sockets(events, shared);
         self.take_mail(shared);
         self.advance(shared);
         self.post_mail(shared);
@@ -109,7 +110,7 @@ impl WorkerThread {
         }
     }
 
-    fn read(&mut self, events: &Events, shared: &Shared) {
+    fn serve_sockets(&mut self, events: &Events, shared: &Shared) {
         let (network, view) = (&shared.network, shared.broker.view());
         let broker = &mut Lent { worker: self.worker.as_mut().expect(LENT), view };
         self.poller.clock.tell(broker);
@@ -117,14 +118,17 @@ impl WorkerThread {
         self.poller.read_nodes(network, broker);
         post_mail(broker.worker, shared);
         self.poller.begin_client_pass(network, broker);
+        let must_stop = || shared.control_requests.is_pause_wanted(self.index);
         if has_room(shared) {
-            self.poller.read_clients(network, broker, || shared.control_requests.is_pause_wanted(self.index));
+            self.poller.read_clients(network, broker, must_stop);
             // Only one worker takes results, so that those of one shard keep their order.
             let count = if self.index == 0 { shared.results.len() } else { 0 };
             for (done, _counted) in shared.results.try_iter().take(count) {
                 broker.worker.route_done(done);
             }
         }
+        post_mail(broker.worker, shared);
+        self.poller.write_to_clients(network, broker, must_stop);
     }
 
     fn post_mail(&mut self, shared: &Shared) {
