@@ -7,6 +7,8 @@ COPY clients/python/src/runnel/turns/browser.js clients/python/src/runnel/turns/
 RUN cargo build --release --locked --package runnel
 
 FROM debian:bookworm-slim
+# For HTTPS to a bucket.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/release/runnel /usr/local/bin/runnel
 COPY deploy/start-pod /usr/local/bin/start-pod
 RUN install -d -o 7400 -g 7400 -m 0700 /var/lib/runnel

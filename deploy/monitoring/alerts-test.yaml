@@ -91,6 +91,18 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "The last complete backup is over 26 hours old" }
 
+  - name: a bucket that keeps failing is told, and one failure is not
+    interval: 1m
+    input_series:
+      - { series: 'runnel_cold_failures_total{instance="a"}', values: 0+2x20 }
+      - { series: 'runnel_cold_failures_total{instance="b"}', values: 0 1x19 }
+    alert_rule_test:
+      - alertname: RunnelBucketFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a }
+            exp_annotations: { summary: "a can't use the bucket of cold history" }
+
   - name: a node that has not erased is told once it has had an hour to catch up
     interval: 1m
     input_series:

@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: "Backlogs and replays wait for the disk of {{ $labels.instance }}"
 
+      - alert: RunnelBucketFailing
+        expr: rate(runnel_cold_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} can't use the bucket of cold history"
+
       - alert: RunnelReplicaLagging
         expr: max by (job, follower) (runnel_replica_lag_entries) > 10000
         for: 10m

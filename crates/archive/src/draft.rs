@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use runnel_proto::wire::Cluster;
 
 use crate::archive::{BACKUPS, backup_folder, backup_number, manifest_file};
+use crate::cold::PackCopies;
 use crate::format::{Manifest, ShardManifest};
 use crate::{Archive, Error};
 
@@ -37,6 +38,7 @@ pub struct Taken {
 /// Its files are removed if it is dropped unfinished.
 pub struct Draft<'a> {
     pub archive: &'a Archive,
+    pub cold_packs: PackCopies,
     name: String,
     /// The shards of the last backup, and then those that this one has finished. They may be of a cut that was lost since.
     bases: Mutex<Vec<ShardManifest>>,
@@ -68,15 +70,17 @@ impl<'a> Draft<'a> {
         };
         let number = archive.backup_folders()?.last().and_then(|name| backup_number(name)).unwrap_or(0) + 1;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(now));
+        let retired_files = retired_files(&bases, &archive.objects.sizes(BACKUPS)?);
         Ok(Draft {
             archive,
+            cold_packs: PackCopies::new(cluster, &bases, &retired_files)?,
             // Two commands that begin together must not write to one folder.
             name: format!(
                 "{number:06}-{}-{:04x}",
                 time.to_string().replace(['-', ':'], ""),
                 rand::random::<u16>()
             ),
-            retired_files: retired_files(&bases, &archive.objects.sizes(BACKUPS)?),
+            retired_files,
             bases: Mutex::new(bases),
             files: AtomicU32::new(0),
             written_bytes: AtomicU64::new(0),
@@ -98,7 +102,12 @@ impl<'a> Draft<'a> {
     }
 
     pub fn new_file_name(&self, shard: u32, extension: &str) -> String {
-        format!("{}/{shard}-{}.{extension}", backup_folder(&self.name), self.files.fetch_add(1, Relaxed))
+        self.file_name(format!("{shard}-{}.{extension}", self.files.fetch_add(1, Relaxed)))
+    }
+
+    /// The name of one of this backup's own files, from the top of the archive.
+    pub fn file_name(&self, file: impl std::fmt::Display) -> String {
+        format!("{}/{file}", backup_folder(&self.name))
     }
 
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {

@@ -4,6 +4,7 @@
 //! backups/NAME/manifest          a sealed Manifest. It is written last, and without it there is no backup
 //! backups/NAME/SHARD-N.records   blobs, each of a Block: the shard's summary, and its channels' names and records
 //! backups/NAME/SHARD-N.pack      blobs, each of an extent: consecutive messages of one life, with no channel's name
+//! backups/NAME/PACK.cold         a copy of a pack of cold history, whose extents are named by the records
 //! backups/NAME/damaged           empty: `verify` has found damage, so no later backup builds on this one
 //! plans/ID                       a sealed Plan
 //! plans/ID.node-N                empty: that node has been restored by that plan

@@ -8,11 +8,13 @@
 //!   answers the [queries](runnel_model::backup).
 //! - [`verify`] and [`prune`]: upkeep.
 //! - [`plan`] and [`restore`]: a backup to the data folders of a new cluster.
+//! - [`run_cold`] and [`prune_bucket`]: the bucket of [cold history](runnel_model::cold), whose packs are like a backup's.
 //!
 //! Every call blocks, so none may be made from an asynchronous task. `docs/backups.md` is the operator's guide.
 
 mod archive;
 mod backup;
+mod cold;
 mod cut;
 mod draft;
 mod error;
@@ -36,6 +38,10 @@ use tokio::runtime::{self, Runtime};
 
 pub use archive::{Archive, Location};
 pub use backup::back_up;
+pub use cold::{
+    Bucket, ColdFolder, ExtentCache, PackCensus, PrunedPacks, cold_failure, prune_bucket, run_cold,
+    try_bucket,
+};
 pub use draft::{BackupOptions, Taken};
 pub use error::Error;
 pub use online::{Progress, RunningCluster, back_up_cluster};

@@ -68,15 +68,17 @@ impl Objects {
     }
 
     pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        RUNTIME.block_on(self.upload(name, bytes))
+    }
+
+    pub async fn upload(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
         // In a bucket, a conditional write that was repeated after a lost answer would fail.
         let mode = if self.is_folder { PutMode::Create } else { PutMode::Overwrite };
         if self.is_folder {
             // The library would leave the folder open to other users.
             create_folder(self.path(name).parent().expect("it is in the archive"))?;
         }
-        RUNTIME
-            .block_on(self.store.put_opts(&name.into(), bytes.into(), mode.into()))
-            .map_err(self.failed(name))?;
+        self.store.put_opts(&name.into(), bytes.into(), mode.into()).await.map_err(self.failed(name))?;
         Ok(())
     }
 

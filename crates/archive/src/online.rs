@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use runnel_client::{BackupConnection, Builder};
 use runnel_model::backup::{MessageRange, MessageRanges, Messages, Page, Query, Stop, Wanted};
 use runnel_model::summary::Summary;
+use runnel_proto::ShardId;
 use runnel_proto::wire::{BackupQuery, Cluster};
 use tokio::time::timeout;
 
@@ -29,7 +30,7 @@ const PAUSE_LIMITS: (Duration, Duration) = (Duration::from_millis(50), Duration:
 /// On average. Two commands that keep each other out must not try again together.
 const RETRY_GAP: Duration = Duration::from_millis(500);
 /// The backup fails after so many cuts that it could not copy to the end.
-const MAX_CUTS: usize = 10;
+pub const MAX_CUTS: usize = 10;
 /// The most shards that are copied at once, from all nodes together.
 const MAX_STREAMS: usize = 32;
 /// A node whose reader has to wait for a core has none to spare, and live messages wait too. So after each page a stream
@@ -95,7 +96,7 @@ pub fn back_up_cluster(
 }
 
 impl RunningCluster<'_> {
-    fn cut(&mut self) -> Result<ClusterCut, Error> {
+    pub(crate) fn cut(&mut self) -> Result<ClusterCut, Error> {
         let (began, mut pause_limit) = (Instant::now(), PAUSE_LIMITS.0);
         loop {
             match RUNTIME.block_on(take_cut(&self.client, &mut self.description, pause_limit)) {
@@ -109,41 +110,61 @@ impl RunningCluster<'_> {
     }
 
     fn copy(&self, cut: &ClusterCut, draft: &Draft) -> Result<Manifest, Error> {
+        let manifest =
+            Manifest { taken_at: cut.taken_at, cluster: self.description.clone(), ..Manifest::default() };
+        let manifest = Mutex::new(manifest);
+        self.visit_shards(cut, |source, summary| {
+            let hashes = &source.shard.hashes;
+            let empty = ShardManifest {
+                shard: source.id().0,
+                first_hash: hashes.start,
+                end_hash: hashes.end,
+                ..Default::default()
+            };
+            let written = write_shard(draft, empty, summary, source)?;
+            let manifest = &mut *manifest.lock();
+            adopt_newer_topics(&mut manifest.cluster, summary);
+            manifest.shards.push(written);
+            let (shards, of) = (manifest.shards.len(), cut.shards.len());
+            (self.report)(Progress::Copied { shards, of, bytes: draft.written_bytes() });
+            Ok(())
+        })?;
+        let mut manifest = manifest.into_inner();
+        manifest.shards.sort_by_key(|shard| shard.first_hash);
+        Ok(manifest)
+    }
+
+    /// Has `visit` read each of a cut's shards, several at a time, until one fails.
+    pub(crate) fn visit_shards(
+        &self,
+        cut: &ClusterCut,
+        visit: impl Fn(&mut RemoteShard, &Summary) -> Result<(), Error> + Sync,
+    ) -> Result<(), Error> {
         let mut queues = BTreeMap::<&str, Mutex<Vec<&ShardCut>>>::new();
         for shard in &cut.shards {
             queues.entry(&shard.address).or_default().get_mut().push(shard);
         }
-        let manifest =
-            Manifest { taken_at: cut.taken_at, cluster: self.description.clone(), ..Manifest::default() };
-        let (manifest, has_failed) = (Mutex::new(manifest), AtomicBool::new(false));
+        let has_failed = AtomicBool::new(false);
         let drain = |queue: &Mutex<Vec<&ShardCut>>| {
             let mut connection = None;
             for shard in std::iter::from_fn(|| queue.lock().pop()).take_while(|_| !has_failed.load(Relaxed)) {
                 let (client, connection) = (&self.client, &mut connection);
                 let mut source =
                     RemoteShard { client, backup: cut.id, shard, connection, unrepaired_since: None };
-                let (written, summary) =
-                    source.copy_to(draft).inspect_err(|_| has_failed.store(true, Relaxed))?;
-                let manifest = &mut *manifest.lock();
-                adopt_newer_topics(&mut manifest.cluster, &summary);
-                manifest.shards.push(written);
-                let (shards, of) = (manifest.shards.len(), cut.shards.len());
-                (self.report)(Progress::Copied { shards, of, bytes: draft.written_bytes() });
+                let visited = source.summary_of_cut().and_then(|summary| visit(&mut source, &summary));
+                visited.inspect_err(|_| has_failed.store(true, Relaxed))?;
             }
-            Ok::<_, Error>(())
+            Ok(())
         };
         let streams = Vec::from_iter((0..self.streams_per_node).flat_map(|_| queues.values()));
         crate::with_threads(streams.len().min(MAX_STREAMS), || {
             streams.into_iter().par_bridge().try_for_each(drain)
-        })?;
-        let mut manifest = manifest.into_inner();
-        manifest.shards.sort_by_key(|shard| shard.first_hash);
-        Ok(manifest)
+        })
     }
 }
 
 /// One shard of a cut, on the node that keeps it.
-struct RemoteShard<'a> {
+pub(crate) struct RemoteShard<'a> {
     client: &'a Builder,
     backup: u64,
     shard: &'a ShardCut,
@@ -152,18 +173,16 @@ struct RemoteShard<'a> {
 }
 
 impl RemoteShard<'_> {
-    fn copy_to(&mut self, draft: &Draft) -> Result<(ShardManifest, Summary), Error> {
-        let (ShardCut { hashes, cut, .. }, summary) = (self.shard, self.summary()?);
+    pub fn id(&self) -> ShardId {
+        ShardId(self.shard.cut.shard)
+    }
+
+    fn summary_of_cut(&mut self) -> Result<Summary, Error> {
+        let (cut, summary) = (self.shard.cut, self.summary()?);
         if (summary.term, summary.index) != (cut.term, cut.index) {
             return Err(self.lost("has gone on before it could take its checkpoint"));
         }
-        let empty = ShardManifest {
-            shard: cut.shard,
-            first_hash: hashes.start,
-            end_hash: hashes.end,
-            ..Default::default()
-        };
-        Ok((write_shard(draft, empty, &summary, self)?, summary))
+        Ok(summary)
     }
 
     fn summary(&mut self) -> Result<Summary, Error> {
@@ -177,7 +196,7 @@ impl RemoteShard<'_> {
         }
     }
 
-    fn lost(&self, why: &str) -> Error {
+    pub fn lost(&self, why: &str) -> Error {
         Error::Unavailable(format!("shard {} on {} {why}", self.shard.cut.shard, self.shard.address))
     }
 

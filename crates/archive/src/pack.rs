@@ -23,14 +23,43 @@ const MAX_GAP_BYTES: u64 = 4 << 10;
 /// How many files one reader has requests for at once.
 const CONCURRENT_FILES: usize = 8;
 
-fn cipher(blob: Blob) -> LessSafeKey {
-    let key = (u128::from(blob.key_high) << 64 | u128::from(blob.key_low)).to_le_bytes();
+fn key_of(blob: Blob) -> [u8; 16] {
+    (u128::from(blob.key_high) << 64 | u128::from(blob.key_low)).to_le_bytes()
+}
+
+fn cipher(key: [u8; 16]) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).expect("it has the right length"))
 }
 
 /// Each key encrypts only once.
 fn nonce() -> Nonce {
     Nonce::assume_unique_for_key([0; NONCE_LEN])
+}
+
+pub fn compressor() -> Compressor<'static> {
+    Compressor::new(COMPRESSION_LEVEL).expect("zstd has that level")
+}
+
+/// Compresses and encrypts. The key must be new.
+pub fn seal_blob(key: [u8; 16], plain: &[u8], compressor: &mut Compressor) -> Vec<u8> {
+    let mut bytes = compressor.compress(plain).expect("it makes room for the worst case");
+    let sealed = cipher(key).seal_in_place_append_tag(nonce(), Aad::empty(), &mut bytes);
+    sealed.expect("a blob is far below the cipher's limit");
+    bytes
+}
+
+/// Undoes [`seal_blob`], or says what is wrong with the blob's file.
+pub fn open_blob(
+    key: [u8; 16],
+    sealed: &[u8],
+    decompressor: &mut Decompressor,
+) -> Result<Vec<u8>, &'static str> {
+    let mut sealed = sealed.to_vec();
+    let bytes =
+        cipher(key).open_in_place(nonce(), Aad::empty(), &mut sealed).map_err(|_| "fails its checksum")?;
+    let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
+    let size = size.filter(|&size| size <= MAX_BLOB_BYTES);
+    size.and_then(|size| decompressor.decompress(bytes, size as usize).ok()).ok_or("can't be decompressed")
 }
 
 /// Writes one shard's files of one kind.
@@ -43,17 +72,14 @@ pub struct PackWriter<'a> {
 }
 
 impl<'a> PackWriter<'a> {
-    pub fn new(draft: &'a Draft, extension: &'static str) -> Result<PackWriter<'a>, Error> {
-        let compressor = Compressor::new(COMPRESSION_LEVEL).map_err(Error::io(draft.archive.path()))?;
-        Ok(PackWriter { draft, extension, open: None, compressor })
+    pub fn new(draft: &'a Draft, extension: &'static str) -> PackWriter<'a> {
+        PackWriter { draft, extension, open: None, compressor: compressor() }
     }
 
     /// Adds a blob, and lists any new file in `shard`.
     pub fn push(&mut self, plain: &[u8], shard: &mut ShardManifest) -> Result<Blob, Error> {
-        let mut bytes = self.compressor.compress(plain).map_err(Error::io(self.draft.archive.path()))?;
         let keyed = Blob { key_low: rand::random(), key_high: rand::random(), ..Blob::default() };
-        let sealed = cipher(keyed).seal_in_place_append_tag(nonce(), Aad::empty(), &mut bytes);
-        sealed.expect("a blob is far below the cipher's limit");
+        let bytes = seal_blob(key_of(keyed), plain, &mut self.compressor);
         if self.open.as_ref().is_some_and(|(_, pack)| pack.len() + bytes.len() > PACK_BYTES) {
             self.close(shard)?;
         }
@@ -129,12 +155,7 @@ impl<'a> PackReader<'a> {
             |why| Error::damaged(&self.archive.objects.path(&self.files[blob.file as usize].name), why);
         let ((_, start), part) =
             self.fetched.range(..=(blob.file, blob.offset.into())).next_back().expect("it has been fetched");
-        let mut sealed = part[(u64::from(blob.offset) - start) as usize..][..blob.length as usize].to_vec();
-        let opened = cipher(blob).open_in_place(nonce(), Aad::empty(), &mut sealed);
-        let bytes = opened.map_err(|_| damaged("fails its checksum"))?;
-        let size = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
-        let size = size.filter(|&size| size <= MAX_BLOB_BYTES);
-        let plain = size.and_then(|size| self.decompressor.decompress(bytes, size as usize).ok());
-        plain.ok_or_else(|| damaged("can't be decompressed"))
+        let sealed = &part[(u64::from(blob.offset) - start) as usize..][..blob.length as usize];
+        open_blob(key_of(blob), sealed, &mut self.decompressor).map_err(damaged)
     }
 }

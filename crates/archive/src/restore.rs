@@ -1,6 +1,7 @@
 //! Founds a new cluster from a backup, in two steps and with no node running.
 //!
-//! 1. A [`plan`] fixes the cluster's id, members and generation, and is recorded in the archive.
+//! 1. A [`plan`] fixes the cluster's id, members and generation, and is recorded in the archive. Before that, the cluster
+//!    gets its own copy of any cold history.
 //! 2. Each member [`restore`]s its shards into an empty folder. All replicas of a shard get the same state, so none
 //!    begins with one copy.
 //!
@@ -19,6 +20,7 @@ use runnel_proto::wire::{Cluster, Member};
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::{Folder, Identity, Loader, Opened, Options, Store};
 
+use crate::cold::restore_packs;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
 use crate::format::{Manifest, Plan, ShardManifest};
 use crate::selection::{self, Selection};
@@ -41,6 +43,8 @@ pub struct RestoreOptions {
     pub prefix: String,
     /// Also restores the channels that have been deleted since, unless an operator has had them erased.
     pub undelete: bool,
+    /// The new cluster's bucket, if that is not the old one's.
+    pub bucket: Option<String>,
 }
 
 /// Records a plan to restore a backup on `founders`, of which it needs the addresses and zones. `now` is in milliseconds since
@@ -70,12 +74,14 @@ pub fn plan(
     let random_id = || rand::random::<u64>().max(1);
     let founders = founders.into_iter().map(|founder| Member { founding_disk: random_id(), ..founder });
     let mut cluster = offline::refound(&manifest.cluster, random_id(), founders.collect(), highest, now);
+    cluster.bucket = options.bucket.unwrap_or(cluster.bucket);
     let is_copy = options.is_copy || !options.prefix.is_empty();
     if !is_copy {
         cluster.replace(replaced);
     }
     let later_backups = selection::later_backups(archive, backup, &manifest, options.undelete)?;
     let plan = Plan { backup: backup.into(), cluster, is_copy, prefix: options.prefix, later_backups };
+    restore_packs(archive, &manifest, &plan)?;
     archive.save_plan(&plan).map_err(|error| {
         Error::Refused(format!("the plan can't be recorded in the archive, which must be writable: {error}"))
     })?;

@@ -11,6 +11,7 @@ use runnel_engine::offline::highest_number;
 use runnel_model::backup::{
     MAX_RANGES, MessageRange, MessageRanges, Messages, Page, Stop, StoredChannel, Wanted,
 };
+use runnel_model::cold::PackId;
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
 
@@ -44,17 +45,19 @@ pub fn write_shard(
     let mut writer = ShardWriter {
         draft,
         manifest: ShardManifest { highest_number, last_life, time, ..manifest },
-        packs: PackWriter::new(draft, "pack")?,
+        packs: PackWriter::new(draft, "pack"),
         base: &base,
         base_channels: Channels::new(draft.archive, &base),
         shared_files: BTreeMap::new(),
+        cold_packs: BTreeMap::new(),
         ranges_per_query: SPARE_RANGES,
     };
-    let mut records = PackWriter::new(draft, "records")?;
+    let mut records = PackWriter::new(draft, "records");
     let (mut unwritten_summary, mut last) = (Some(summary.clone()), MessageRange::default());
     loop {
         let page = source.read(Wanted::ChannelsAfter(take(&mut last)))?;
         last = page.channels.last().map(|channel| channel.retained.clone()).unwrap_or_default();
+        page.channels.iter().try_for_each(|channel| writer.copy_cold_packs(channel, summary))?;
         let block =
             Block { summary: unwritten_summary.take(), channels: writer.copy(page.channels, source)? };
         let blob = records.push(&block.encode_to_vec(), &mut writer.manifest)?;
@@ -95,6 +98,8 @@ struct ShardWriter<'a> {
     base_channels: Channels<'a>,
     /// For each of the base's files that has been met, its place in `manifest` if it is shared.
     shared_files: BTreeMap<u32, Option<u32>>,
+    /// The bucket's packs that have been met, and whether the backup has each.
+    cold_packs: BTreeMap<PackId, bool>,
     ranges_per_query: usize,
 }
 
@@ -140,6 +145,28 @@ impl ShardWriter<'_> {
             channel.extents.sort_unstable_by_key(|extent| extent.first);
         }
         Ok(channels)
+    }
+
+    /// Has the backup include the packs in which a channel has messages.
+    fn copy_cold_packs(&mut self, channel: &StoredChannel, summary: &Summary) -> Result<(), Error> {
+        if !summary.has_cold {
+            return Ok(());
+        }
+        let record = summary.record(channel.retained.key().topic, &channel.record);
+        let record = record.map_err(|_| Error::Unavailable("a node has sent a malformed record".into()))?;
+        for extent in record.cold_extents() {
+            if !self.cold_packs.contains_key(&extent.pack) {
+                let file = self.draft.cold_packs.get(extent.pack, self.draft)?;
+                self.cold_packs.insert(extent.pack, file.is_some());
+                self.manifest.files.extend(file);
+            }
+            let (first, last) = (extent.first.max(record.first()), extent.last());
+            self.manifest.messages += last + 1 - first;
+            if !self.cold_packs[&extent.pack] {
+                self.note_lost(&MessageRange { first, last, ..channel.retained.clone() });
+            }
+        }
+        Ok(())
     }
 
     /// An extent of which some messages have died is not shared, so that those can't be read once the base is pruned.
@@ -203,9 +230,9 @@ impl ShardWriter<'_> {
         Ok(())
     }
 
-    fn tombstone(&mut self, lost: &MessageRange) -> Messages {
-        self.manifest.messages -= 1;
-        self.manifest.damaged_messages += 1;
+    fn note_lost(&mut self, lost: &MessageRange) {
+        self.manifest.messages -= lost.last + 1 - lost.first;
+        self.manifest.damaged_messages += lost.last + 1 - lost.first;
         if self.manifest.damaged.len() < DAMAGED_NAMED {
             let position = Position::new(lost.life, lost.first);
             self.manifest.damaged.push(DamagedMessage {
@@ -214,6 +241,10 @@ impl ShardWriter<'_> {
                 position,
             });
         }
+    }
+
+    fn tombstone(&mut self, lost: &MessageRange) -> Messages {
+        self.note_lost(lost);
         let mut bytes = Vec::new();
         Messages::put(&mut bytes, self.manifest.time, &[]);
         Messages { count: 1, bytes: bytes.into() }

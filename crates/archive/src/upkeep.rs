@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 
 use crate::archive::{BACKUPS, backup_folder, backup_number, damage_mark, manifest_file};
+use crate::cold::check_copies;
 use crate::format::Manifest;
 use crate::shard_reader::{Channels, read_messages};
 use crate::{Archive, Error};
@@ -15,7 +16,9 @@ pub fn verify(archive: &Archive, name: &str) -> Result<Manifest, Error> {
     let manifest = archive.manifest(name)?;
     let checked = crate::with_threads(crate::READING_THREADS, || {
         let shards = manifest.shards.par_iter().with_max_len(1);
-        shards.try_for_each(|shard| read_messages(archive, shard, Channels::new(archive, shard), |_| Ok(())))
+        shards
+            .try_for_each(|shard| read_messages(archive, shard, Channels::new(archive, shard), |_| Ok(())))?;
+        check_copies(archive, &manifest)
     });
     match &checked {
         Ok(()) if archive.is_marked_damaged(name)? => _ = archive.objects.remove(vec![damage_mark(name)]),

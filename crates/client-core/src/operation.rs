@@ -93,6 +93,10 @@ pub enum Operation {
     SplitShard(ShardId),
     /// Sets whether shards split by themselves.
     SetAutoSplit(bool),
+    /// Gives the cluster a bucket for cold history, as `s3://BUCKET/PREFIX`.
+    SetBucket(String),
+    /// Sets for how long a channel is quiet before its messages move there.
+    SetColdAfter(Duration),
     /// Has every node begin to erase what has been deleted or has expired.
     Erase,
     /// Records the moment of a backup that has been completed, in milliseconds since the Unix epoch.
@@ -238,6 +242,8 @@ impl Operation {
             Operation::SetEraseWithin(span) => return administer(admin::Kind::EraseWithin(millis(span))),
             Operation::SplitShard(shard) => return administer(admin::Kind::SplitShard(shard.0)),
             Operation::SetAutoSplit(is_on) => return administer(admin::Kind::AutoSplit(is_on)),
+            Operation::SetBucket(address) => return administer(admin::Kind::Bucket(address)),
+            Operation::SetColdAfter(span) => return administer(admin::Kind::ColdAfter(millis(span))),
             Operation::Erase => return administer(admin::Kind::Erase(true)),
             Operation::RecordBackup(time) => return administer(admin::Kind::BackedUpAt(time)),
             Operation::Describe => return Ok(in_shard(ShardId::CONTROL, Kind::Describe(Empty {}))),

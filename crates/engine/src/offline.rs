@@ -232,6 +232,8 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         last_id: before.last_id.saturating_add(salvage::IDS),
         heal_after: before.heal_after,
         splits_by_order_only: before.splits_by_order_only,
+        bucket: before.bucket.clone(),
+        cold_after: before.cold_after,
         ..cluster
     }
 }

@@ -105,7 +105,7 @@ pub enum Stop {
 /// A name whose record is not vacant.
 #[derive(Clone, PartialEq, Message)]
 pub struct StoredChannel {
-    /// The messages that it retains.
+    /// The messages that it retains on the nodes. Its record names those in the bucket.
     #[prost(message, required, tag = "1")]
     pub retained: MessageRange,
     /// Its record as it is stored, but without this node's locations.

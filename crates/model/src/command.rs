@@ -16,6 +16,7 @@ use runnel_proto::{Position, ShardId, Token};
 use crate::append::Append;
 use crate::channel::{Evidence, Extent, Key};
 use crate::codec::{Malformed, Put, Reader};
+use crate::cold::ColdExtent;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{GroupId, LogTime, ReplicaId, SessionId, SubjectId, TopicId};
 use crate::message::Stored;
@@ -66,6 +67,13 @@ pub enum Command<'a> {
     Restamp(Key<'a>, Position, LogTime, Extent),
     /// A topic's stamps have been split for the `history` that began with the era of this number.
     Restamped(TopicId, u32),
+    /// Some messages of a channel's life with this number are in the bucket, as an encoded [`ColdExtent`] says.
+    Archive(Key<'a>, u64, &'a [u8]),
+    /// No later command names this term's packs up to the one with this number.
+    Packed {
+        number: u64,
+        cold_after: u64,
+    },
     /// The limits that a topic has reached in the whole cluster.
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
@@ -167,6 +175,8 @@ mod tag {
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
     pub const PREVIOUS: u8 = 50;
     pub const ON_BEHALF_OF: u8 = 60;
+    pub const ARCHIVE: u8 = 70;
+    pub const PACKED: u8 = 71;
     /// The tags from this one to [`FARTHEST_SEND`] are sends whose previous call lies 1, 2 and so on below their number.
     pub const NEAREST_SEND: u8 = 96;
     pub const FARTHEST_SEND: u8 = 127;
@@ -267,6 +277,18 @@ impl<'a> Command<'a> {
                 out.number(key.topic.0);
                 out.string(key.name);
                 [group.0.into(), token.0, until].into_iter().for_each(|number: u64| out.number(number));
+            }
+            Command::Archive(key, life, extent) => {
+                out.push(tag::ARCHIVE);
+                out.number(key.topic.0);
+                out.string(key.name);
+                out.number(life);
+                out.string(extent);
+            }
+            Command::Packed { number, cold_after } => {
+                out.push(tag::PACKED);
+                out.number(number);
+                out.number(cold_after);
             }
             Command::Full(topic, full) => {
                 out.push(tag::FULL);
@@ -393,6 +415,14 @@ impl<'a> Command<'a> {
                 let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
                 return Ok(Command::Renew(key, group, token, reader.number()?));
             }
+            tag::ARCHIVE => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                let (life, extent) = (reader.number()?, reader.string()?);
+                return ColdExtent::decode(&mut Reader(extent)).map(|_| Command::Archive(key, life, extent));
+            }
+            tag::PACKED => {
+                return Ok(Command::Packed { number: reader.number()?, cold_after: reader.number()? });
+            }
             tag::FULL => {
                 let topic = TopicId(reader.number()?);
                 let full = Full {
@@ -440,6 +470,7 @@ impl<'a> Command<'a> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
+            Command::Archive(key, ..) => Some(key),
             Command::Abandon(key, ..) | Command::Acquit(key, ..) | Command::Redate(key, _) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;

@@ -127,6 +127,8 @@ pub struct Config {
     pub split_after: Duration,
     /// Shards are split until each node of a grown cluster can lead so many.
     pub shards_per_node: usize,
+    /// An extent in the bucket ends once it has so much before compression, and a pack at 16 times as much.
+    pub extent_bytes: usize,
     /// A node excuses half of its disk witnesses once they have not answered for this long. Promise 11 allows 10 s.
     /// A shorter time would let more brief outages leave the node dependent on the other half.
     pub excuse_after: Duration,
@@ -175,6 +177,7 @@ impl Default for Config {
             split_rate: 200_000,
             split_after: Duration::from_secs(30),
             shards_per_node: 4,
+            extent_bytes: 1 << 20,
             excuse_after: Duration::from_secs(7),
             waits_when_alone: false,
             http_address: String::new(),

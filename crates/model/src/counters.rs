@@ -70,6 +70,14 @@ counters! {
     sweeps,
     /// Sweeps of a whole topic that have ended, after a change of its settings.
     recounts,
+    /// Messages moved to the bucket, on the leader.
+    cold_messages,
+    /// What those take there.
+    cold_bytes,
+    /// Reads that needed the bucket.
+    cold_reads,
+    /// Those of them that have failed, and packs that could not be written.
+    cold_failures,
     /// Retries that were recognised and answered with their first outcome.
     repeats,
     /// Calls refused for overload or a full disk.

@@ -10,6 +10,7 @@ pub mod append;
 pub mod backup;
 pub mod channel;
 pub mod codec;
+pub mod cold;
 pub mod command;
 pub mod config;
 pub mod counters;

@@ -65,6 +65,11 @@ impl<'a> Stored<'a> {
         Stored::encode_with(out, topic, channel, time, |out| out.extend_from_slice(content));
     }
 
+    /// A message of which only its [`Stored::content`] and its time were kept.
+    pub fn of_content(topic: TopicId, channel: &'a [u8], time: LogTime, content: &'a [u8]) -> Stored<'a> {
+        Stored { topic, channel, time, content }
+    }
+
     /// Its headers and body, as they are encoded. A tombstone has no content.
     pub fn content(&self) -> &'a [u8] {
         self.content

@@ -120,6 +120,11 @@ impl<T> FairQueue<T> {
         self.len
     }
 
+    /// How many jobs of a place's owner wait.
+    pub fn len_of(&self, place: Place) -> usize {
+        self.owners.get(&place.owner).map_or(0, |rounds| rounds.jobs.len())
+    }
+
     /// Whether no job waits.
     pub fn is_empty(&self) -> bool {
         self.len == 0

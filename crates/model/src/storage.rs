@@ -13,6 +13,7 @@ use runnel_proto::{Position, ShardId, id, wire};
 use crate::backup::BackupRead;
 use crate::channel::{Extent, Key, Run};
 use crate::codec::{Malformed, Put, Reader};
+use crate::cold::{ColdExtent, ColdJob, Packed};
 use crate::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use crate::message::{Address, Location};
 use crate::summary::Summary;
@@ -168,6 +169,8 @@ pub enum Job {
     FindCopies(JobId, FindCopies),
     /// Gives [`Done::BackupPage`].
     Backup(JobId, BackupRead),
+    /// It is for the bucket, and not for the store.
+    Cold(JobId, Box<ColdJob>),
 }
 
 impl Job {
@@ -183,6 +186,7 @@ impl Job {
             | Job::Import(id, _)
             | Job::Repair(id, _)
             | Job::Backup(id, _)
+            | Job::Cold(id, _)
             | Job::FindCopies(id, _) => Some(id),
         }
     }
@@ -227,6 +231,12 @@ pub enum Done {
     Imported(JobId, Result<Option<Saved>, Malformed>),
     /// A read has come to a message that is missing here. It can be run again once that has been repaired.
     Unrepaired(JobId, Job),
+    /// A read has come to messages that are [in the bucket](Read::cold).
+    Cold(JobId, Read),
+    /// From the bucket: the rest of such a read, which is empty if its `first` is above its `last`.
+    Fetched(JobId, Result<Read, Missing>),
+    /// From the bucket: what has been put there, or nothing if that has failed.
+    Packed(JobId, Option<Packed>),
     /// What a [`Repair`] has done.
     Repaired(JobId, Repaired),
     /// What a [`FindCopies`] has found.
@@ -330,6 +340,8 @@ pub enum Missing {
     Lost,
     /// The same, but a node that may have a copy has not given it in time.
     OutOfReach,
+    /// The message is in the bucket, which has failed, is too slow or has too many reads waiting.
+    Bucket,
 }
 
 /// Reads consecutive messages of one life.
@@ -355,6 +367,8 @@ pub struct Read {
     pub may_end_early: bool,
     /// Locations that the index may not have yet, by rising seq.
     pub known: Vec<(u64, Location)>,
+    /// The extents that have `first` and the next messages, if those are in the bucket.
+    pub cold: Vec<ColdExtent>,
     /// What an [unfinished](Done::Unfinished) job has read so far. It counts towards `limit`, but not `budget`.
     pub so_far: Vec<wire::Message>,
 }

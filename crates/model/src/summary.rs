@@ -9,6 +9,7 @@ use runnel_proto::{Position, Token, name};
 
 use crate::channel::{Cursor, Eras, Key, Record};
 use crate::codec::Malformed;
+use crate::cold::LastPack;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 
 /// When the verdicts take up more than this, the older half is dropped.
@@ -101,6 +102,11 @@ pub struct Summary {
     /// The entries at which this shard has split, oldest first.
     #[prost(message, repeated, tag = "452")]
     pub splits: Vec<LogEnd>,
+    /// Some record of this shard or of an ancestor has had messages in the bucket.
+    #[prost(bool, tag = "70")]
+    pub has_cold: bool,
+    #[prost(message, optional, tag = "71")]
+    pub last_pack: Option<LastPack>,
 }
 
 /// A summary remembers so many doubts about the time. Beyond that, the two that are most alike become one.

@@ -49,6 +49,11 @@ impl<T> Queue<T> {
         self.state.lock().jobs.len()
     }
 
+    /// The same for the jobs of a place's owner.
+    pub fn waiting_of(&self, place: Place) -> usize {
+        self.state.lock().jobs.len_of(place)
+    }
+
     /// Ends a turn. Jobs share a thread only if another turn will come `soon`.
     pub fn wake(&self, soon: bool) {
         let (waiting, new) = {

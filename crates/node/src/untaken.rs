@@ -31,6 +31,7 @@ impl Untaken {
         };
         let size = match done {
             Done::Read(_, Ok(messages))
+            | Done::Fetched(_, Ok(Read { so_far: messages, .. }))
             | Done::Unfinished(_, Job::Read(_, Read { so_far: messages, .. })) => {
                 messages.iter().map(memory).sum()
             }

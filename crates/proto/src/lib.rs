@@ -3,6 +3,7 @@
 //! Nothing here does IO. `docs/protocol.md` says how the messages are used.
 
 mod cluster;
+pub mod cold;
 pub mod erasure;
 mod error;
 pub mod frame;

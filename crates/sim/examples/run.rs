@@ -17,7 +17,7 @@ struct Arguments {
     /// 2000000 on there are pools, from 4000000 on streams, from 7000000 on small disks,
     /// from 8000000 on slow links, from 9000000 on leaps of the clocks, from 12000000 on lasting faults,
     /// from 13000000 on much damage, and from 20000000 on faults of different kinds overlap.
-    /// Add 2000000000000 to a seed to have its shards split.
+    /// Add 2000000000000 to a seed to have its shards split, and 4000000000000 to give it a bucket.
     /// One seed is told of in full, as RUST_LOG says.
     #[arg(long, required = true, value_delimiter = ',', value_parser = parse_seeds)]
     seeds: Vec<Range<u64>>,

@@ -41,11 +41,11 @@ pub use coverage::Coverage;
 pub use crowding::Crowd;
 pub use record::{EPOCH, Subject};
 pub use run::{
-    AIMED_DAMAGE, CHANGING, CROWDED, CROWDED_STORMS, Campaign, DAMAGED_AGAIN, DAMAGING, DRIFTING, ERASING,
-    Failure, GRAY, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING,
+    AIMED_DAMAGE, CHANGING, COLD, CROWDED, CROWDED_STORMS, Campaign, DAMAGED_AGAIN, DAMAGING, DRIFTING,
+    ERASING, Failure, GRAY, LASTING, LEAPING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING,
     ONE_WORKER, OVERLAPPING, POOLED, RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, Transcript,
     UNREACHABLE, simulate, simulate_all, simulate_lasting,
 };
 pub use service::ServiceWatch;
 pub use setup::Setup;
-pub use world::{Backup, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};
+pub use world::{Backup, BucketHealth, ClientId, Damage, HoldId, Terms, Ticket, WorkerId, World};

@@ -13,8 +13,8 @@ use prost::Message;
 use runnel_model::backup::{
     BackupRead, MAX_RANGES, MessageRange, Messages, Page, Query, Stop, StoredChannel, Wanted,
 };
-use runnel_model::channel::Record;
-use runnel_model::ids::SpaceId;
+use runnel_model::channel::{Key, Record};
+use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::{MAX_NAME_BYTES, PAGE_BYTES};
@@ -102,6 +102,14 @@ fn is_within_limits(wanted: &Wanted) -> bool {
     ranges.len() <= MAX_RANGES && ranges.iter().all(|range| range.name.len() <= MAX_NAME_BYTES)
 }
 
+fn to_error(fault: Fault) -> Error {
+    match fault {
+        Fault::Disk(error) => error,
+        Fault::Space(_, why) => Error::Damaged(why),
+        Fault::Checksum | Fault::BadSector => Error::Damaged("a message can't be read".into()),
+    }
+}
+
 /// One checkpoint of one space.
 pub struct SpaceReader {
     parts: Arc<Parts>,
@@ -119,17 +127,23 @@ impl SpaceReader {
 
     /// Answers a query.
     pub fn read(&self, wanted: &Wanted) -> Result<Page, Error> {
-        self.page(wanted).map_err(|fault| match fault {
-            Fault::Disk(error) => error,
-            Fault::Space(_, why) => Error::Damaged(why),
-            Fault::Checksum | Fault::BadSector => Error::Damaged("a message can't be read".into()),
-        })
+        self.page(wanted).map_err(to_error)
+    }
+
+    /// Like [`Wanted::ChannelsAfter`], but the list ends with that channel's topic.
+    pub fn channels_of_topic(&self, after: Key) -> Result<Page, Error> {
+        self.channels_after(after, after.topic).map_err(to_error)
+    }
+
+    /// A name's settled record, unless that can't be read.
+    pub fn record(&self, key: Key) -> Option<Record> {
+        crate::read::record(&self.view, self.space, key).ok()?
     }
 
     fn page(&self, wanted: &Wanted) -> Result<Page, Fault> {
         match wanted {
             Wanted::Summary(offset) => Ok(self.summary_from(*offset as usize)),
-            Wanted::ChannelsAfter(channel) => self.channels_after(channel),
+            Wanted::ChannelsAfter(channel) => self.channels_after(channel.key(), TopicId(u32::MAX)),
             Wanted::Messages(list) => self.messages(&list.ranges),
         }
     }
@@ -148,15 +162,18 @@ impl SpaceReader {
         Page { summary: bytes.slice(offset.min(end)..end), is_last: end == bytes.len(), ..Page::default() }
     }
 
-    fn channels_after(&self, after: &MessageRange) -> Result<Page, Fault> {
+    fn channels_after(&self, after: Key, last_topic: TopicId) -> Result<Page, Fault> {
         let keyspace = self.view.catalog.keyspace(self.space);
-        let start = [IndexKey::Record(keyspace, after.key()).to_vec(), vec![0]].concat();
+        let start = [IndexKey::Record(keyspace, after).to_vec(), vec![0]].concat();
         let (mut page, mut bytes, due) = (Page::default(), 0, self.now() + PAGE_TIME);
         for entry in self.view.index.range(start..keys::records(keyspace).end) {
             let (key, value) = entry?;
             let Ok(IndexKey::Record(_, key)) = IndexKey::decode(&key) else {
                 return Err(Error::malformed("key").into());
             };
+            if key.topic > last_topic {
+                break;
+            }
             if !self.summary.owns(key) {
                 continue;
             }
@@ -167,12 +184,13 @@ impl SpaceReader {
             let (mut stored, mut record) =
                 (Record::decode(&value).map_err(|_| self.malformed_record())?, Vec::new());
             stored.clear_tail();
+            stored.drop_dead_extents(&settled);
             stored.encode(&mut record);
             let retained = MessageRange {
                 topic: key.topic.0,
                 name: Bytes::copy_from_slice(key.name),
                 life: settled.life,
-                first: settled.first(),
+                first: settled.first_local(),
                 last: settled.last,
             };
             let channel = StoredChannel { retained, record: record.into() };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use runnel_model::channel::Key;
+use runnel_model::channel::{Key, Record};
 use runnel_model::codec::{Put, Reader};
 use runnel_model::ids::{GroupId, LogTime, SessionId, SpaceId, TopicId};
 use runnel_model::message::Address;
@@ -169,15 +169,9 @@ impl Catalog {
             {
                 Verdict::Keep
             }
-            IndexKey::Record(space, key) => {
-                let is_vacant =
-                    |summary: &Summary| summary.record(key.topic, value).is_ok_and(|it| it.is_vacant());
-                if self.owner(space, key).is_none_or(|it| is_vacant(it.summary)) {
-                    Verdict::Remove
-                } else {
-                    Verdict::Keep
-                }
-            }
+            IndexKey::Record(space, key) => self
+                .owner(space, key)
+                .map_or(Verdict::Remove, |it| judge_record(it.summary, key.topic, value)),
             IndexKey::Tombstone(space, _)
                 if self.heirs(space).next().is_some()
                     && decode_tombstone(value).is_ok_and(|it| self.owner(space, it.key()).is_none()) =>
@@ -194,6 +188,23 @@ impl Catalog {
             _ => Verdict::Keep,
         }
     }
+}
+
+fn judge_record(summary: &Summary, topic: TopicId, value: &[u8]) -> Verdict {
+    let Ok(settled) = summary.record(topic, value) else { return Verdict::Keep };
+    if settled.is_vacant() {
+        return Verdict::Remove;
+    }
+    // Dropping the key of an extent is what erases it.
+    if summary.has_cold
+        && let Ok(mut stored) = Record::decode(value)
+        && stored.drop_dead_extents(&settled)
+    {
+        let mut rest = Vec::new();
+        stored.encode(&mut rest);
+        return Verdict::Replace(rest);
+    }
+    Verdict::Keep
 }
 
 /// Whether a shard has the group of an unread key, and owns its name.

@@ -136,8 +136,28 @@ pub fn entries(
     Ok(Ok(entries))
 }
 
-/// See [`Read`]. `None` if it has paused, and `read` is the rest. So it is after [`Missing::Lost`].
+/// See [`Read`]. `None` if it has paused or needs the bucket, and `read` is the rest. So it is after [`Missing::Lost`].
 pub fn messages(
+    parts: &Parts,
+    read: &mut Read,
+) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
+    let result = if read.cold.is_empty() { local_messages(parts, read)? } else { None };
+    let Some(Err(missing)) = result else { return Ok(result) };
+    // The message may have moved to the bucket since the read was planned.
+    if let Some(record) =
+        record(&parts.ledger.view(), read.space, Key { topic: read.topic, name: &read.name })?
+    {
+        let first = read.first;
+        read.find_extents(&record);
+        if !read.cold.is_empty() || read.first != first {
+            return messages(parts, read);
+        }
+    }
+    let ends_early = missing == Missing::Gone && !read.so_far.is_empty();
+    Ok(Some(if ends_early { Ok(take(&mut read.so_far)) } else { Err(missing) }))
+}
+
+fn local_messages(
     parts: &Parts,
     read: &mut Read,
 ) -> Result<Option<Result<Vec<wire::Message>, Missing>>, Fault> {
@@ -173,7 +193,11 @@ pub fn messages(
         let position = Position::new(read.first.life, seq);
         finder.plan(parts, &*index, position, last, u64::from(read.budget) - cost)?;
         let Some(found) = finder.find_planned(parts, &*index, position, slice.took)? else {
-            return Ok(Some(if messages.is_empty() { Err(Missing::Gone) } else { Ok(messages) }));
+            if !messages.is_empty() {
+                (read.first.seq, read.since, read.so_far) = (seq, 0, messages);
+                read.budget -= cost as u32;
+            }
+            return Ok(Some(Err(Missing::Gone)));
         };
         if found.stored().is_tombstone() {
             // One sector can hold dozens of a stream's messages. Those that are found now are repaired together.

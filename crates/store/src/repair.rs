@@ -91,7 +91,7 @@ fn standing(view: &View, space: SpaceId, key: Key, position: Position) -> Result
     };
     let is_unsaved =
         position.life > summary.lives || position.life == record.life && position.seq > record.last;
-    Ok(match record.retains(position) {
+    Ok(match record.keeps_locally(position) {
         true => Standing::Held(Box::new(record)),
         false if is_unsaved => Standing::Unsaved,
         false => Standing::Gone,
@@ -367,7 +367,7 @@ fn suspect_by_life(
             continue;
         }
         let of_life = record.position(0)..=record.position(u64::MAX);
-        for position in positions.extract_if(of_life, |_| true).filter(|&it| record.retains(it)) {
+        for position in positions.extract_if(of_life, |_| true).filter(|&it| record.keeps_locally(it)) {
             is_any_held = true;
             parts.suspects.note(space, position, Verified::tombstone(key, LogTime::MAX));
         }

@@ -60,7 +60,7 @@ impl Bounds {
     pub const ENDED: Bounds = Bounds { gone_through: u64::MAX, read_through: u64::MAX };
 
     pub fn of(record: &Record) -> Bounds {
-        Bounds { gone_through: record.first() - 1, read_through: record.read_by_all() }
+        Bounds { gone_through: record.first_local() - 1, read_through: record.read_by_all() }
     }
 
     /// See [`goes_if_read`].

@@ -156,6 +156,7 @@ impl Store {
                 match or_damaged(read::messages(parts, &mut read), Some(Err(Missing::Damaged)), done)? {
                     Some(Err(Missing::Lost)) => Done::Unrepaired(id, Job::Read(id, read)),
                     Some(messages) => Done::Read(id, messages),
+                    None if !read.cold.is_empty() => Done::Cold(id, read),
                     None => Done::Unfinished(id, Job::Read(id, read)),
                 }
             }
@@ -178,6 +179,7 @@ impl Store {
             Job::Backup(id, read) => {
                 Done::BackupPage(id, or_damaged(backup::read(&self.parts, read), None, done)?)
             }
+            Job::Cold(..) => unreachable!("the driver gives it to the bucket's threads"),
             Job::Checkpoint(checkpoint) => {
                 self.exports.set_unfollowed(checkpoint.unfollowed.clone());
                 *self.room_wanted.lock() = checkpoint.room_wanted;

@@ -24,6 +24,8 @@ export interface Cluster {
   drainedZones: string[];
   shardPlaces: number[];
   splitsByOrderOnly: boolean;
+  bucket: string;
+  coldAfter: bigint;
 }
 
 export interface Member {
@@ -109,6 +111,8 @@ export interface Admin {
     | { $case: "undrainZone"; value: string }
     | { $case: "splitShard"; value: number }
     | { $case: "autoSplit"; value: boolean }
+    | { $case: "bucket"; value: string }
+    | { $case: "coldAfter"; value: bigint }
     | undefined;
 }
 
@@ -314,6 +318,8 @@ function createBaseCluster(): Cluster {
     drainedZones: [],
     shardPlaces: [],
     splitsByOrderOnly: false,
+    bucket: "",
+    coldAfter: 0n,
   };
 }
 
@@ -424,6 +430,15 @@ export const Cluster: MessageFns<Cluster> = {
     }
     if (message.splitsByOrderOnly !== false) {
       writer.uint32(368).bool(message.splitsByOrderOnly);
+    }
+    if (message.bucket !== "") {
+      writer.uint32(562).string(message.bucket);
+    }
+    if (message.coldAfter !== 0n) {
+      if (BigInt.asUintN(64, message.coldAfter) !== message.coldAfter) {
+        throw new globalThis.Error("value provided for field message.coldAfter of type uint64 too large");
+      }
+      writer.uint32(568).uint64(message.coldAfter);
     }
     return writer;
   },
@@ -631,6 +646,22 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.splitsByOrderOnly = reader.bool();
+            continue;
+          }
+          case 70: {
+            if (tag !== 562) {
+              break;
+            }
+
+            message.bucket = reader.string();
+            continue;
+          }
+          case 71: {
+            if (tag !== 568) {
+              break;
+            }
+
+            message.coldAfter = reader.uint64() as bigint;
             continue;
           }
         }
@@ -1652,6 +1683,15 @@ export const Admin: MessageFns<Admin> = {
       case "autoSplit":
         writer.uint32(368).bool(message.kind.value);
         break;
+      case "bucket":
+        writer.uint32(562).string(message.kind.value);
+        break;
+      case "coldAfter":
+        if (BigInt.asUintN(64, message.kind.value) !== message.kind.value) {
+          throw new globalThis.Error("value provided for field message.kind.value of type uint64 too large");
+        }
+        writer.uint32(568).uint64(message.kind.value);
+        break;
     }
     return writer;
   },
@@ -1779,6 +1819,22 @@ export const Admin: MessageFns<Admin> = {
             }
 
             message.kind = { $case: "autoSplit", value: reader.bool() };
+            continue;
+          }
+          case 70: {
+            if (tag !== 562) {
+              break;
+            }
+
+            message.kind = { $case: "bucket", value: reader.string() };
+            continue;
+          }
+          case 71: {
+            if (tag !== 568) {
+              break;
+            }
+
+            message.kind = { $case: "coldAfter", value: reader.uint64() as bigint };
             continue;
           }
         }

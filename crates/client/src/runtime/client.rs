@@ -449,6 +449,17 @@ impl Client {
         self.call(Operation::SetAutoSplit(is_on), DONE)
     }
 
+    /// Gives the cluster a bucket for cold history, as `s3://BUCKET/PREFIX`. That can't be changed afterwards, and this call
+    /// does not try the bucket.
+    pub fn set_bucket(&self, address: &str) -> Pending<()> {
+        self.call(Operation::SetBucket(address.into()), DONE)
+    }
+
+    /// Sets for how long a channel is quiet before its messages move to the bucket. It must be at least 100 ms.
+    pub fn set_cold_after(&self, quiet: Duration) -> Pending<()> {
+        self.call(Operation::SetColdAfter(quiet), DONE)
+    }
+
     /// Sets how long deleted and expired data may stay in the nodes' files. It must be at least 10 s, and
     /// `Duration::MAX` means until [`Client::erase`] is called.
     pub fn set_erase_within(&self, duration: Duration) -> Pending<()> {

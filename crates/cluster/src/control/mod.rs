@@ -14,6 +14,7 @@ mod tests;
 mod topics;
 mod witnesses;
 
+use runnel_proto::cold::{MIN_COLD_AFTER, check_bucket};
 use runnel_proto::erasure::MIN_ERASE_WITHIN;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId, ShardId};
@@ -114,6 +115,22 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
         admin::Kind::EraseWithin(_) => {
             let message = format!("erase_within must be {} seconds or more", MIN_ERASE_WITHIN / 1_000);
             return Err(Error::new(Code::BadRequest, message));
+        }
+        admin::Kind::Bucket(address) => {
+            check_bucket(address).map_err(|why| Error::new(Code::BadRequest, why))?;
+            address.clone_into(&mut cluster.bucket);
+            if before.cold_folder().is_some_and(|folder| Some(folder) != cluster.cold_folder()) {
+                let message =
+                    format!("the cluster's history is in {}, so that can't be changed", before.bucket);
+                return Err(Error::new(Code::Unsafe, message));
+            }
+        }
+        admin::Kind::ColdAfter(millis @ MIN_COLD_AFTER..) => cluster.cold_after = *millis,
+        admin::Kind::ColdAfter(_) => {
+            return Err(Error::new(
+                Code::BadRequest,
+                format!("cold_after must be {MIN_COLD_AFTER} ms or more"),
+            ));
         }
         admin::Kind::BackedUpAt(time) => cluster.backed_up_at = *time,
         // `erase_before` is set where the entry's time is known.

@@ -39,6 +39,9 @@ impl Addressee {
             | Done::Unrepaired(job, _)
             | Done::Repaired(job, _)
             | Done::BackupPage(job, _)
+            | Done::Cold(job, _)
+            | Done::Fetched(job, _)
+            | Done::Packed(job, _)
             | Done::Copies(job, _) => Addressee::Shard(Jobs::shard_of(job)),
         }
     }
@@ -77,13 +80,15 @@ impl Worker {
                 let stranded =
                     replica.leading(&mut cx).and_then(|mut leading| leading.read_done(job, result));
                 if let Some(stranded) = stranded {
-                    if !matches!(missing, Some(Missing::Lost | Missing::OutOfReach)) {
+                    if !matches!(missing, Some(Missing::Lost | Missing::OutOfReach | Missing::Bucket)) {
                         replica.found_damage("a message that is held can't be found", &mut cx);
                     }
                     // A replica that can be replaced has resigned, which sends its clients to the next leader.
                     match replica.leading(&mut cx) {
-                        Some(mut leading) if missing == Some(Missing::OutOfReach) => {
-                            leading.await_repair(stranded)
+                        Some(mut leading)
+                            if let Some(why @ (Missing::OutOfReach | Missing::Bucket)) = missing =>
+                        {
+                            leading.put_off(stranded, why)
                         }
                         Some(mut leading) => leading.give_up(stranded),
                         None => {}
@@ -91,6 +96,18 @@ impl Worker {
                 }
             }
             Done::Unrepaired(id, job) => self.read_unrepaired(id, job, view, now),
+            Done::Cold(id, read) => self.read_is_cold(id, read, view),
+            Done::Fetched(id, result) => {
+                cx.local.counters.cold_failures += u64::from(result.is_err());
+                self.read_fetched(id, result, view, now)
+            }
+            Done::Packed(job, packed) => {
+                let (shard, _) = finish(cx.local, job);
+                cx.local.counters.cold_failures += u64::from(packed.is_none());
+                if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {
+                    leading.packed(job, packed);
+                }
+            }
             Done::DamagedMessages(space) => {
                 if let Some(replica) = shards.of_space(space).and_then(|shard| shards.touch(shard)) {
                     replica.messages_damaged(&mut cx);
@@ -126,6 +143,9 @@ impl Worker {
                 }
             }
             Done::Skipped(job) => {
+                if cx.local.jobs.is_suspended(job) {
+                    cx.local.resume_read(job);
+                }
                 let (shard, _) = finish(cx.local, job);
                 cx.local.counters.cancelled_reads += 1;
                 if let Some(mut leading) = shards.touch(shard).and_then(|replica| replica.leading(&mut cx)) {

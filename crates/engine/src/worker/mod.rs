@@ -9,6 +9,7 @@ mod assignment;
 mod backup;
 mod checkpoint;
 mod clients;
+mod cold_reads;
 mod disk;
 mod log;
 mod mail;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use runnel_model::storage::{Done, Job, JobId, Missing};
 use runnel_model::time::Instant;
 use runnel_proto::{Position, ShardId};
-use runnel_shard::context::{Jobs, NodeView, Purpose};
+use runnel_shard::context::{Jobs, NodeView};
 use runnel_shard::shard::RepairProgress;
 
 use super::Worker;
@@ -72,9 +72,7 @@ impl Worker {
         }
         let gives_up_at = earlier.map_or(now + TIMEOUT, |it| it.gives_up_at);
         reads.insert(id, UnrepairedRead { shard, job: Some(job), gives_up_at, seen, last_try_at: None });
-        if let Purpose::Client { connection, kind } = self.local.jobs.suspend(id) {
-            self.local.clients.read_finished(connection, kind);
-        }
+        self.local.suspend_read(id);
         let (shards, mut cx) = self.split(view, now);
         shards.touch(shard).expect("it was just found").hasten_message_repair(&mut cx);
     }
@@ -94,9 +92,7 @@ impl Worker {
                 }
                 Some(_) => continue,
             }
-            if let Purpose::Client { connection, kind } = self.local.jobs.resume(id) {
-                self.local.clients.read_started(connection, kind);
-            }
+            self.local.resume_read(id);
             if let Some(job) = read.job.take().filter(|_| progress.is_some()) {
                 self.local.jobs.push(job);
             }

@@ -1,7 +1,7 @@
 //! What an append may give one life of a channel beyond its messages, and its bytes in the record.
 //!
 //! ```text
-//! extras  (64 | count, (first | generation)*)? | form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
+//! extras  (65 | length | cold extent*)? | (64 | count, (first | generation)*)? | form | order | count, producer* | borrowed | active_at - written_at, if the form has abandon_after
 //! borrowed  last | messages and bytes, unless last is 0
 //! form    flags | the ttl or time, if any | abandon_after, if any | content type
 //! flags   closed + 2 * (0, 1 for a ttl, 2 for a time) + 8 if it has abandon_after + 16 if it is abandoned
@@ -10,6 +10,7 @@
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Form, Topic};
 
+use super::cold::ColdExtents;
 use super::generations::{self, Boundary};
 use super::producers::Producers;
 use super::{Borrowed, Record};
@@ -20,6 +21,7 @@ const HAS_ABANDON_AFTER: u8 = 8;
 const ABANDONED: u8 = 16;
 /// Above any flags of a form, which otherwise come first.
 const HAS_BOUNDARIES: u8 = 64;
+const HAS_COLD_EXTENTS: u8 = 65;
 
 /// A record that has none of these does not have this at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -34,6 +36,8 @@ pub(super) struct Extras {
     pub written_at: LogTime,
     /// One for each later generation in which the life has got messages, oldest first.
     pub boundaries: Vec<Boundary>,
+    /// Read them with [`Record::cold_extents`], which leaves out those that have gone since.
+    pub cold: Option<Box<ColdExtents>>,
 }
 
 impl Record {
@@ -152,6 +156,10 @@ pub fn decode_form(reader: &mut Reader) -> Result<Form, Malformed> {
 impl Extras {
     #[cold]
     pub fn encode(&self, active_at: LogTime, out: &mut Vec<u8>) {
+        if let Some(cold) = &self.cold {
+            out.push(HAS_COLD_EXTENTS);
+            out.string(cold.from(0));
+        }
         if !self.boundaries.is_empty() {
             out.push(HAS_BOUNDARIES);
             generations::encode(&self.boundaries, out);
@@ -167,7 +175,12 @@ impl Extras {
 
     /// Also gives the bytes that are left. To lend it the reader would keep that out of the registers for every record.
     #[cold]
-    pub fn decode(active_at: LogTime, bytes: &[u8]) -> Result<(Box<Extras>, &[u8]), Malformed> {
+    pub fn decode(active_at: LogTime, mut bytes: &[u8]) -> Result<(Box<Extras>, &[u8]), Malformed> {
+        let mut cold = None;
+        if let Some(mut reader) = bytes.strip_prefix(&[HAS_COLD_EXTENTS]).map(Reader) {
+            cold = Some(Box::new(ColdExtents::decode(reader.string()?)?));
+            bytes = reader.0;
+        }
         let rest = bytes.strip_prefix(&[HAS_BOUNDARIES]);
         let reader = &mut Reader(rest.unwrap_or(bytes));
         let boundaries = if rest.is_some() { generations::decode(reader)? } else { Vec::new() };
@@ -178,6 +191,6 @@ impl Extras {
             0 => 0,
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
         };
-        Ok((Box::new(Extras { form, order, producers, borrowed, written_at, boundaries }), reader.0))
+        Ok((Box::new(Extras { form, order, producers, borrowed, written_at, boundaries, cold }), reader.0))
     }
 }

@@ -9,6 +9,7 @@ mod appending;
 mod attempts;
 mod backlog;
 mod borrowed;
+mod cold;
 mod effects;
 mod encoding;
 mod eras;

@@ -6,6 +6,7 @@
 //! None of them has a lowered priority. A full disk gets its room back only by compacting and tidying, which a busy
 //! host would then starve, and an unprivileged thread cannot raise its priority again.
 
+mod cold;
 mod imports;
 mod log;
 mod maintenance;
@@ -23,6 +24,7 @@ use runnel_model::storage::{Done, Job};
 use runnel_proto::NodeId;
 use runnel_store::{Error, LogBuffer, LogWriter, Store};
 
+use self::cold::ColdThreads;
 use self::log::LogThread;
 pub use self::log::Synced;
 use self::maintenance::Maintenance;
@@ -32,6 +34,7 @@ use crate::log_queue::LogQueue;
 pub struct Disk {
     log: LogThread,
     readers: Readers,
+    cold: ColdThreads,
     maintenance: Maintenance,
 }
 
@@ -49,9 +52,10 @@ impl Disk {
         // If a thread can't be started, dropping these ends those before it.
         let worker = Worker { store: Arc::clone(store), report };
         let readers = Readers::start(scope, &worker)?;
+        let cold = ColdThreads::start(scope, worker.clone())?;
         let maintenance = Maintenance::start(scope, node, worker)?;
         let log = LogThread::start(scope, buffer, writer, maintenance.bells(), synced)?;
-        Ok(Disk { log, readers, maintenance })
+        Ok(Disk { log, readers, cold, maintenance })
     }
 
     pub fn log(&self) -> &LogQueue {
@@ -62,6 +66,7 @@ impl Disk {
     pub fn run(&self, job: Job, ticket: Option<Ticket>) {
         match job {
             Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => self.maintenance.run(job),
+            Job::Cold(id, job) => self.cold.run(id, job, ticket),
             _ => self.readers.run(job, ticket),
         }
     }

@@ -25,7 +25,7 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
     address: String,
     /// What `runnel restore plan` has printed. Without it, the new cluster has only this node
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["backup", "as_copy", "accept_data_loss", "prefix", "undelete"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["backup", "as_copy", "accept_data_loss", "prefix", "undelete", "bucket"])]
     plan: Option<String>,
 }
 
@@ -67,6 +67,9 @@ struct Choice {
     /// Restore a backup that lacks shards or messages
     #[arg(long)]
     accept_data_loss: bool,
+    /// Where the new cluster keeps its cold history, in a folder of its own [default: the old cluster's bucket]
+    #[arg(long, value_name = "s3://BUCKET/PREFIX", value_parser = crate::calls::bucket::parse_address)]
+    bucket: Option<String>,
 }
 
 pub fn restore(RestoreArgs { step, choice, data, address, plan }: RestoreArgs) -> Result<()> {
@@ -120,7 +123,12 @@ impl Choice {
             "the backup is INCOMPLETE. Choose another with --backup, or add --accept-data-loss to restore the rest"
         );
         let prefix = self.prefix.clone().unwrap_or_default();
-        let options = RestoreOptions { is_copy: self.as_copy, prefix, undelete: self.undelete };
+        let options = RestoreOptions {
+            is_copy: self.as_copy,
+            prefix,
+            undelete: self.undelete,
+            bucket: self.bucket.clone(),
+        };
         let plan = runnel_archive::plan(&archive, &backup, founders, options, now())?;
         match plan.later_backups.iter().max() {
             Some(later) if self.undelete => {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use runnel_proto::ShardId;
 
 use super::connection::Connection;
-use super::{erase, init, json, salvage, split, status, wait, zone};
+use super::{bucket, erase, init, json, salvage, split, status, wait, zone};
 use crate::units;
 
 #[derive(Debug, clap::Subcommand)]
@@ -45,6 +45,10 @@ pub enum ClusterCommand {
     /// Nodes do that by themselves within --erase-within. This shows their progress, and ends with status 0 once
     /// all of them have finished. Read docs/erasure.md for what it covers.
     Erase(erase::Args),
+    /// Delete from the cluster's bucket the packs that no channel needs any more
+    ///
+    /// Nodes never delete from the bucket, so run this from a timer. Read docs/cold-history.md.
+    PruneBucket(bucket::PruneArgs),
     /// Split a shard in two, while it serves
     ///
     /// Shards also split by themselves. No split can be undone. Read docs/splits.md for when one helps.
@@ -66,6 +70,15 @@ pub enum ClusterCommand {
         /// Whether shards split by themselves: `on` or `off`. A new cluster has `on`
         #[arg(long, group = "setting", value_name = "SWITCH", value_parser = ["on", "off"])]
         auto_split: Option<String>,
+        // This takes history off the nodes' disks, where it has three copies. It is off because only the operator has a
+        // bucket. Turn it on if topics keep days or months of history (journal 1960).
+        /// Move old messages to this bucket, which must exist. This can't be changed or undone
+        #[arg(long, group = "setting", value_name = "s3://BUCKET/PREFIX", value_parser = bucket::parse_address)]
+        bucket: Option<String>,
+        /// For how long a channel is quiet before what has been read of it moves to the bucket: 100ms or more, or `never`.
+        /// A new cluster has 15min
+        #[arg(long, group = "setting", value_name = "DURATION", value_parser = units::parse_duration)]
+        cold_after: Option<u64>,
     },
 }
 
@@ -79,6 +92,8 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
         ClusterCommand::Salvage(args) => salvage::salvage(args, connection).await,
         ClusterCommand::Erase(args) => erase::erase(args, connection).await,
         ClusterCommand::Split { shard } => split::split(ShardId(shard), connection).await,
+        ClusterCommand::PruneBucket(args) => bucket::prune(args, connection).await,
+        ClusterCommand::Set { bucket: Some(address), .. } => bucket::set(address, connection).await,
         ClusterCommand::Set { auto_split: Some(switch), .. } => {
             let set = async |client: &runnel_client::Client| {
                 client.set_auto_split(switch == "on").await?;
@@ -86,12 +101,15 @@ pub async fn run(command: ClusterCommand, connection: &Connection) -> Result<()>
             };
             connection.with_client(set).await
         }
-        ClusterCommand::Set { heal_after, erase_within, .. } => {
+        ClusterCommand::Set { heal_after, erase_within, cold_after, .. } => {
             let set = async |client: &runnel_client::Client| {
-                let (name, millis, call) = match (heal_after, erase_within) {
-                    (Some(it), _) => ("heal-after", it, client.set_heal_after(Duration::from_millis(it))),
-                    (_, Some(it)) => ("erase-within", it, client.set_erase_within(Duration::from_millis(it))),
-                    (None, None) => unreachable!("one setting is required"),
+                let (name, millis, call) = match (heal_after, erase_within, cold_after) {
+                    (Some(it), ..) => ("heal-after", it, client.set_heal_after(Duration::from_millis(it))),
+                    (_, Some(it), _) => {
+                        ("erase-within", it, client.set_erase_within(Duration::from_millis(it)))
+                    }
+                    (.., Some(it)) => ("cold-after", it, client.set_cold_after(Duration::from_millis(it))),
+                    (None, None, None) => unreachable!("one setting is required"),
                 };
                 call.await?;
                 connection.answer(format!("Set {name} to {}.", units::duration(millis)), json::done())

@@ -1,5 +1,6 @@
 //! The commands that talk to a running cluster, all through the public client library.
 
+pub mod bucket;
 mod channel;
 mod cluster;
 mod connection;

@@ -67,6 +67,8 @@ pub async fn status(every_shard: bool, connection: &Connection) -> Result<()> {
             "cluster": cluster.as_ref().map(|cluster| format!("{:016x}", cluster.id)),
             "version": cluster.as_ref().map(|cluster| cluster.version),
             "heal_after": cluster.as_ref().map(|cluster| json::millis(cluster.heal_after)),
+            "bucket": cluster.as_ref().and_then(|cluster| cluster.cold_folder()),
+            "cold_after": cluster.as_ref().map(|cluster| json::millis(cluster.cold_delay())),
             "erase_within": cluster.as_ref().map(|cluster| json::millis(cluster.erasure_limit())),
             "healthy": diagnosis.is_some_and(Diagnosis::is_healthy),
             "problems": problems().map(problem_json).collect::<Value>(),

@@ -16,6 +16,7 @@ mod census;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod closure;
+mod cold_history;
 mod commands;
 #[cfg(target_os = "linux")]
 mod connections;

@@ -93,7 +93,9 @@ fn rule_of_call(kind: &mut call::Kind, is_holders: bool) -> Rule {
                 *name = TOPIC.into();
                 (Action::Admin, Reach::Topic)
             }
-            BackedUpAt(_) | SplitShard(_) | AutoSplit(_) => (Action::Admin, Reach::Cluster),
+            BackedUpAt(_) | SplitShard(_) | AutoSplit(_) | Bucket(_) | ColdAfter(_) => {
+                (Action::Admin, Reach::Cluster)
+            }
             DrainNode(_) | UndrainNode(_) | DrainZone(_) | UndrainZone(_) | RemoveNode(_) | HealAfter(_)
             | EraseWithin(_) | Erase(_) => (Action::Admin, Reach::Cluster),
         },

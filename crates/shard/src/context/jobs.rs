@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use runnel_model::cold::{ColdJob, ColdWork};
 use runnel_model::config::STALL;
 use runnel_model::ids::{ConnectionId, Map, ReplicaId, SubjectId};
 use runnel_model::message::Address;
 use runnel_model::read_queue::{Place, Ticket};
 use runnel_model::storage::{Job, JobId};
 use runnel_model::time::Instant;
+use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
 use super::ReadKind;
@@ -40,6 +42,8 @@ pub enum Purpose {
     Backup(ConnectionId),
     /// A page of channels for the shard's leader itself.
     Sweep,
+    /// A pack for the bucket.
+    Pack,
 }
 
 impl Purpose {
@@ -190,7 +194,7 @@ impl Jobs {
 
     /// How the driver should queue a job, if it is for a client.
     pub fn ticket(&self, job: &Job) -> Option<Ticket> {
-        let (Job::Read(id, _) | Job::List(id, _)) = job else { return None };
+        let (Job::Read(id, _) | Job::List(id, _) | Job::Cold(id, _)) = job else { return None };
         let mut ticket = self.expected[id].ticket.clone()?;
         ticket.place.has_begun = job.has_paused();
         Some(ticket)
@@ -203,6 +207,11 @@ impl Jobs {
 
     pub fn shard_of(id: JobId) -> ShardId {
         ShardId((id.0 % (1 << SHARD_BITS)) as u32)
+    }
+
+    /// A number that is higher for each later job of this process.
+    pub fn serial_of(id: JobId) -> u64 {
+        id.0 >> SHARD_BITS
     }
 
     pub fn finish(&mut self, id: JobId) -> (ShardId, Purpose) {
@@ -265,6 +274,13 @@ impl Jobs {
 
     pub fn push(&mut self, job: Job) {
         self.ready.push_back(job);
+    }
+
+    pub fn push_cold(&mut self, id: JobId, work: ColdWork, cluster: &Cluster) {
+        self.push(Job::Cold(
+            id,
+            Box::new(ColdJob { folder: cluster.cold_folder().unwrap_or_default(), work }),
+        ));
     }
 
     /// Holds a job back until the append at `address` is durable.

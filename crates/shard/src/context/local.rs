@@ -6,6 +6,7 @@ use std::time::Duration;
 use runnel_model::config::Config;
 use runnel_model::counters::Counters;
 use runnel_model::ids::{LogTime, Map, SessionId};
+use runnel_model::storage::JobId;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Timing, Timings};
 use runnel_proto::{NodeId, ShardId};
@@ -78,6 +79,22 @@ impl Local {
                 to.clients.read_started(connection, kind);
             }
         }
+    }
+
+    /// Sets a leader's read aside that waits for something other than the disk, and frees its connection's turn.
+    pub fn suspend_read(&mut self, id: JobId) {
+        if let Purpose::Client { connection, kind } = self.jobs.suspend(id) {
+            self.clients.read_finished(connection, kind);
+        }
+    }
+
+    /// Undoes that.
+    pub fn resume_read(&mut self, id: JobId) -> Purpose {
+        let purpose = self.jobs.resume(id);
+        if let Purpose::Client { connection, kind } = purpose {
+            self.clients.read_started(connection, kind);
+        }
+        purpose
     }
 
     /// Moves another worker's counts into these.

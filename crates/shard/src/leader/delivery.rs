@@ -193,7 +193,7 @@ pub fn plan_read(
 ) -> storage::Read {
     let key = cx.state.table.key(slot);
     let last = if since == 0 { record.last.min(first + u64::from(limit) - 1) } else { record.last };
-    storage::Read {
+    let mut read = storage::Read {
         space: cx.state.space,
         topic: key.topic,
         name: Bytes::copy_from_slice(key.name),
@@ -204,8 +204,11 @@ pub fn plan_read(
         budget: PAGE_BYTES as u32,
         known: cx.state.known_locations(record, first, last),
         so_far: Vec::new(),
+        cold: Vec::new(),
         may_end_early: false,
-    }
+    };
+    read.find_extents(record);
+    read
 }
 
 pub fn start_read(

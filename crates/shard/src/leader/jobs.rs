@@ -1,6 +1,7 @@
 //! The results of a leader's disk jobs, each passed to the part that awaits it.
 
 use runnel_model::channel::{Extent, Key};
+use runnel_model::cold::Packed;
 use runnel_model::storage::{Job, JobId, Missing, Records};
 use runnel_proto::wire::{Page, answer};
 use runnel_proto::{Code, Error, wire};
@@ -77,13 +78,19 @@ impl Leading<'_> {
         }
     }
 
-    /// Tells a call that the message which it needs may still be repaired. A hold just reads again.
-    pub fn await_repair(&mut self, stranded: Stranded) {
+    /// Tells a call that the message which it needs is out of reach for now. A hold just reads again.
+    pub fn put_off(&mut self, stranded: Stranded, missing: Missing) {
         match stranded {
             Stranded::Hold(id) => self.parts.holds.rewake(id, &mut self.cx),
             Stranded::Read(reply_to) => {
-                let why =
-                    "a damaged message is waiting for a copy from another node; see `runnel cluster status`";
+                let why = match missing {
+                    Missing::Bucket => {
+                        "the messages are in the bucket, which is failing or has too many reads waiting; try again shortly"
+                    }
+                    _ => {
+                        "a damaged message is waiting for a copy from another node; see `runnel cluster status`"
+                    }
+                };
                 self.cx.refuse(reply_to.connection, reply_to.number, Error::new(Code::Unavailable, why));
             }
         }
@@ -129,6 +136,11 @@ impl Leading<'_> {
     /// Takes the size of some messages, for the split of a stamp.
     pub fn measured(&mut self, job: JobId, extent: Extent) {
         self.parts.restamps.measured(job, extent, &mut self.cx);
+    }
+
+    /// Takes what has been put into the bucket.
+    pub fn packed(&mut self, job: JobId, packed: Option<Packed>) {
+        self.parts.archiving.packed(job, packed, &mut self.cx);
     }
 
     pub(super) fn review_reads(&mut self) {

@@ -6,6 +6,7 @@ use runnel_model::stats::Full;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, Credit, Pass};
 
+use super::archiving::Archiving;
 use super::bindings::Bindings;
 use super::context::LeaderContext;
 use super::deaths::DeathCount;
@@ -47,6 +48,7 @@ pub struct Parts {
     pub recounts: Recounts,
     pub restamps: Restamps,
     pub stored_count: StoredCount,
+    pub archiving: Archiving,
     pub deaths: DeathCount,
     pub deferred: DeferredCalls,
     pub held_back: Vec<HeldBack>,
@@ -64,6 +66,7 @@ impl Parts {
             pages: Pages::default(),
             pools: Pools::default(),
             stored_count: StoredCount::default(),
+            archiving: Archiving::default(),
             departures: Departures::default(),
             recounts: Recounts::default(),
             restamps: Restamps::default(),

@@ -8,12 +8,13 @@
 //! | Layer | Files |
 //! |---|---|
 //! | [`Leading`] takes the inputs, and owns nothing. | `calls` and `connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `recalls` |
-//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp`, `stored_count` |
+//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp`, `stored_count`, `archiving` |
 //! | Every part may use what is in the `context`. | `term`, `proposals`, `rate_limit`, `reads` |
 
 mod abandonment;
 mod answers;
 mod appends;
+mod archiving;
 mod bindings;
 mod budget;
 mod calls;

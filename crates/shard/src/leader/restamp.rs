@@ -292,6 +292,7 @@ impl Restamps {
             }
             // Messages have left the history during the search, so it is made again.
             (Search::Boundary { first, .. }, Err(Missing::Gone)) if !record.retains(first) => {}
+            (Search::Boundary { .. }, Err(Missing::Bucket)) => {}
             // No message is that late, or the channel is damaged. Its stamps then stay as they are.
             (Search::Boundary { .. }, _) => restamp.from = LogTime::MAX,
             (Search::Time { message, before }, found) => {

@@ -85,9 +85,9 @@ fn count<'a>(records: impl Iterator<Item = (Key<'a>, impl AsRef<[u8]>)>, cx: &Le
         if summary.read_record(key.topic, encoded.as_ref(), &mut record).is_err() {
             continue;
         }
-        let messages = record.last + 1 - record.first();
+        let messages = record.last + 1 - record.first_local();
         let for_record = new_record_bytes(key.name, topic).max(encoded.as_ref().len() as u64);
-        let bytes = for_record + record.retained_bytes() + messages * LOCATION_BYTES;
+        let bytes = for_record + record.local_bytes() + messages * LOCATION_BYTES;
         let limited_topic = limited.contains(&key.topic.0).then_some(key.topic);
         for (subject, part) in record.divide_among_writers(bytes) {
             *found.entry((subject, limited_topic, messages > 0)).or_insert(0) += part;

@@ -27,6 +27,7 @@ pub enum Timer {
     Recount,
     Restamp,
     StoredCount,
+    Archiving,
     DeathCount,
     Sessions,
     TimeEntry,
@@ -34,7 +35,7 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Timer; 22] = {
+    pub const ALL: [Timer; 23] = {
         use Timer::*;
         [
             Topics,
@@ -55,6 +56,7 @@ impl Timer {
             Recount,
             Restamp,
             StoredCount,
+            Archiving,
             DeathCount,
             Sessions,
             TimeEntry,

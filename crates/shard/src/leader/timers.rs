@@ -72,6 +72,7 @@ impl Standing<'_> {
             Timer::Recount => parts.recounts.due(&state.summary),
             Timer::Restamp => parts.restamps.due(),
             Timer::StoredCount => Due::urgent_if(parts.stored_count.is_under_way()),
+            Timer::Archiving => parts.archiving.due(),
             Timer::DeathCount => parts.deaths.due(),
             Timer::TimeEntry => self.time_entry_due(state),
         }
@@ -165,6 +166,7 @@ impl Leading<'_> {
             Timer::Recount => parts.recounts.tick(cx),
             Timer::Restamp => parts.restamps.tick(cx),
             Timer::StoredCount => parts.stored_count.tick(cx),
+            Timer::Archiving => parts.archiving.tick(cx),
             Timer::DeathCount => parts.deaths.update(cx),
             Timer::Sessions => self.review_sessions(),
             Timer::TimeEntry => cx.proposals.hurry(cx.now),

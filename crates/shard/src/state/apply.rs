@@ -6,6 +6,8 @@ use runnel_cluster::control;
 use runnel_cluster::control::salvage::GENERATION_LEAP;
 use runnel_model::append::Append;
 use runnel_model::channel::{Cursor, Eras, Evidence, NO_SESSION, RUN_LENGTH, Record, Requester};
+use runnel_model::codec::Reader;
+use runnel_model::cold::{ColdExtent, LastPack};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use runnel_model::counters::Counters;
 use runnel_model::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
@@ -327,6 +329,17 @@ impl State {
                     }
                     observer.restamped(self, topic, era);
                 }
+                Command::Archive(_, life, extent) => {
+                    let ((_, slot), extent) =
+                        (slots.next().expect(CHECKED), ColdExtent::decode(&mut Reader(extent)));
+                    let record = self.amend(slot, |record, _| record.archive(life, extent.expect(CHECKED)));
+                    self.summary.has_cold = true;
+                    observer.recalled(self, Subject { slot, record: &record });
+                }
+                Command::Packed { number, cold_after } => {
+                    let EntryHeader { term, index, .. } = entry.header;
+                    self.summary.last_pack = Some(LastPack { term, number, cold_after, index });
+                }
                 Command::Full(topic, full) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.stats.full = full)
                 }
@@ -574,6 +587,7 @@ impl State {
         let now = self.summary.time;
         record.is_uncounted = false;
         record.drop_stale_reasons();
+        record.drop_stale_extents();
         debug_assert!(self.summary.eras(topic).is_none() || self.summary.owns(self.table.key(slot)));
         if let Some(eras) = self.summary.eras_mut(topic) {
             let after = record.stats_entry(eras.topic());

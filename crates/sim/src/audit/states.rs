@@ -197,9 +197,11 @@ fn records(store: &Store, space: SpaceId, summary: &Summary) -> Result<Vec<(Byte
     let mut records = Vec::new();
     for topic in summary.topics.iter().map(|eras| TopicId(eras.topic().id)) {
         for (key, bytes) in list(store, space, topic, None)?.iter() {
-            if !summary.record(topic, bytes).expect("a broker encoded it").is_vacant() {
+            let settled = summary.record(topic, bytes).expect("a broker encoded it");
+            if !settled.is_vacant() {
                 let mut stored = Record::decode(bytes).expect("a broker encoded it");
                 stored.clear_tail();
+                stored.drop_dead_extents(&settled);
                 records.push((Bytes::copy_from_slice(key.name), stored));
             }
         }

@@ -194,7 +194,7 @@ impl Replay {
                 })
             }
             Command::EnterGeneration | Command::Redate(..) | Command::VoidEarlierOffsets => {}
-            Command::OnBehalfOf(_) => {}
+            Command::OnBehalfOf(_) | Command::Archive(..) | Command::Packed { .. } => {}
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0

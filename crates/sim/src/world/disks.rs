@@ -99,6 +99,7 @@ impl World {
         for (job, ticket) in jobs {
             match job {
                 Job::Checkpoint(_) | Job::Import(..) | Job::Repair(..) => storage.writes.push_back(job),
+                Job::Cold(id, job) => events.push(DiskEvent::Cold(id, job, ticket)),
                 _ if let Some(ticket) = ticket => {
                     events.push(DiskEvent::TakeRead { is_small: ticket.is_small });
                     storage.reads[usize::from(ticket.is_small)].push(ticket.place, (job, ticket));
@@ -109,7 +110,12 @@ impl World {
         if !storage.writes.is_empty() && !std::mem::replace(&mut storage.is_writing, true) {
             events.push(DiskEvent::Write);
         }
-        events.into_iter().for_each(|event| self.disk_later(id, Duration::ZERO, event));
+        for event in events {
+            match event {
+                DiskEvent::Cold(..) => self.start_cold_job(id, event),
+                _ => self.disk_later(id, Duration::ZERO, event),
+            }
+        }
         if has_split {
             self.split_step(id, SplitStep::Applied);
         }
@@ -143,6 +149,7 @@ impl World {
                 job @ Job::Checkpoint(_) => (Work::Checkpoint, self.checkpoint(id, job, &mut done)),
                 job => (Work::Import, self.import(id, job, &mut done)),
             },
+            DiskEvent::Cold(job, work, ticket) => return self.run_cold_job(id, job, *work, ticket),
             DiskEvent::Chore(work) => return self.do_chore(id, work, &store),
         };
         match result {
@@ -222,6 +229,7 @@ impl World {
         for (space, summary, sessions) in saved {
             let (shard, replica) = storage.spaces.owner(space).expect("a space is noted before it is saved");
             self.most_eras = summary.topics.iter().map(|eras| eras.count()).fold(self.most_eras, usize::max);
+            self.bucket.spaces.insert((id, shard), space);
             self.audit.groups.saved((shard, replica), space, summary.index);
             self.audit.model.iter_mut().for_each(|it| it.logs.known((shard, replica, space), summary.index));
             self.audit.states.saved((id, &storage.store), (shard, space), summary, &mut self.coverage);

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use runnel_model::cold::ColdJob;
 use runnel_model::read_queue::{FairQueue, Ticket};
-use runnel_model::storage::{Done, Job, Logged, Mark};
+use runnel_model::storage::{Done, Job, JobId, Logged, Mark};
 use runnel_store::{Batch, LogBuffer, LogWriter, Store};
 
 use crate::audit::{Spaces, Tap};
@@ -35,6 +36,7 @@ pub struct Trap {
 pub enum DiskEvent {
     Sync,
     Read(Job),
+    Cold(JobId, Box<ColdJob>, Option<Ticket>),
     /// A thread takes the next of the clients' small reads, or of their others.
     TakeRead {
         is_small: bool,

@@ -3,6 +3,7 @@
 mod availability;
 mod cast;
 mod catching_up;
+mod cold_history;
 mod damage;
 mod disk_space;
 mod drift;

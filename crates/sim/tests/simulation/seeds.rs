@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use runnel_sim::{
-    AIMED_DAMAGE, Allowance, CHANGING, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, ERASING, LASTING,
-    LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED, RESTORING,
-    SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, simulate, simulate_all, simulate_lasting,
+    AIMED_DAMAGE, Allowance, CHANGING, COLD, CROWDED, CROWDED_STORMS, DAMAGED_AGAIN, DAMAGING, ERASING,
+    LASTING, LEAPS_AND_RESTARTS, LOW_LIMITS, MANY_BAD_DISKS, MORE_LASTING, ONE_WORKER, OVERLAPPING, POOLED,
+    RESTORING, SECOND_FAULTS, SLOW_LINKS, SPLITTING, STREAMING, UNREACHABLE, simulate, simulate_all,
+    simulate_lasting,
 };
 
 /// Each of these once failed, but takes another course now and no longer meets its bug. Journal entry 188 names the
@@ -46,6 +47,7 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         DAMAGING..DAMAGING + 200,
         ERASING..ERASING + 40,
         SPLITTING..SPLITTING + 4,
+        COLD..COLD + 20,
         LASTING..VERY_SLOW_LINKS,
         VERY_SLOW_LINKS + 1..LASTING + 60,
     ]);
@@ -78,6 +80,22 @@ fn seeds_that_split_shards_keep_every_promise_whichever_step_a_fault_comes_at() 
             assert!(campaign.coverage.count(&format!("split: {blow} when {step}")) > 0);
         }
     }
+}
+
+#[test]
+fn seeds_with_a_bucket_that_fails_and_is_pruned_keep_every_promise() {
+    let families = [
+        (20, 80),
+        (CHANGING, 24),
+        (POOLED, 16),
+        (STREAMING, 24),
+        (DAMAGING, 16),
+        (ERASING, 12),
+        (SPLITTING, 24),
+        (SPLITTING + CHANGING, 12),
+    ];
+    let campaign = simulate_all(&families.map(|(first, count)| COLD + first..COLD + first + count));
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
 #[test]

@@ -109,6 +109,11 @@ impl Losses {
         self.have_channels_died() || self.found.keys().any(|&topic| self.before(topic).has_bare_names)
     }
 
+    /// Whether the index may have the key of an extent in the bucket that has died or has been replaced.
+    pub fn have_keys_died(&self) -> bool {
+        !self.found.is_empty() && self.start.summaries.values().any(|summary| summary.has_cold)
+    }
+
     /// Notes that all of these losses have been erased.
     pub fn settle(&self, state: &mut ErasureState) {
         state.last_pass = Some(LastPass { resets: self.state().resets, deaths: self.deaths() });

@@ -247,7 +247,7 @@ impl Pass {
     }
 
     fn clean_index(&mut self, parts: &Parts) -> Result<Obstacle, Fault> {
-        if !self.has_swept && self.losses.have_names_died() {
+        if !self.has_swept && (self.losses.have_names_died() || self.losses.have_keys_died()) {
             if let Some(obstacle) = lingering_name(&parts.ledger.view())? {
                 return Ok(obstacle);
             }

@@ -376,6 +376,7 @@ impl CompactionFilter for RunningFilter {
             Verdict::Keep => filter::Verdict::Keep,
             Verdict::Remove => filter::Verdict::Remove,
             Verdict::Forget => filter::Verdict::Destroy,
+            Verdict::Replace(value) => filter::Verdict::ReplaceValue(value.into()),
         })
     }
 }

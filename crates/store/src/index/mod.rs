@@ -32,7 +32,7 @@ pub type Entries = Box<dyn Iterator<Item = Result<(Value, Value), Error>> + Send
 pub type Filter = Box<dyn FnMut(&[u8], &[u8]) -> Verdict + Send>;
 
 /// What a compaction does with an entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Leaves it.
     Keep,
@@ -40,6 +40,8 @@ pub enum Verdict {
     Remove,
     /// Drops it without trace. An older value of the key may show again.
     Forget,
+    /// Gives it this value.
+    Replace(Vec<u8>),
 }
 
 /// How much a compaction takes on.

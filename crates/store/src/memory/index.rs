@@ -156,6 +156,7 @@ impl Index for MemoryIndex {
                 Verdict::Keep => merged.insert(key.clone(), value.clone()),
                 Verdict::Remove => merged.insert(key.clone(), None),
                 Verdict::Forget => continue,
+                Verdict::Replace(value) => merged.insert(key.clone(), Some(value.into())),
             };
         }
         // Nothing lies under the oldest run for a tombstone to cover.

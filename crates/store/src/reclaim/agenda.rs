@@ -27,8 +27,9 @@ const SCATTER: u32 = 0x9E37_79B1;
 pub struct Agenda {
     /// Of the segments that had to stay.
     reviews: BTreeMap<SegmentId, Review>,
-    /// What the reviews have taken for granted about each topic: its era, and which change its stamps are being split for.
-    premises: BTreeMap<(SpaceId, TopicId), (u32, u32)>,
+    /// What the reviews have taken for granted about each topic: its era, which change its stamps are being split for, and
+    /// when its messages move to the bucket.
+    premises: BTreeMap<(SpaceId, TopicId), (u32, u32, Option<u64>)>,
     due: VecDeque<SegmentId>,
     /// The version of the catalog that `due` was made from.
     planned: Option<u64>,
@@ -72,7 +73,8 @@ impl Agenda {
         let premises = catalog.summaries.iter().flat_map(|(&space, summary)| {
             let topics = summary.topics.iter();
             topics.map(move |eras| {
-                ((space, TopicId(eras.topic().id)), (eras.number(), eras.periods_changed_in))
+                let topic = TopicId(eras.topic().id);
+                ((space, topic), (eras.number(), eras.periods_changed_in, summary.cold_after(topic)))
             })
         });
         if premises.clone().eq(self.premises.iter().map(|(&key, &premise)| (key, premise))) {

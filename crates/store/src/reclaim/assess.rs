@@ -72,11 +72,15 @@ pub fn assess(
         let piece = piece?;
         let label = piece.label;
         newest = newest.max(label.latest);
+        let cold_after =
+            view.catalog.heirs(label.space).find_map(|heir| heir.summary.cold_after(label.topic));
         match view.catalog.fate(&label) {
             None => return Ok(Assessment::Later(now.saturating_add(MIN_WAIT_MS))),
             Some(Fate::Gone) => {}
             Some(Fate::Ask) => doubtful.push(piece),
-            Some(Fate::RecentUntil(until)) if !urgent && is_leaving(&label, until, now) => {
+            Some(Fate::RecentUntil(until))
+                if !urgent && cold_after.is_none() && is_leaving(&label, until, now) =>
+            {
                 last_leaving = last_leaving.max(Some(until));
             }
             Some(Fate::RecentUntil(until)) => {
@@ -85,6 +89,11 @@ pub fn assess(
                     .heirs(label.space)
                     .find_map(|heir| heir.summary.eras(label.topic))
                     .map_or(0, |eras| eras.topic().idle);
+                // For this disk, a move to the bucket is like an expiry, which may come at any age.
+                let idle = cold_after.map_or(idle, |quiet| 2 * quiet);
+                if cold_after.is_some() {
+                    next_end = next_end.min(now + now.saturating_sub(label.latest) / 8);
+                }
                 let doubted_at = label.latest.saturating_add(idle.min(PRESUMED_HELD_MS));
                 if urgent || now > doubted_at {
                     is_dying |= !urgent && now <= doubted_at.saturating_add(idle.min(PRESUMED_HELD_MS));
@@ -158,5 +167,5 @@ fn sample(parts: &Parts, view: &View, pieces: &[Piece], total: u64) -> Result<u6
 /// Whether a message's record still holds it. The view must have its space.
 pub fn is_survivor(view: &View, label: &Label, item: &Item, message: &Verified) -> Result<bool, Fault> {
     let record = read::inherited_record(view, label.space, message.key())?;
-    Ok(record.retains(item.position))
+    Ok(record.keeps_locally(item.position))
 }

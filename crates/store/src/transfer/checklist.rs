@@ -39,7 +39,7 @@ fn hash(key: Key) -> u32 {
 impl Checklist {
     /// Adds the messages that a settled record holds, as far as their ticks fit into `most_bytes`.
     pub fn add(&mut self, key: Key, record: &Record, most_bytes: usize) {
-        let (first_seq, most) = (record.first(), 8 * most_bytes as u64);
+        let (first_seq, most) = (record.first_local(), 8 * most_bytes as u64);
         let up_to = |seq: u64| (seq + 1).saturating_sub(first_seq).min(most) as u32;
         let (messages, committed) = (up_to(record.last), up_to(record.read_by_all()));
         if messages > 0 {

@@ -330,12 +330,13 @@ impl Source {
                     topic: key.topic,
                     name: key.name.to_vec(),
                     life: record.life,
-                    unsent: record.first()..=record.last,
+                    unsent: record.first_local()..=record.last,
                     tail: record.tail().collect(),
                 });
                 // The record goes as it is stored, not settled, so that only the log ever changes a replica's records.
                 let mut stored = Record::decode(value).map_err(malformed)?;
                 stored.clear_tail();
+                stored.drop_dead_extents(&record);
                 let mut bytes = Vec::with_capacity(value.len());
                 stored.encode(&mut bytes);
                 chunk.push(Item::Record(key, &bytes));
@@ -367,7 +368,7 @@ impl Channel {
             return Ok(true);
         }
         let latest = read::record(&parts.ledger.view(), space, key)?;
-        if latest.is_some_and(|record| !record.retains(position)) {
+        if latest.is_some_and(|record| !record.keeps_locally(position)) {
             parts.counters.exports_passed_over.add(1);
             return Ok(true);
         }

@@ -266,7 +266,7 @@ impl Import {
     fn take_message(&mut self, seq: u64, bytes: &[u8]) -> Result<(), Malformed> {
         let (topic, name, record) = self.channel.as_ref().ok_or(Malformed)?;
         let (stored, position) = (Stored::verify(bytes)?, record.position(seq));
-        if (stored.topic, stored.channel) != (*topic, name) || !record.retains(position) {
+        if (stored.topic, stored.channel) != (*topic, name) || !record.keeps_locally(position) {
             return Err(Malformed);
         }
         let summary = self.summary.as_ref().ok_or(Malformed)?;

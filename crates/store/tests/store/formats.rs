@@ -5,6 +5,7 @@ use std::fs;
 use runnel_model::append::Append;
 use runnel_model::channel::{Eras, Extent, Key, Record};
 use runnel_model::codec::Reader;
+use runnel_model::cold::{ColdExtent, PackId};
 use runnel_model::command::{Action, Change, Command, Membership, Origin};
 use runnel_model::fingerprint::Fingerprint;
 use runnel_model::ids::{GroupId, ReplicaId, SessionId, SpaceId, SubjectId, TopicId};
@@ -65,6 +66,34 @@ fn the_entries_of_an_exchange() {
         assert_eq!(hex(&change.encode()), bytes);
         assert_eq!(Membership::decode(&change.encode()).unwrap(), change);
     }
+}
+
+#[test]
+fn an_extent_in_the_bucket() {
+    let pack = PackId { shard: runnel_proto::ShardId(4), term: 5, number: 6, checksum: 0 }.of(b"pack");
+    assert_eq!((pack.to_string(), format!("a/{pack}").parse()), ("4-5-6-2547932707.cold".into(), Ok(pack)));
+    let extent = ColdExtent {
+        first: 1,
+        count: 1,
+        latest: 2,
+        stored_bytes: 3,
+        pack,
+        offset: 7,
+        length: 8,
+        key: [9; 16],
+    };
+    let (mut encoded, mut commands, mut stored) = (Vec::new(), Vec::new(), Vec::new());
+    extent.encode(&mut encoded);
+    let expected = "01010203040506235ede97070809090909090909090909090909090909";
+    Command::Archive(Key { topic: TopicId(1), name: b"chat" }, 2, &encoded).encode(&mut commands);
+    Command::Packed { number: 6, cold_after: 100 }.encode(&mut commands);
+    assert_eq!(hex(&commands), format!("46010463686174021d{expected}470664"));
+
+    let mut record = Record::default();
+    record.send(&wire::Topic::default(), (2, 2), Default::default(), &mut 0).unwrap();
+    assert!(record.archive(1, extent));
+    record.encode(&mut stored);
+    assert!(hex(&stored).ends_with(&format!("411d{expected}0000000000")), "{}", hex(&stored));
 }
 
 #[test]

@@ -103,6 +103,7 @@ impl Shard {
             budget: u32::MAX,
             known: record.tail().collect(),
             so_far: Vec::new(),
+            cold: Vec::new(),
             may_end_early: false,
         }
     }

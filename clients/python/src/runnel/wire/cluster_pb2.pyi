@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "bucket", "cold_after")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -27,6 +27,8 @@ class Cluster(_message.Message):
     DRAINED_ZONES_FIELD_NUMBER: _ClassVar[int]
     SHARD_PLACES_FIELD_NUMBER: _ClassVar[int]
     SPLITS_BY_ORDER_ONLY_FIELD_NUMBER: _ClassVar[int]
+    BUCKET_FIELD_NUMBER: _ClassVar[int]
+    COLD_AFTER_FIELD_NUMBER: _ClassVar[int]
     id: int
     version: int
     members: _containers.RepeatedCompositeFieldContainer[Member]
@@ -46,7 +48,9 @@ class Cluster(_message.Message):
     drained_zones: _containers.RepeatedScalarFieldContainer[str]
     shard_places: _containers.RepeatedScalarFieldContainer[int]
     splits_by_order_only: bool
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ...) -> None: ...
+    bucket: str
+    cold_after: int
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version", "emptied_version")
@@ -171,7 +175,7 @@ class Group(_message.Message):
     def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
 
 class Admin(_message.Message):
-    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after", "erase_within", "erase", "backed_up_at", "drain_zone", "undrain_zone", "split_shard", "auto_split")
+    __slots__ = ("create_topic", "set_topic", "delete_topic", "drain_node", "undrain_node", "remove_node", "heal_after", "erase_within", "erase", "backed_up_at", "drain_zone", "undrain_zone", "split_shard", "auto_split", "bucket", "cold_after")
     CREATE_TOPIC_FIELD_NUMBER: _ClassVar[int]
     SET_TOPIC_FIELD_NUMBER: _ClassVar[int]
     DELETE_TOPIC_FIELD_NUMBER: _ClassVar[int]
@@ -186,6 +190,8 @@ class Admin(_message.Message):
     UNDRAIN_ZONE_FIELD_NUMBER: _ClassVar[int]
     SPLIT_SHARD_FIELD_NUMBER: _ClassVar[int]
     AUTO_SPLIT_FIELD_NUMBER: _ClassVar[int]
+    BUCKET_FIELD_NUMBER: _ClassVar[int]
+    COLD_AFTER_FIELD_NUMBER: _ClassVar[int]
     create_topic: TopicChange
     set_topic: TopicChange
     delete_topic: str
@@ -200,7 +206,9 @@ class Admin(_message.Message):
     undrain_zone: str
     split_shard: int
     auto_split: bool
-    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ..., backed_up_at: _Optional[int] = ..., drain_zone: _Optional[str] = ..., undrain_zone: _Optional[str] = ..., split_shard: _Optional[int] = ..., auto_split: bool = ...) -> None: ...
+    bucket: str
+    cold_after: int
+    def __init__(self, create_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., set_topic: _Optional[_Union[TopicChange, _Mapping]] = ..., delete_topic: _Optional[str] = ..., drain_node: _Optional[int] = ..., undrain_node: _Optional[int] = ..., remove_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., erase_within: _Optional[int] = ..., erase: bool = ..., backed_up_at: _Optional[int] = ..., drain_zone: _Optional[str] = ..., undrain_zone: _Optional[str] = ..., split_shard: _Optional[int] = ..., auto_split: bool = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ...) -> None: ...
 
 class TopicChange(_message.Message):
     __slots__ = ("name", "idle", "history", "add_groups", "remove_groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes")

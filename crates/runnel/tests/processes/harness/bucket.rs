@@ -1,11 +1,13 @@
 //! A real S3-compatible server on loopback. `scripts/needs weed` installs it.
 
+use std::ffi::OsString;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
 use runnel_bench::cluster::free_addresses;
+use rustix::process::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -19,7 +21,7 @@ const SERVICES: [&str; 4] = ["s3", "master", "volume", "filer"];
 
 pub struct Bucket {
     address: SocketAddr,
-    _server: Running,
+    server: Running,
     _folder: TempDir,
 }
 
@@ -49,7 +51,7 @@ impl Bucket {
             server.arg(format!("-{service}.port={}", pair[0].port()));
             server.arg(format!("-{service}.port.grpc={}", pair[1].port()));
         }
-        let bucket = Bucket { address: addresses[0], _server: Running::start(&mut server), _folder: folder };
+        let bucket = Bucket { address: addresses[0], server: Running::start(&mut server), _folder: folder };
         until("the bucket is made", async || bucket.put("").await).await;
         until("the bucket takes objects", async || bucket.put("/other").await).await;
         bucket
@@ -72,7 +74,18 @@ impl Bucket {
 
     /// Gives a command this server and its keys, and none of the caller's own settings.
     pub fn introduce_to<'a>(&self, command: &'a mut Command) -> &'a mut Command {
-        command.env_clear().env("AWS_ENDPOINT_URL", format!("http://{}", self.address));
-        command.env("AWS_ACCESS_KEY_ID", KEY_ID).env("AWS_SECRET_ACCESS_KEY", SECRET)
+        command.env_clear().envs(self.environment())
+    }
+
+    /// The variables that lead to this server.
+    pub fn environment(&self) -> Vec<(OsString, OsString)> {
+        let url = format!("http://{}", self.address);
+        let endpoints = ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"].map(|name| (name, url.as_str()));
+        let others = [("AWS_ACCESS_KEY_ID", KEY_ID), ("AWS_SECRET_ACCESS_KEY", SECRET), ("NO_PROXY", "*")];
+        endpoints.into_iter().chain(others).map(|(name, value)| (name.into(), value.into())).collect()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        self.server.signal(signal);
     }
 }

@@ -1,0 +1,98 @@
+//! A cluster's folder in a real bucket.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use runnel_model::cold::{ColdExtent, PackId};
+use runnel_store::files_to_keep_open;
+use tokio::sync::{Semaphore, watch};
+
+use super::Bucket;
+use crate::objects::Objects;
+use crate::{Error, RUNTIME};
+
+/// How long the bucket has for an extent, retries included. A call then learns why it has failed within its default timeout.
+const GET_TIME: Duration = Duration::from_secs(8);
+/// The same for a pack.
+const PUT_TIME: Duration = Duration::from_secs(60);
+/// Each request has a socket, which counts among the files that a node leaves to its store.
+const MAX_GETS: usize = 64;
+
+/// See the module.
+pub struct ColdFolder {
+    objects: Objects,
+    gets: Semaphore,
+    stop: watch::Receiver<()>,
+}
+
+impl ColdFolder {
+    /// Takes the keys from the environment, and makes no request. All requests fail at once when the sender of `stop` has been dropped.
+    pub fn open(address: &str, stop: watch::Receiver<()>) -> Result<ColdFolder, Error> {
+        Ok(ColdFolder {
+            objects: open_objects(address)?,
+            gets: Semaphore::new(files_to_keep_open(MAX_GETS)),
+            stop,
+        })
+    }
+
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        name: &str,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (mut stop, failed) =
+            (self.stop.clone(), |kind: io::ErrorKind| Error::io(&self.objects.path(name))(kind.into()));
+        tokio::select! {
+            result = tokio::time::timeout(limit, request) => result.unwrap_or_else(|_| Err(failed(io::ErrorKind::TimedOut))),
+            _ = stop.changed() => Err(failed(io::ErrorKind::Interrupted)),
+        }
+    }
+}
+
+pub(super) fn open_objects(address: &str) -> Result<Objects, Error> {
+    if !address.starts_with("s3://") {
+        return Err(Error::Refused(
+            "the cluster has no bucket. `runnel cluster set --bucket` gives it one".into(),
+        ));
+    }
+    Objects::open(Path::new(address))
+}
+
+impl Bucket for ColdFolder {
+    fn put(&self, pack: PackId, bytes: Vec<u8>) -> Result<(), Error> {
+        let name = pack.to_string();
+        RUNTIME.block_on(self.within(PUT_TIME, &name, self.objects.upload(&name, bytes)))
+    }
+
+    fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>> {
+        let get = async |extent: &ColdExtent| {
+            let (name, ranges) = (extent.pack.to_string(), [extent.range()]);
+            let request = async {
+                let _permit = self.gets.acquire().await;
+                self.objects.get_ranges(&name, &ranges).await
+            };
+            Ok(self.within(GET_TIME, &name, request).await?.remove(0))
+        };
+        RUNTIME.block_on(join_all(extents.iter().map(get)))
+    }
+
+    fn is_closed(&self) -> bool {
+        self.stop.has_changed().is_err()
+    }
+}
+
+/// Fails unless an object can be written to a cluster's folder, and read back. It leaves that object there.
+pub fn try_bucket(address: &str) -> Result<(), Error> {
+    const NAME: &str = "README";
+    const TEXT: &str = "This folder has the only copy of a Runnel cluster's old messages. Let nothing but `runnel cluster prune-bucket` delete from it.\n";
+    let (_running, stop) = watch::channel(());
+    let folder = ColdFolder::open(address, stop)?;
+    RUNTIME.block_on(folder.within(PUT_TIME, NAME, async {
+        folder.objects.upload(NAME, TEXT.into()).await?;
+        folder.objects.get_ranges(NAME, std::slice::from_ref(&(1..2))).await.map(drop)
+    }))
+}

@@ -1,0 +1,75 @@
+//! All that touches the bucket of [cold history](runnel_model::cold).
+//!
+//! ```text
+//! BUCKET/CLUSTER/SHARD-TERM-NUMBER-CHECKSUM.cold    a pack: blobs, each of an extent, as in a backup's pack
+//! ```
+//!
+//! A cluster uses only the folder with its own id. A backup has copies of the packs, and a restore copies those to the new cluster's
+//! folder. So whether a pack is needed depends on one cluster alone.
+
+mod cache;
+mod copies;
+mod fetching;
+mod folder;
+mod packing;
+mod pruning;
+
+use bytes::Bytes;
+use runnel_model::cold::{ColdExtent, ColdWork, PackId};
+use runnel_model::storage::{Done, JobId, Missing};
+use runnel_store::Store;
+
+pub use self::cache::ExtentCache;
+pub(crate) use self::copies::{PackCopies, check_copies, restore_packs};
+pub use self::folder::{ColdFolder, try_bucket};
+pub use self::pruning::{PackCensus, PrunedPacks, prune_bucket};
+use crate::Error;
+
+/// One cluster's packs, as its nodes use them. The server has a [`ColdFolder`], and the simulator a bucket of its own.
+pub trait Bucket {
+    /// Once this has succeeded, the pack is durable and can be read. If it fails, the pack may appear all the same.
+    fn put(&self, pack: PackId, bytes: Vec<u8>) -> Result<(), Error>;
+    /// Fetches some extents at once. One whose pack is missing or short is [`Error::Damaged`].
+    fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>>;
+    /// Whether the node is stopping, and waits for its jobs to end.
+    fn is_closed(&self) -> bool {
+        false
+    }
+    /// The key for a new extent.
+    fn new_key(&self) -> [u8; 16] {
+        rand::random()
+    }
+}
+
+/// Runs a node's job. A failure comes with its cause, for the node's log.
+pub fn run_cold(
+    id: JobId,
+    work: ColdWork,
+    store: &Store,
+    bucket: &dyn Bucket,
+    cache: &ExtentCache,
+) -> (Done, Option<Error>) {
+    let failed = cold_failure(id, &work);
+    match work {
+        ColdWork::Pack(order) => match packing::pack(&order, store, bucket) {
+            Ok(packed) => (Done::Packed(id, Some(packed)), None),
+            Err(error) => (failed, Some(error)),
+        },
+        ColdWork::Fetch(mut read) => match fetching::fetch(&mut read, bucket, cache) {
+            Ok(()) => (Done::Fetched(id, Ok(read)), None),
+            Err(error @ Error::Damaged { .. }) => {
+                let missing = fetching::judge_absence(&read, store);
+                (Done::Fetched(id, Err(missing)), Some(error))
+            }
+            Err(error) => (failed, Some(error)),
+        },
+    }
+}
+
+/// The result of a job that can't get at the bucket.
+pub fn cold_failure(id: JobId, work: &ColdWork) -> Done {
+    match work {
+        ColdWork::Pack(_) => Done::Packed(id, None),
+        ColdWork::Fetch(_) => Done::Fetched(id, Err(Missing::Bucket)),
+    }
+}

@@ -1,0 +1,237 @@
+//! Makes one pack from a shard's last checkpoint, which it reads as a backup does.
+//!
+//! A message is **due** when every group has read it and it is older than `cold_after`. A channel gets an extent if it has been quiet
+//! for as long, or if a whole one is due. An extent ends where a step of the topic's history does, so that it dies as a whole.
+
+use runnel_model::backup::{MessageRange, MessageRanges, Messages, Page, StoredChannel, Wanted};
+use runnel_model::channel::Record;
+use runnel_model::codec::Reader;
+use runnel_model::cold::{ColdExtent, NewExtent, OwnedKey, PackOrder, Packed, turns_cold};
+use runnel_model::ids::{LogTime, TopicId};
+use runnel_model::message::Stored;
+use runnel_proto::wire::Topic;
+use runnel_store::{SpaceReader, Store};
+use zstd::bulk::Compressor;
+
+use super::{Bucket, fetching};
+use crate::Error;
+use crate::pack::{compressor, seal_blob};
+
+/// A pack ends once it has the size of so many whole extents, or so many extents, or so many records have been looked at.
+const WHOLE_EXTENTS_PER_PACK: usize = 16;
+const MAX_EXTENTS_PER_PACK: usize = 16_384;
+const MAX_RECORDS: u32 = 100_000;
+/// Each extent adds about 40 bytes to its record, which every checkpoint writes whole while the channel is in use. A channel that has so
+/// many keeps its later messages on the nodes.
+const MAX_EXTENTS_PER_CHANNEL: usize = 1_024;
+/// A channel's first extents may be of any size. Each further one needs a 1,024th of a whole one more than the last, so
+/// that a trickle of messages does not use them up.
+const FREE_EXTENTS: usize = 16;
+
+pub fn pack(order: &PackOrder, store: &Store, bucket: &dyn Bucket) -> Result<Packed, Error> {
+    let Some(reader) = store.read_space(order.space) else { return Ok(Packed::default()) };
+    let (bytes, packed) = Default::default();
+    let mut packer = Packer { order, bucket, reader, compressor: compressor(), bytes, packed };
+    packer.packed.last = packer.fill()?;
+    // An upload may hang, and the checkpoint keeps old tables of the index.
+    let Packer { reader, bytes, mut packed, .. } = packer;
+    drop(reader);
+    if !bytes.is_empty() {
+        let pack = order.pack.of(&bytes);
+        bucket.put(pack, bytes)?;
+        packed.extents.iter_mut().for_each(|new| new.extent.pack = pack);
+    }
+    Ok(packed)
+}
+
+struct Packer<'a> {
+    order: &'a PackOrder,
+    bucket: &'a dyn Bucket,
+    reader: SpaceReader,
+    compressor: Compressor<'static>,
+    bytes: Vec<u8>,
+    packed: Packed,
+}
+
+/// An extent that is being gathered.
+struct Draft {
+    extent: ColdExtent,
+    messages: Vec<u8>,
+    /// What each message takes in the log beside its content.
+    overhead: usize,
+}
+
+impl Draft {
+    fn new(channel: &OwnedKey, first: u64, now: LogTime) -> Draft {
+        let mut empty = Vec::new();
+        Stored::encode_tombstone(&mut empty, channel.topic, &channel.name, now);
+        Draft {
+            extent: ColdExtent { first, ..ColdExtent::default() },
+            messages: Vec::new(),
+            overhead: empty.len(),
+        }
+    }
+
+    fn push(&mut self, time: LogTime, content: &[u8]) {
+        Messages::put(&mut self.messages, time, content);
+        self.extent.count += 1;
+        self.extent.latest = time;
+        self.extent.stored_bytes += (self.overhead + content.len()) as u32;
+    }
+
+    fn next_seq(&self) -> u64 {
+        self.extent.first + u64::from(self.extent.count)
+    }
+}
+
+impl Packer<'_> {
+    /// Gives the last channel that is done, or `None` if there are no more.
+    fn fill(&mut self) -> Result<Option<OwnedKey>, Error> {
+        let (summary, mut done) = (self.reader.summary.clone(), self.order.after.clone());
+        let (first_topic, cold_after) = (done.topic.0, self.order.cold_after);
+        let topics = summary.topics.iter().map(|eras| eras.topic());
+        let mut previous: Option<&Topic> = None;
+        for topic in topics.filter(|topic| topic.id >= first_topic && turns_cold(topic, cold_after)) {
+            // A pack stays for as long as any of its extents.
+            let is_unlike = previous
+                .replace(topic)
+                .is_some_and(|it| (it.history, it.idle) != (topic.history, topic.idle));
+            if done.topic.0 != topic.id {
+                done = OwnedKey { topic: TopicId(topic.id), ..OwnedKey::default() };
+            }
+            if is_unlike && !self.bytes.is_empty() || !self.add_topic(&mut done)? {
+                return Ok(Some(done));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Adds a topic's channels after `done`, and moves that on. Says whether all have fitted.
+    fn add_topic(&mut self, done: &mut OwnedKey) -> Result<bool, Error> {
+        while self.packed.records < MAX_RECORDS {
+            let page = self.reader.channels_of_topic(done.key()).map_err(unreadable)?;
+            for StoredChannel { retained, record } in page.channels {
+                let channel = OwnedKey { topic: done.topic, name: retained.name };
+                let record =
+                    self.reader.summary.record(channel.topic, &record).expect("the store has decoded it");
+                self.packed.records += 1;
+                if !self.add_channel(&channel, record)? {
+                    return Ok(false);
+                }
+                *done = channel;
+            }
+            if page.is_last {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes.len() >= WHOLE_EXTENTS_PER_PACK * self.order.extent_bytes
+            || self.packed.extents.len() >= MAX_EXTENTS_PER_PACK
+            || self.bucket.is_closed()
+    }
+
+    /// Gives false if the pack is full, so that the channel may have more.
+    fn add_channel(&mut self, channel: &OwnedKey, mut record: Record) -> Result<bool, Error> {
+        if let Some(rest) = self.rest_of_first_extent(channel, &record)? {
+            self.add_extent(channel, &mut record, rest);
+        }
+        while !self.is_full()
+            && let Some(next) = self.next_extent(channel, &record)?
+        {
+            self.add_extent(channel, &mut record, next);
+        }
+        Ok(!self.is_full())
+    }
+
+    fn add_extent(&mut self, channel: &OwnedKey, record: &mut Record, draft: Draft) {
+        let key = self.bucket.new_key();
+        let sealed = seal_blob(key, &draft.messages, &mut self.compressor);
+        let extent =
+            ColdExtent { offset: self.bytes.len() as u32, length: sealed.len() as u32, key, ..draft.extent };
+        assert!(record.archive(record.life, extent), "it was made from this record");
+        self.bytes.extend_from_slice(&sealed);
+        self.packed.extents.push(NewExtent { channel: channel.clone(), life: record.life, extent });
+    }
+
+    /// If a part of the first extent has died, gives the rest. That needs another key, so that the part can be erased.
+    fn rest_of_first_extent(&self, channel: &OwnedKey, record: &Record) -> Result<Option<Draft>, Error> {
+        let Some(extent) = record.cold_extents().next().filter(|it| it.first < record.first()) else {
+            return Ok(None);
+        };
+        let messages = match self.bucket.get(&[extent]).remove(0).and_then(|it| fetching::open(&extent, &it))
+        {
+            Err(Error::Damaged { .. }) => return Ok(None),
+            messages => messages?,
+        };
+        let (mut reader, mut draft) =
+            (Reader(&messages), Draft::new(channel, record.first(), self.order.now));
+        for seq in extent.first..=extent.last() {
+            let (time, content) = Messages::take(&mut reader).map_err(|_| fetching::malformed(&extent))?;
+            if seq >= record.first() {
+                draft.push(time, content);
+            }
+        }
+        Ok(Some(draft))
+    }
+
+    fn next_extent(&self, channel: &OwnedKey, record: &Record) -> Result<Option<Draft>, Error> {
+        let &PackOrder { now, cold_after, extent_bytes, .. } = self.order;
+        let (first, extents, due_by) =
+            (record.first_local(), record.cold_extents().count(), now.saturating_sub(cold_after));
+        let least_bytes = match record.active_at <= due_by {
+            true => extents.saturating_sub(FREE_EXTENTS) * extent_bytes / MAX_EXTENTS_PER_CHANNEL,
+            false => extent_bytes,
+        };
+        let (last, read_bytes) =
+            (record.last_read_of_stamp(first), record.local_bytes() - record.backlog.bytes());
+        if first > last || read_bytes < least_bytes as u64 || extents >= MAX_EXTENTS_PER_CHANNEL {
+            return Ok(None);
+        }
+        let draft = self.gather(channel, record.life, first..=last, due_by)?;
+        let is_enough = draft.extent.stored_bytes as usize >= least_bytes.max(1) || draft.next_seq() > last;
+        Ok(is_enough.then_some(draft))
+    }
+
+    /// Reads up to a whole extent, and stops before a message that is not due, is damaged or has gone.
+    fn gather(
+        &self,
+        channel: &OwnedKey,
+        life: u64,
+        wanted: std::ops::RangeInclusive<u64>,
+        due_by: LogTime,
+    ) -> Result<Draft, Error> {
+        let (mut draft, last) = (Draft::new(channel, *wanted.start(), self.order.now), *wanted.end());
+        while draft.next_seq() <= last {
+            let range = MessageRange {
+                topic: channel.topic.0,
+                name: channel.name.clone(),
+                life,
+                first: draft.next_seq(),
+                last,
+            };
+            let Page { messages, .. } = self
+                .reader
+                .read(&Wanted::Messages(MessageRanges { ranges: vec![range] }))
+                .map_err(unreadable)?;
+            let Some(mut reader) = messages.first().map(|it| Reader(&it.bytes)) else { break };
+            while let Ok((time, content)) = Messages::take(&mut reader) {
+                if time > due_by {
+                    return Ok(draft);
+                }
+                draft.push(time, content);
+                if draft.messages.len() >= self.order.extent_bytes {
+                    return Ok(draft);
+                }
+            }
+        }
+        Ok(draft)
+    }
+}
+
+/// The store's own work finds such damage too, and acts on it.
+fn unreadable(cause: runnel_store::Error) -> Error {
+    Error::Unavailable(format!("the disk can't be read: {cause}"))
+}

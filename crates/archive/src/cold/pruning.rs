@@ -1,0 +1,106 @@
+//! Deletes the packs that no channel needs.
+//!
+//! An extent is never moved to an older pack, and what has died stays dead. So a pack can go once its shard has logged all of
+//! its extents that it ever will, and no record of any shard names it. No clock takes part.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use runnel_model::backup::{MessageRange, Wanted};
+use runnel_model::channel::Record;
+use runnel_model::cold::PackId;
+use runnel_model::summary::Summary;
+use runnel_proto::ShardId;
+
+use super::folder::open_objects;
+use crate::cut::ClusterCut;
+use crate::online::MAX_CUTS;
+use crate::shard_writer::ShardSource;
+use crate::{Error, RunningCluster};
+
+/// Which packs a cluster needs. It must be shown committed states of shards that have all hashes between them, each with all of
+/// its records.
+#[derive(Default)]
+pub struct PackCensus {
+    shards: BTreeMap<ShardId, Summary>,
+    named: BTreeSet<PackId>,
+}
+
+impl PackCensus {
+    pub fn add_shard(&mut self, shard: ShardId, summary: &Summary) {
+        self.shards.insert(shard, summary.head());
+    }
+
+    /// Takes a record that its shard's summary has settled.
+    pub fn add_record(&mut self, record: &Record) {
+        self.named.extend(record.cold_extents().map(|extent| extent.pack));
+    }
+
+    pub fn is_garbage(&self, pack: PackId) -> bool {
+        !self.named.contains(&pack) && self.shards.get(&pack.shard).is_some_and(|it| it.has_decided(pack))
+    }
+}
+
+/// What [`prune_bucket`] has removed, or would, and what stays.
+#[derive(Debug, Default)]
+pub struct PrunedPacks {
+    pub packs: usize,
+    pub bytes: u64,
+    pub kept_packs: usize,
+    pub kept_bytes: u64,
+}
+
+/// See the module. It reads the records as a backup does, and may be interrupted.
+pub fn prune_bucket(mut source: RunningCluster, is_dry_run: bool) -> Result<PrunedPacks, Error> {
+    let address = source.description.cold_folder().unwrap_or_default();
+    let (objects, mut cuts) = (open_objects(&address)?, 1);
+    let census = loop {
+        let cut = source.cut()?;
+        match take_census(&source, &cut) {
+            Err(Error::Unavailable(_)) if cuts < MAX_CUTS => cuts += 1,
+            census => break census?,
+        }
+    };
+    if source.description.cold_folder() != Some(address) {
+        return Err(Error::Unavailable("another cluster has answered at the same addresses".into()));
+    }
+    let (mut pruned, mut garbage) = (PrunedPacks::default(), Vec::new());
+    for (name, bytes) in objects.sizes("")? {
+        // Another cluster's bucket may lie below this folder.
+        match name.parse().ok().filter(|pack: &PackId| pack.to_string() == name) {
+            Some(pack) if census.is_garbage(pack) => {
+                (pruned.packs, pruned.bytes) = (pruned.packs + 1, pruned.bytes + bytes);
+                garbage.push(name);
+            }
+            Some(_) => {
+                (pruned.kept_packs, pruned.kept_bytes) = (pruned.kept_packs + 1, pruned.kept_bytes + bytes)
+            }
+            None => {}
+        }
+    }
+    if !is_dry_run {
+        objects.remove(garbage)?;
+    }
+    Ok(pruned)
+}
+
+fn take_census(source: &RunningCluster, cut: &ClusterCut) -> Result<PackCensus, Error> {
+    let census = Mutex::new(PackCensus::default());
+    source.visit_shards(cut, |shard, summary| {
+        let mut last = MessageRange::default();
+        loop {
+            let page = shard.read(Wanted::ChannelsAfter(std::mem::take(&mut last)))?;
+            let census = &mut *census.lock();
+            for channel in page.channels {
+                let record = summary.record(channel.retained.key().topic, &channel.record);
+                census.add_record(&record.map_err(|_| shard.lost("has sent a malformed record"))?);
+                last = channel.retained;
+            }
+            if page.is_last {
+                census.add_shard(shard.id(), summary);
+                return Ok(());
+            }
+        }
+    })?;
+    Ok(census.into_inner())
+}

@@ -1,0 +1,169 @@
+//! `docs/cold-history.md`, with a real bucket.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use runnel_bench::cluster::disk;
+use runnel_client::{Client, Code, Message, NodeId, Start};
+use rustix::process::Signal;
+use tempfile::tempdir;
+
+use crate::harness::bucket::{BUCKET, Bucket};
+use crate::harness::program::{Ended, run, runnel};
+use crate::harness::*;
+
+const CHANNELS: u64 = 12;
+const MESSAGES: u64 = 20;
+
+type Conversations = BTreeMap<String, Vec<Message>>;
+
+struct Site {
+    cluster: Cluster,
+    bucket: Bucket,
+}
+
+impl Site {
+    async fn start(nodes: usize) -> Site {
+        let bucket = Bucket::start().await;
+        Site {
+            cluster: Cluster::start_with(nodes, |options| options.environment = bucket.environment()),
+            bucket,
+        }
+    }
+
+    async fn operate(&self, words: &str) -> Ended {
+        run(self.bucket.introduce_to(&mut runnel(words)).env("RUNNEL_SERVERS", self.cluster.servers())).await
+    }
+
+    async fn total(&self, counter: &str) -> u64 {
+        let mut sum = 0;
+        for node in self.cluster.nodes() {
+            sum += self.cluster.status(node).await.counters[counter];
+        }
+        sum
+    }
+
+    /// Has some conversations, and waits until all of them are in the bucket.
+    async fn fill(&self, client: &Client) -> Conversations {
+        let mut conversations = Conversations::new();
+        for name in (0..CHANNELS).map(|number| format!("chat-{number}")) {
+            let sends = Vec::from_iter((0..MESSAGES).map(|_| client.send(name.as_str(), random_body(500))));
+            let positions = futures_util::future::try_join_all(sends).await.unwrap();
+            commit(client, name.as_str(), *positions.last().unwrap()).await;
+            conversations.insert(name.clone(), read_all(client, name.as_str()).await);
+        }
+        self.operate("cluster set --cold-after 100ms").await.ok();
+        self.operate(&format!("cluster set --bucket s3://{BUCKET}/history")).await.ok();
+        for name in conversations.keys() {
+            let is_cold = async || {
+                let before = self.total("cold_reads").await;
+                let since = Start::Since(conversations[name].last().unwrap().time);
+                client.read(name.as_str(), since, 0).await.unwrap();
+                self.total("cold_reads").await > before
+            };
+            until("a conversation is read from the bucket", is_cold).await;
+        }
+        conversations
+    }
+
+    /// How many packs a prune has deleted, and how many it has kept.
+    async fn prune(&self, flags: &str) -> (u64, u64) {
+        let pruned = self.operate(&format!("cluster prune-bucket --json {flags}")).await.json();
+        (pruned["packs"].as_u64().unwrap(), pruned["kept_packs"].as_u64().unwrap())
+    }
+}
+
+async fn assert_whole(client: &Client, conversations: &Conversations) {
+    for (name, messages) in conversations {
+        assert!(read_all(client, name.as_str()).await == *messages, "{name} has changed");
+    }
+}
+
+async fn delete_all(client: &Client, conversations: &Conversations) {
+    for name in conversations.keys() {
+        client.delete(name.as_str(), false).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_in_a_bucket_outlasts_splits_restarts_and_an_outage_and_is_pruned_once_deleted() {
+    let mut site = Site::start(3).await;
+    site.operate("cluster prune-bucket").await.failed(1, "has no bucket");
+    site.operate("cluster set --bucket /a/folder").await.failed(2, "s3://BUCKET");
+    let mut mistyped = runnel(&format!(
+        "cluster set --bucket s3://{BUCKET}/other-history --servers {}",
+        site.cluster.servers()
+    ));
+    run(site.bucket.introduce_to(&mut mistyped).env("AWS_SECRET_ACCESS_KEY", "mistyped"))
+        .await
+        .failed(1, "has not been set");
+
+    let client = site.cluster.client().await;
+    let conversations = site.fill(&client).await;
+    assert_refused(client.set_bucket("s3://another").await, Code::Unsafe);
+    site.operate("cluster split 1").await.ok();
+    site.operate("cluster erase").await.ok();
+    for (node, messages) in site.cluster.nodes().zip(conversations.values()) {
+        assert_eq!(site.cluster.find_in_log(node, &messages[0].body), None);
+    }
+    assert!(site.prune("").await.1 > 0);
+
+    site.cluster.kill_all();
+    site.bucket.signal(Signal::STOP);
+    site.cluster.start_all();
+    let positions = send_numbers(&client, "live", 3).await;
+    take(&mut client.attach("live").await.unwrap(), &positions).await;
+    assert_refused(client.read("chat-0", Start::Oldest, 0).await, Code::Unavailable);
+    site.bucket.signal(Signal::CONT);
+    until("the bucket is back", async || client.read("chat-0", Start::Oldest, 0).await.is_ok()).await;
+    assert_whole(&client, &conversations).await;
+
+    delete_all(&client, &conversations).await;
+    let (packs, _) = site.prune("--dry-run").await;
+    assert!(packs > 0);
+    assert_eq!([site.prune("").await, site.prune("").await], [(packs, 0), (0, 0)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
+    let (mut site, folder, node) = (Site::start(1).await, tempdir().unwrap(), NodeId(1));
+    let (client, archive) = (site.cluster.client().await, folder.path().join("archive"));
+    let (conversations, from) = (site.fill(&client).await, format!("'{}'", archive.display()));
+    let back_up = async || site.operate(&format!("backup --json --to {from}")).await.json();
+    let copies = || {
+        Vec::from_iter(disk::files(&archive).into_iter().filter(|it| it.extension() == Some("cold".as_ref())))
+    };
+    assert_eq!(back_up().await["messages"], CHANNELS * MESSAGES);
+    let first_copies = copies();
+    assert_eq!(back_up().await["messages"], CHANNELS * MESSAGES);
+    site.operate(&format!("backup prune {from} --keep-last 1")).await.ok();
+    assert_eq!(copies(), first_copies);
+
+    let (data, original) = (site.cluster.folder(node), site.cluster.root().join("original"));
+    let restore =
+        format!("restore --from {from} --address {} --data '{}'", site.cluster.address(node), data.display());
+    site.cluster.kill_all();
+    fs::rename(&data, &original).unwrap();
+    let intact = fs::read(&first_copies[0]).unwrap();
+    fs::write(&first_copies[0], [&[!intact[0]], &intact[1..]].concat()).unwrap();
+    site.operate(&format!("backup verify {from}")).await.failed(1, "fails its checksum");
+    site.operate(&restore).await.failed(1, "fails its checksum");
+    fs::write(&first_copies[0], intact).unwrap();
+    site.operate(&format!("backup verify {from}")).await.ok();
+
+    // A copy, then the original, then its replacement. Each empties its own folder of the bucket before the next starts.
+    for flags in [Some("--as-copy".to_owned()), None, Some(format!("--bucket s3://{BUCKET}/elsewhere"))] {
+        match flags {
+            Some(flags) => drop(site.operate(&format!("{restore} {flags}")).await.ok()),
+            None => fs::rename(&original, &data).unwrap(),
+        }
+        site.cluster.start_all();
+        let client = site.cluster.client().await;
+        assert_eq!(site.prune("").await.1, first_copies.len() as u64);
+        assert_whole(&client, &conversations).await;
+        delete_all(&client, &conversations).await;
+        assert_eq!(site.prune("").await, (first_copies.len() as u64, 0));
+        site.cluster.kill_all();
+        fs::remove_dir_all(&data).unwrap();
+    }
+}

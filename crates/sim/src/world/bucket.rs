@@ -1,0 +1,228 @@
+//! The bucket of cold history, which fails, hangs and answers late, and an operator who prunes it.
+//!
+//! It never loses or alters a pack by itself. So a node that finds a needed extent missing shows that a prune was wrong.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use runnel_archive::{Error, ExtentCache, PackCensus, cold_failure, run_cold};
+use runnel_check::history::FaultKind;
+use runnel_model::backup::{MessageRange, Wanted};
+use runnel_model::cold::{ColdExtent, ColdJob, PackId};
+use runnel_model::ids::SpaceId;
+use runnel_model::read_queue::Ticket;
+use runnel_model::storage::{Done, JobId, Missing};
+use runnel_proto::{NodeId, ShardId};
+use runnel_store::SpaceReader;
+
+use super::storage::{DiskEvent, Work};
+use super::{Event, World};
+use crate::agenda::millis;
+use crate::chance::Chance;
+
+/// A real node gives a request up after this long.
+const TIMEOUT: Duration = millis(8_000);
+/// So small that most reads need the bucket.
+const CACHE_BYTES: usize = 2 << 10;
+
+/// How the bucket treats requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BucketHealth {
+    Healthy,
+    /// Requests succeed, after up to three seconds.
+    Late,
+    /// Requests fail soon. Half of the packs are stored all the same.
+    Failing,
+    /// The same, but only at their timeout.
+    Hung,
+}
+
+pub struct Bucket {
+    health: BucketHealth,
+    /// Its health changes at random, and it is pruned.
+    is_stormy: bool,
+    has_lost_packs: bool,
+    next_delay: Option<Duration>,
+    chance: RefCell<Chance>,
+    packs: RefCell<BTreeMap<PackId, Bytes>>,
+    keys: RefCell<Vec<[u8; 16]>>,
+    cache: ExtentCache,
+    /// Where each node has last saved each shard.
+    pub spaces: BTreeMap<(NodeId, ShardId), SpaceId>,
+}
+
+impl Bucket {
+    pub fn new(seed: u64) -> Bucket {
+        let (packs, keys, spaces) = Default::default();
+        Bucket {
+            health: BucketHealth::Healthy,
+            is_stormy: false,
+            has_lost_packs: false,
+            next_delay: None,
+            chance: Chance::new(seed.rotate_left(1)).into(),
+            packs,
+            keys,
+            cache: ExtentCache::new(CACHE_BYTES),
+            spaces,
+        }
+    }
+
+    pub fn heal(&mut self) {
+        (self.health, self.is_stormy) = (BucketHealth::Healthy, false);
+    }
+
+    fn answer(&self) -> Result<(), Error> {
+        match self.health {
+            BucketHealth::Healthy | BucketHealth::Late => Ok(()),
+            BucketHealth::Failing | BucketHealth::Hung => Err(Error::Unavailable("the bucket fails".into())),
+        }
+    }
+}
+
+impl runnel_archive::Bucket for Bucket {
+    fn put(&self, pack: PackId, bytes: Vec<u8>) -> Result<(), Error> {
+        if self.answer().is_ok() || self.chance.borrow_mut().one_in(2) {
+            let earlier = self.packs.borrow_mut().insert(pack, bytes.into());
+            assert!(earlier.is_none(), "pack {pack} has been written twice");
+        }
+        self.answer()
+    }
+
+    fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>> {
+        let get = |extent: &ColdExtent| {
+            self.answer()?;
+            let bytes = self.packs.borrow().get(&extent.pack).cloned();
+            let bytes =
+                bytes.ok_or(Error::Damaged { path: extent.pack.to_string().into(), why: "is missing" })?;
+            Ok(bytes.slice(extent.range().start as usize..extent.range().end as usize))
+        };
+        extents.iter().map(get).collect()
+    }
+
+    fn new_key(&self) -> [u8; 16] {
+        let chance = &mut *self.chance.borrow_mut();
+        let key = (u128::from(chance.number()) << 64 | u128::from(chance.number())).to_le_bytes();
+        self.keys.borrow_mut().push(key);
+        key
+    }
+}
+
+impl World {
+    /// Makes the bucket fail, or work again.
+    pub fn set_bucket_health(&mut self, health: BucketHealth) {
+        if health != BucketHealth::Healthy {
+            self.fault(FaultKind::Overload, format!("the bucket is {health:?}"));
+        }
+        self.bucket.health = health;
+    }
+
+    /// Has the bucket's answer to the next read or upload take this long.
+    pub fn delay_bucket_once(&mut self, delay: Duration) {
+        self.bucket.next_delay = Some(delay);
+    }
+
+    /// Empties the bucket, as no node would.
+    pub fn lose_packs(&mut self) {
+        self.fault(FaultKind::DiskDamaged, "the bucket".into());
+        self.bucket.packs.get_mut().clear();
+        self.bucket.has_lost_packs = true;
+    }
+
+    /// How many packs the bucket has.
+    pub fn packs(&self) -> usize {
+        self.bucket.packs.borrow().len()
+    }
+
+    /// The key of every extent that has been made, oldest first.
+    pub fn extent_keys(&self) -> Vec<[u8; 16]> {
+        self.bucket.keys.borrow().clone()
+    }
+
+    /// Until the world is healed, changes the bucket's health and prunes it at random moments.
+    pub(crate) fn storm_bucket(&mut self) {
+        self.bucket.is_stormy = true;
+        self.bucket_event();
+    }
+
+    pub(super) fn bucket_event(&mut self) {
+        use BucketHealth::{Failing, Healthy, Hung, Late};
+        if self.bucket.is_stormy {
+            let chance = self.bucket.chance.get_mut();
+            let ailment = chance.pick(&[Late, Late, Late, Failing, Failing, Hung]);
+            let (health, gap) =
+                (chance.pick(&[Healthy, Healthy, ailment]), chance.span(millis(50)..millis(1_000)));
+            self.set_bucket_health(health);
+            self.prune_bucket();
+            self.later(gap, Event::Bucket);
+        }
+    }
+
+    pub(super) fn start_cold_job(&mut self, node: NodeId, event: DiskEvent) {
+        let rest = self.bucket_latency();
+        self.disk_later(node, rest, event);
+    }
+
+    /// For each way.
+    fn bucket_latency(&mut self) -> Duration {
+        let longest = if self.bucket.health == BucketHealth::Late { 1_500 } else { 30 };
+        self.bucket.chance.get_mut().span(millis(longest / 10)..millis(longest))
+    }
+
+    pub(super) fn run_cold_job(&mut self, node: NodeId, id: JobId, job: ColdJob, ticket: Option<Ticket>) {
+        let (store, bucket) = (&self.process(node).expect("it is running").storage.store, &self.bucket);
+        let (done, error) = match ticket.and_then(|ticket| ticket.skipped()) {
+            Some(skipped) => (skipped, None),
+            None if job.folder.is_empty() => (cold_failure(id, &job.work), None),
+            None => run_cold(id, job.work, store, bucket, &bucket.cache),
+        };
+        let is_lost = matches!(done, Done::Fetched(_, Err(Missing::Lost)));
+        assert!(!is_lost || bucket.has_lost_packs, "the bucket lacks an extent that is needed: {error:?}");
+        let hangs = error.is_some() && bucket.health == BucketHealth::Hung;
+        let has_asked = !matches!(&done, Done::Packed(_, Some(packed)) if packed.extents.is_empty());
+        let chosen = self.bucket.next_delay.take_if(|_| has_asked);
+        let delay = chosen.unwrap_or_else(|| if hangs { TIMEOUT } else { self.bucket_latency() });
+        self.disk_later(node, delay, DiskEvent::Report(Work::Read, vec![done]));
+    }
+
+    /// Does what `runnel cluster prune-bucket` does, by the leaders' last checkpoints, unless some shard has no leader.
+    pub fn prune_bucket(&mut self) {
+        if let Some(census) = self.take_census() {
+            let pruned =
+                self.bucket.packs.get_mut().extract_if(.., |&pack, _| census.is_garbage(pack)).count();
+            self.coverage.add("bucket", "packs pruned", pruned as u64);
+        }
+    }
+
+    fn take_census(&self) -> Option<PackCensus> {
+        let (mut census, mut ranges) = (PackCensus::default(), Vec::new());
+        for shard in self.cluster.shards[1..].iter().filter(|it| !it.is_pending).map(|it| ShardId(it.id)) {
+            let reader = self.leaders_checkpoint(shard)?;
+            census.add_shard(shard, &reader.summary);
+            ranges.push((reader.summary.first_hash, reader.summary.end_hash));
+            let mut last = Some(MessageRange::default());
+            while let Some(after) = last {
+                let page = reader.read(&Wanted::ChannelsAfter(after)).ok()?;
+                for channel in &page.channels {
+                    census.add_record(
+                        &reader.summary.record(channel.retained.key().topic, &channel.record).ok()?,
+                    );
+                }
+                last = page.channels.last().filter(|_| !page.is_last).map(|it| it.retained.clone());
+            }
+        }
+        let has_all_hashes =
+            ranges.iter().all(|&(_, end)| end == 0 || ranges.iter().any(|&(first, _)| first == end));
+        has_all_hashes.then_some(census)
+    }
+
+    fn leaders_checkpoint(&self, shard: ShardId) -> Option<SpaceReader> {
+        let leader = self.leader(shard)?;
+        let (storage, &space) = (&self.process(leader)?.storage, self.bucket.spaces.get(&(leader, shard))?);
+        storage
+            .store
+            .read_space(space)
+            .filter(|_| storage.spaces.owner(space).is_some_and(|(of, _)| of == shard))
+    }
+}

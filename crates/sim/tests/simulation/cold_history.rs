@@ -1,0 +1,332 @@
+//! History that has moved to the bucket reads as before, takes no room on the nodes, and is erased and pruned with care.
+
+use std::time::Duration;
+
+use runnel_client::protocol::Operation;
+use runnel_client::{Code, Message, Position, Reply, ShardId, Start, TopicChange};
+use runnel_sim::{BucketHealth, ClientId, Setup, Subject, Ticket, World};
+
+use crate::cast::*;
+
+const COLD_AFTER: Duration = seconds(1);
+
+fn with_bucket(seed: u64) -> Setup {
+    let mut setup = Setup { cold_after: Some(COLD_AFTER), ..with_short_memory(seed) };
+    setup.config.extent_bytes = 32 << 10;
+    setup
+}
+
+fn play_with_bucket(script: impl Fn(&mut World, ClientId)) {
+    play_so_often(5, with_bucket, script);
+}
+
+fn named(name: &str) -> Subject {
+    Subject::new("default", name)
+}
+
+fn send(world: &mut World, client: ClientId, subject: &Subject, count: usize) -> Vec<Position> {
+    let send_one = |_| {
+        let send = world.send(client, subject, 3_000);
+        let Ok(Reply::Sent(position)) = world.outcome(send) else { panic!("a send has failed") };
+        position
+    };
+    (0..count).map(send_one).collect()
+}
+
+/// Sends messages, and has them read.
+fn converse(world: &mut World, client: ClientId, subject: &Subject, count: usize) -> Vec<Position> {
+    let (attach, hold) = world.attach(client, subject, GROUP);
+    world.outcome(attach).unwrap();
+    let positions = send(world, client, subject, count);
+    world.committed(hold, positions[count - 1]);
+    positions
+}
+
+fn total(world: &World, counter: &str) -> u64 {
+    [A, B, C].into_iter().map(|node| world.counter(node, counter)).sum()
+}
+
+fn await_cold(world: &mut World, messages: u64) {
+    world
+        .run_until("the messages have moved", seconds(90), |world| total(world, "cold_messages") >= messages);
+    world.run_for(seconds(1));
+    assert_eq!(total(world, "cold_messages"), messages);
+}
+
+fn page(world: &mut World, read: Ticket) -> Result<Vec<Message>, Code> {
+    match world.outcome(read).map_err(|failure| failure.code())? {
+        Reply::Page(page) => Ok(page.messages),
+        other => panic!("a read gave {other:?}"),
+    }
+}
+
+fn read(
+    world: &mut World,
+    client: ClientId,
+    subject: &Subject,
+    start: Start,
+    limit: u32,
+) -> Result<Vec<Message>, Code> {
+    let read = world.call(client, subject, None, |it| Operation::Read(it, start, limit));
+    page(world, read)
+}
+
+fn replay(world: &mut World, client: ClientId, subject: &Subject) -> Result<Vec<Position>, Code> {
+    Ok(read(world, client, subject, Start::Oldest, 100)?.iter().map(|it| it.position).collect())
+}
+
+fn delete(world: &mut World, client: ClientId, subject: &Subject) {
+    let delete = world.call(client, subject, None, |channel| Operation::Delete { channel, force: true });
+    world.outcome(delete).unwrap();
+}
+
+fn change_topic(world: &mut World, client: ClientId, change: TopicChange) {
+    assert_eq!(
+        world.ask(client, Operation::SetTopic(TopicChange { name: "default".into(), ..change })),
+        Ok(())
+    );
+}
+
+fn disks_with(world: &World, bytes: &[u8]) -> usize {
+    [A, B, C].into_iter().filter(|&node| world.disk_has(node, bytes)).count()
+}
+
+fn disks_with_each_key(world: &World) -> Vec<usize> {
+    world.extent_keys().iter().map(|key| disks_with(world, key)).collect()
+}
+
+#[test]
+fn every_read_gives_the_same_page_from_the_bucket_as_from_the_disk() {
+    play_with_bucket(|world, client| {
+        world.set_bucket_health(BucketHealth::Failing);
+        converse(world, client, &chat(), 30);
+        send(world, client, &chat(), 5);
+        let all = read(world, client, &chat(), Start::Oldest, 100).unwrap();
+        let starts = all.iter().flat_map(|it| {
+            [
+                Start::From(it.position),
+                Start::Since(it.time),
+                Start::Since(it.time + 1),
+                Start::Last(it.position.seq),
+            ]
+        });
+        let reads = Vec::from_iter(starts.flat_map(|start| [1, 12, 100].map(|limit| (start, limit))));
+        let pages = |world: &mut World| {
+            Vec::from_iter(reads.iter().map(|&(start, limit)| read(world, client, &chat(), start, limit)))
+        };
+        let from_disk = pages(world);
+        assert_eq!(total(world, "cold_reads"), 0);
+        world.set_bucket_health(BucketHealth::Healthy);
+        await_cold(world, 30);
+        assert!(pages(world) == from_disk && total(world, "cold_reads") > 0);
+    });
+}
+
+#[test]
+fn what_has_been_read_leaves_every_disk_and_is_not_copied_to_an_empty_one() {
+    play_with_bucket(|world, client| {
+        let positions = converse(world, client, &chat(), 100);
+        let bodies = read(world, client, &chat(), Start::Oldest, 50).unwrap();
+        send(world, client, &named("unread"), 30);
+        let has_body = |file: &[u8]| {
+            file.split(|&byte| byte == 0).any(|run| bodies.iter().any(|it| run.starts_with(&it.body)))
+        };
+        let have_left = |world: &mut World| {
+            let mut files = [A, B, C].into_iter().flat_map(|node| world.file_contents(node));
+            files.all(|(name, bytes)| name.ends_with(".spare") || !has_body(&bytes))
+        };
+        assert!(!have_left(world));
+        world.run_until("the disks have let go", seconds(30), have_left);
+        assert!(world.wipe(A));
+        world.heal();
+        world.run_until("A leads again", seconds(60), |world| world.leader(SHARD) == Some(A));
+        assert!(world.file_contents(A).iter().all(|(_, bytes)| !has_body(bytes)));
+        assert_eq!(replay(world, client, &chat()), Ok(positions));
+    });
+}
+
+#[test]
+fn a_read_that_the_move_overtakes_still_gives_a_whole_page() {
+    let setup = |seed| Setup { cold_after: Some(Duration::from_millis(100)), ..with_bucket(seed) };
+    play_so_often(5, setup, |world, client| {
+        converse(world, client, &chat(), 5);
+        await_cold(world, 5);
+        let last = *send(world, client, &chat(), 80).last().unwrap();
+        let hold = world.attached(client);
+        world.await_message(hold, last);
+        world.delay_bucket_once(seconds(7));
+        let read = world.call(client, &chat(), None, |it| Operation::Read(it, Start::Oldest, 100));
+        world.run_until("the read is at the bucket", seconds(1), |world| total(world, "cold_reads") == 1);
+        world.committed(hold, last);
+        assert_eq!(page(world, read).map(|page| page.len()), Ok(85));
+        assert_eq!(total(world, "cold_reads"), 2);
+    });
+}
+
+#[test]
+fn a_bucket_that_hangs_delays_only_replays_and_moves_no_leader() {
+    play_with_bucket(|world, client| {
+        let (old, first_term) = (converse(world, client, &chat(), 20), term(world, A));
+        await_cold(world, 20);
+        world.set_bucket_health(BucketHealth::Hung);
+        let stuck = Vec::from_iter(
+            (0..40).map(|_| world.call(client, &chat(), None, |it| Operation::Read(it, Start::Oldest, 0))),
+        );
+        let began = world.now();
+        let new = converse(world, client, &named("new"), 20);
+        assert_eq!(replay(world, client, &named("new")), Ok(new.clone()));
+        assert!(world.now() < began + seconds(1));
+        assert!(stuck.into_iter().all(|read| page(world, read) == Err(Code::Unavailable)));
+        world.run_for(seconds(20));
+        assert_eq!(replay(world, client, &named("new")), Ok(new));
+
+        world.set_bucket_health(BucketHealth::Healthy);
+        assert_eq!(replay(world, client, &chat()), Ok(old));
+        await_cold(world, 40);
+        assert_eq!(term(world, A), first_term);
+    });
+}
+
+#[test]
+fn a_new_group_gets_all_that_is_in_the_bucket_once_that_works() {
+    play_with_bucket(|world, client| {
+        let mut positions = converse(world, client, &chat(), 30);
+        await_cold(world, 30);
+        positions.extend(send(world, client, &chat(), 3));
+        change_topic(
+            world,
+            client,
+            TopicChange { add_groups: vec!["late".into()], ..TopicChange::default() },
+        );
+        world.set_bucket_health(BucketHealth::Failing);
+        let (_, hold) = world.attach(client, &chat(), "late");
+        world.run_for(seconds(5));
+        assert_eq!(world.hold(hold).taken, []);
+        world.heal();
+        world.await_message(hold, positions[32]);
+        assert_eq!(world.hold(hold).taken, positions);
+    });
+}
+
+#[test]
+fn a_pack_stays_until_neither_half_of_a_split_shard_needs_it() {
+    play_with_bucket(|world, client| {
+        let is_upper = |name: &String| runnel_proto::name::hash(b"", name.as_bytes()) >> 31 == 1;
+        let in_half =
+            |upper| named(&(0..).map(|it| format!("c{it}")).find(|it| is_upper(it) == upper).unwrap());
+        let (lower, upper) = (in_half(false), in_half(true));
+        world.set_bucket_health(BucketHealth::Failing);
+        converse(world, client, &lower, 5);
+        let positions = converse(world, client, &upper, 5);
+        world.run_for(seconds(5));
+        world.set_bucket_health(BucketHealth::Healthy);
+        await_cold(world, 10);
+        assert_eq!(world.ask(client, Operation::SplitShard(SHARD)), Ok(()));
+        world.run_until("the child serves", seconds(20), |world| world.leader(ShardId(2)).is_some());
+        let packs_without = |world: &mut World, subject| {
+            delete(world, client, subject);
+            world.run_for(seconds(5));
+            world.prune_bucket();
+            world.packs()
+        };
+        assert_eq!(packs_without(world, &lower), 1);
+        assert_eq!(replay(world, client, &upper), Ok(positions));
+        assert_eq!(packs_without(world, &upper), 0);
+    });
+}
+
+#[test]
+fn a_pack_that_has_yet_to_be_logged_is_not_pruned() {
+    play_with_bucket(|world, client| {
+        world.set_bucket_health(BucketHealth::Late);
+        let mut positions = Vec::new();
+        for packs in 1..=2 {
+            positions.extend(converse(world, client, &chat(), 5));
+            world.run_until("the pack is there", seconds(20), |world| world.packs() == packs);
+            world.prune_bucket();
+            assert_eq!(world.packs(), packs);
+            await_cold(world, 5 * packs as u64);
+        }
+        assert_eq!(replay(world, client, &chat()), Ok(positions));
+    });
+}
+
+#[test]
+fn erasure_destroys_the_keys_of_a_deleted_channel_whose_name_is_still_held() {
+    play_with_bucket(|world, client| {
+        for (subject, messages) in [(chat(), 5), (named("secret"), 10)] {
+            converse(world, client, &subject, 5);
+            await_cold(world, messages);
+        }
+        delete(world, client, &named("secret"));
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [3, 0]);
+    });
+}
+
+#[test]
+fn a_pack_that_was_under_way_brings_back_no_name_and_no_key_that_has_been_erased() {
+    play_with_bucket(|world, client| {
+        world.delay_bucket_once(seconds(50));
+        let (attach, hold) = world.attach(client, &named("secret"), GROUP);
+        world.outcome(attach).unwrap();
+        let positions = send(world, client, &named("secret"), 1);
+        world.committed(hold, positions[0]);
+        world.detach(hold);
+        world.run_until("the pack is there", seconds(20), |world| world.packs() == 1);
+        delete(world, client, &named("secret"));
+        world.erase(client);
+        world.run_for(seconds(50));
+        assert_eq!((disks_with(world, b"secret"), disks_with_each_key(world)), (0, vec![0]));
+        world.prune_bucket();
+        assert_eq!(world.packs(), 0);
+    });
+}
+
+#[test]
+fn erasure_destroys_the_keys_of_what_has_left_the_history_although_nothing_writes_the_record() {
+    play_with_bucket(|world, client| {
+        change_topic(world, client, TopicChange { history: Some(60_000), ..TopicChange::default() });
+        converse(world, client, &chat(), 5);
+        world.run_for(seconds(40));
+        let later = converse(world, client, &chat(), 5);
+        await_cold(world, 10);
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [3, 3]);
+        world.run_for(seconds(25));
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [0, 3]);
+        assert_eq!(replay(world, client, &chat()), Ok(later));
+    });
+}
+
+#[test]
+fn an_extent_that_a_shorter_history_cuts_in_two_gets_another_key() {
+    play_with_bucket(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetColdAfter(seconds(100))), Ok(()));
+        converse(world, client, &chat(), 3);
+        world.run_for(seconds(90));
+        let later = converse(world, client, &chat(), 3);
+        assert_eq!(world.ask(client, Operation::SetColdAfter(COLD_AFTER)), Ok(()));
+        await_cold(world, 6);
+        assert_eq!(disks_with_each_key(world), [3]);
+        change_topic(world, client, TopicChange { history: Some(60_000), ..TopicChange::default() });
+        await_cold(world, 9);
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [0, 3]);
+        assert_eq!(replay(world, client, &chat()), Ok(later));
+    });
+}
+
+#[test]
+fn a_lost_pack_is_reported_as_damage_and_harms_no_replica() {
+    let mut world = World::ready(with_bucket(0));
+    let (client, world) = (world.add_client(), &mut world);
+    converse(world, client, &chat(), 5);
+    await_cold(world, 5);
+    send(world, client, &chat(), 2);
+    world.lose_packs();
+    assert_eq!(replay(world, client, &chat()), Err(Code::Damaged));
+    assert_eq!(read(world, client, &chat(), Start::Last(2), 0).map(|page| page.len()), Ok(2));
+    assert_eq!(total(world, "damaged_replicas"), 0);
+}
