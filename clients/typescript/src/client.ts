@@ -8,6 +8,7 @@ import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import { Dialer, checkClusterId, newClientId, splitAddress } from "./dialer.js";
 import { ENGINE, Engine } from "./engine.js";
 import { Refused, attempt, ignore } from "./errors.js";
+import { SendPromise } from "./failures.js";
 import type { History } from "./history.js";
 import { Hold } from "./hold.js";
 import { Holding } from "./holding.js";
@@ -31,7 +32,8 @@ import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position, Stats } from "./values.js";
 import { channelFrom, heldFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
-import * as wire from "./wire/runnel.js";
+import type * as wire from "./wire/runnel.js";
+import { Writer } from "./writer.js";
 
 const DEFAULT_SERVERS = "127.0.0.1:7400";
 
@@ -85,6 +87,12 @@ export interface GroupOptions extends ChannelOptions {
 
 export interface SendOptions extends ChannelOptions {
   headers?: limits.Headers | undefined;
+}
+
+export interface WriterOptions {
+  topic?: string | undefined;
+  /** Milliseconds for each message. The default is the client's. */
+  timeout?: number | undefined;
 }
 
 /** With neither `start` nor `last`, it starts at the oldest message that is held. */
@@ -195,23 +203,23 @@ export class Client implements AsyncDisposable {
    */
   send(channel: string, body: limits.Bytes, options: SendOptions = {}): Promise<Position> {
     return this.#attemptSend(channel, options, SEND_OPTIONS, () => {
-      // Writing the command copies the body.
-      const [message] = limits.message(
-        body instanceof Uint8Array ? body : limits.copy(body),
-        options.headers,
-      );
-      const headers = message.headers.length
-        ? wire.Send.encode({ ...message, body: limits.NOTHING }).finish()
-        : limits.NOTHING;
+      const headers = limits.checkMessage(body, options.headers);
       const { topic, channel: name } = limits.onChannel(channel, options.topic);
       const { commands } = this.#engine;
       return this.#engine.call(
-        (call, madeAt, timeout) => commands.send(call, madeAt, timeout, topic, name, message.body, headers),
+        (call, madeAt, timeout) => commands.send(call, madeAt, timeout, topic, name, body, headers),
         (position: Position) => position,
         options,
-        true,
+        SendPromise,
       );
     });
+  }
+
+  /** Makes a `Writer`, which streams messages to a channel without awaiting each. Throws `Refused` for a bad name. */
+  writer(channel: string, options: WriterOptions = {}): Writer {
+    limits.checkOptions(options, ["topic", "timeout", "group"]);
+    const timeout = limits.timeout(options.timeout ?? this.#engine.settings.timeout);
+    return new Writer(this.#engine, limits.onChannel(channel, options.topic), timeout);
   }
 
   /**
@@ -357,7 +365,7 @@ export class Client implements AsyncDisposable {
       return this.#ask(
         channel,
         { $case: "read", value: { start: startOf(options), limit, mayEndEarly } },
-        pageFrom,
+        (page) => pageFrom(page, this.#engine.items),
         options,
       );
     });

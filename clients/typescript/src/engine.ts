@@ -8,7 +8,7 @@ import type { AnswerTo, Call, CallOptions } from "./calls.js";
 import type { Events } from "./core/records.js";
 import type { Dialer } from "./dialer.js";
 import { Driver, clock } from "./driver.js";
-import { ConditionFailed, HoldLost, Refused, type RunnelError, Unknown, handled, ignore } from "./errors.js";
+import { ConditionFailed, HoldLost, Refused, type RunnelError, Unknown, ignore } from "./errors.js";
 import { Failures, SendPromise } from "./failures.js";
 import type { History } from "./history.js";
 import type { Holding } from "./holding.js";
@@ -46,6 +46,16 @@ interface Pending {
   readonly unwatch: (() => void) | undefined;
 }
 
+/** What the core has said of a writer. */
+export interface Progress {
+  stored: number;
+  isCrowded: boolean;
+}
+
+type PromiseKind = new <T>(
+  settle: (onOk: (value: T) => void, onFailure: Pending["reject"]) => void,
+) => Promise<T>;
+
 /** Writes the command of a call. */
 type Writing = (call: number, madeAt: number, timeout: number) => void;
 
@@ -61,10 +71,13 @@ export class Engine extends Driver implements Events {
   readonly watchers = new Map<number, (data: Uint8Array) => void>();
   readonly servers = new Map<number, TurnServer>();
   readonly attempts = new Map<number, { isIdle: boolean; cancel(): void }>();
+  readonly writers = new Map<number, Progress>();
+  /** The messages of the answer that is being handled. */
+  items: Message[] = [];
+  lastCall = 0;
   lastMember = 0;
   readonly #calls = new Map<number, Pending>();
   readonly #failures = new Failures(this);
-  #lastCall = 0;
   #endClosing = ignore;
   readonly #closed = new Promise<void>((resolve) => (this.#endClosing = resolve));
   /** The answers to the latest `Locate` and `Count`. */
@@ -85,22 +98,21 @@ export class Engine extends Driver implements Events {
     write: Writing,
     convert: (answer: A) => T,
     { timeout = this.settings.timeout, signal }: CallOptions,
-    isSend = false,
+    Kind: PromiseKind = Promise,
   ): Promise<T> {
     const seconds = limits.timeout(timeout) / 1000;
     if (signal?.aborted) throw abortedUnsent(signal);
-    const id = ++this.#lastCall;
+    const id = ++this.lastCall;
     const unwatch = signal && onAbort(signal, () => this.#cancel(id));
     let resolve!: Pending["resolve"], reject!: Pending["reject"];
-    const settle = (onOk: (value: T) => void, onFailure: Pending["reject"]) => {
+    const promise = new Kind<T>((onOk, onFailure) => {
       resolve = onOk;
       reject = onFailure;
-    };
-    const promise = isSend ? new SendPromise<T>(settle).markHandled() : handled(new Promise<T>(settle));
+    });
     this.#calls.set(id, { promise, resolve, reject, convert, signal, unwatch });
     write(id, clock(), seconds);
     // A send that is still in the batch would keep a channel blocked after all its other promises had been collected.
-    if (isSend && !this.#failures.areAllSeen) this.exchange();
+    if (Kind === SendPromise && !this.#failures.areAllSeen) this.exchange();
     else this.flushSoon();
     return promise;
   }
@@ -112,19 +124,18 @@ export class Engine extends Driver implements Events {
     options: CallOptions,
   ): Promise<T> {
     const request = call.encode();
-    const write: Writing = (id, madeAt, timeout) => this.commands.call(id, madeAt, timeout, request);
-    return this.call(write, convert, options, call.kind.$case === "append");
+    const write: Writing = (id, madeAt, timeout) => this.commands.fetch(id, madeAt, timeout, request);
+    return this.call(write, convert, options, call.kind.$case === "append" ? SendPromise : Promise);
   }
 
   /** The promise of a send or an append that is refused on the spot, which blocks its channel. */
   refuseSend({ topic, channel }: limits.Subject, error: unknown): Promise<never> {
-    const [id, promise] = [++this.#lastCall, new SendPromise<never>((_, reject) => reject(error))];
-    const code = error instanceof Refused ? error.code : "BAD_REQUEST";
-    const message = error instanceof Error ? error.message : String(error);
-    this.commands.refuse(id, topic, channel, wire.Error.encode({ code, message }).finish());
+    const [id, promise] = [++this.lastCall, new SendPromise<never>((_, reject) => reject(error))];
+    this.commands.refuse(id, topic, channel, encodeRefusal(error));
     this.#failures.watch(id, promise, error);
     this.flushSoon();
-    return promise.markHandled();
+    markHandled(promise);
+    return promise;
   }
 
   locate({ topic, channel }: limits.Subject): Location | undefined {
@@ -166,6 +177,27 @@ export class Engine extends Driver implements Events {
     else if ($case === "page" || $case === "followed") this.#succeed(call, value);
     // Messages copy their bytes. Other answers may be kept as they are, so they must not share the core's memory.
     else this.#succeed(call, wire.Answer.decode(answer.slice()).kind!.value);
+    this.items = [];
+  }
+
+  onItem(
+    life: number,
+    seq: number,
+    time: number,
+    round: number,
+    body: Uint8Array,
+    headers: Uint8Array,
+  ): void {
+    this.items.push(new Message(new Position(life, seq), body, headersFrom(headers), time, round));
+  }
+
+  onCrowded(writer: number): void {
+    const progress = this.writers.get(writer);
+    if (progress) progress.isCrowded = true;
+  }
+
+  onStored(writer: number, stored: number): void {
+    Object.assign(this.writers.get(writer)!, { stored, isCrowded: false });
   }
 
   onUnmet(call: number, error: Uint8Array, appended: Uint8Array): void {
@@ -190,8 +222,9 @@ export class Engine extends Driver implements Events {
     body: Uint8Array,
     headers: Uint8Array,
   ): void {
-    const pairs = headers.length ? wire.Send.decode(headers).headers : [];
-    this.holds.get(hold)!.deliver(new Message(new Position(life, seq), body, pairs, time, round));
+    this.holds
+      .get(hold)!
+      .deliver(new Message(new Position(life, seq), body, headersFrom(headers), time, round));
   }
 
   onMore(hold: number): void {
@@ -331,8 +364,28 @@ export class Engine extends Driver implements Events {
           : new Unknown("DEADLINE", message, { cause: signal.reason });
     }
     if (promise instanceof SendPromise) this.#failures.watch(call, promise, error);
+    markHandled(promise);
     reject(error);
   }
+}
+
+/** A call need not be awaited at once, or at all, so its failure must not end the process. */
+function markHandled(promise: Promise<unknown>): void {
+  // A subclass would take its own `then` for the application's.
+  void Promise.prototype.then.call(promise, undefined, ignore);
+}
+
+function headersFrom(encoded: Uint8Array): wire.Header[] {
+  return encoded.length ? wire.Send.decode(encoded).headers : [];
+}
+
+/** Why the host has refused a message, as the core takes it. */
+export function encodeRefusal(error: unknown): Uint8Array {
+  const code = error instanceof Refused ? error.code : "BAD_REQUEST";
+  return wire.Error.encode({
+    code,
+    message: error instanceof Error ? error.message : String(error),
+  }).finish();
 }
 
 function refusal({ code, message, retryAfter }: wire.Error): Refused {

@@ -6,7 +6,7 @@
  */
 
 import type { Engine } from "./engine.js";
-import { Refused, ignore } from "./errors.js";
+import { Refused } from "./errors.js";
 import { collectGarbageIfAffordable } from "./garbage.js";
 
 const SWEEP_MS = 250;
@@ -15,15 +15,10 @@ const SWEEP_MS = 250;
 export class SendPromise<T> extends Promise<T> {
   /** Set when the send fails. */
   onSeen: (() => void) | undefined;
+  isSeen = false;
 
   static override get [Symbol.species](): PromiseConstructor {
     return Promise;
-  }
-
-  /** A send need not be awaited at once, or at all, so its failure must not end the process. */
-  markHandled(): this {
-    void super.then(undefined, ignore);
-    return this;
   }
 
   /** `await`, `catch` and `Promise.all` come here too, because this is not a plain promise. */
@@ -32,6 +27,7 @@ export class SendPromise<T> extends Promise<T> {
     onFailure?: ((reason: unknown) => B | PromiseLike<B>) | null,
   ): Promise<A | B> {
     return super.then(onOk, (reason: unknown) => {
+      this.isSeen = true;
       this.onSeen?.();
       if (onFailure) return onFailure(reason);
       throw reason;

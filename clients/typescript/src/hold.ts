@@ -1,11 +1,10 @@
 /** The application's side of a hold. Whichever way it is let go of, the channel is detached. */
 
-import { setImmediate as nextTurn } from "node:timers/promises";
-
 import type { CallOptions } from "./calls.js";
 import { EndOfChannel, type HoldLost, ignore } from "./errors.js";
 import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
+import { Messages } from "./messages.js";
 import { Finished, type Held, Message, type Paused, type Position, pausedFrom, textFrom } from "./values.js";
 
 export interface FailOptions extends CallOptions {
@@ -85,47 +84,38 @@ export class Hold implements AsyncIterable<Message>, AsyncDisposable {
    * The next message. Throws `HoldLost` if the hold is over, and `EndOfChannel` once after a closed channel's
    * last message. To stop waiting use `signal`: the loser of a `Promise.race` would still take a message.
    */
-  async next(options: WaitOptions = {}): Promise<Message> {
-    for (;;) {
-      const event = await this.nextEvent(options);
-      if (event instanceof Message) return event;
-      if (event instanceof Finished) throw new EndOfChannel();
-    }
+  next(options: WaitOptions = limits.NO_OPTIONS): Promise<Message> {
+    return new Promise((resolve, fail) => {
+      limits.checkOptions(options, ["signal"]);
+      const offer = (event: Message | Held | Finished) => {
+        if (event instanceof Message) resolve(event);
+        else if (event instanceof Finished) fail(new EndOfChannel());
+        else return false;
+        return true;
+      };
+      this.holding.enlist({ offer, fail }, options.signal);
+    });
   }
 
   /** Like `next`, but gives `Finished` at the end, and a `Held` when messages have been handed back. */
-  async nextEvent(options: WaitOptions = {}): Promise<Message | Held | Finished> {
-    limits.checkOptions(options, ["signal"]);
-    const { signal } = options;
-    const holding = this.holding;
-    for (;;) {
-      if (!holding.isReadable() && !signal?.aborted) await holding.changed.wait(signal);
-      // In a callback of its own, no other code can run, and suspend, while the message passes through
-      // promises to the application. It also gives every hold and socket its turn during a backlog.
-      await nextTurn();
-      signal?.throwIfAborted();
-      const event = holding.take();
-      if (event) return event;
-      if (holding.lost) throw holding.lost;
-    }
+  nextEvent(options: WaitOptions = limits.NO_OPTIONS): Promise<Message | Held | Finished> {
+    return new Promise((resolve, fail) => {
+      limits.checkOptions(options, ["signal"]);
+      this.holding.enlist({ offer: (event) => (resolve(event), true), fail }, options.signal);
+    });
   }
 
   /** The messages, until the channel ends or the hold is let go of. Leaving the loop keeps the hold. */
-  async *messages(options: WaitOptions = {}): AsyncGenerator<Message, void> {
-    try {
-      for (;;) yield await this.next(options);
-    } catch (error) {
-      if (error instanceof EndOfChannel) return;
-      const { lost, isLetGo } = this.holding;
-      if (!lost || error !== lost || !(isLetGo || lost.code === "LOAN_ENDED")) throw error;
-    }
+  messages(options: WaitOptions = limits.NO_OPTIONS): AsyncGenerator<Message, void> {
+    return new Messages(this.holding, options);
   }
 
   /**
    * Records that everything up to here has been dealt with, so that the next holder starts after it. A
    * lower position than before changes nothing. There is no need to await it before the next message.
+   * Until it is awaited, or has a `then`, it may wait up to 250 ms to be merged with the next ones.
    */
-  commit(through: Message | Position, options: CallOptions = {}): Promise<void> {
+  commit(through: Message | Position, options: CallOptions = limits.NO_OPTIONS): Promise<void> {
     return limits.attemptWith(options, limits.CALL_OPTIONS, () =>
       this.holding.commit(limits.positionOf(through), options),
     );

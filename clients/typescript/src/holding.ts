@@ -5,7 +5,7 @@
  * counts only once it is taken. Until then the core may revoke the copy, as it does for a failover or a suspension.
  */
 
-import { Waiters } from "./aborts.js";
+import { onAbort } from "./aborts.js";
 import { type AnswerTo, Call, type CallOptions } from "./calls.js";
 import type { Engine } from "./engine.js";
 import { HoldLost, Refused, ignore } from "./errors.js";
@@ -21,9 +21,42 @@ import {
 } from "./values.js";
 import type * as wire from "./wire/runnel.js";
 
+/** Someone who waits for a hold's next event. */
+export interface Taker {
+  /** Returns whether that ends the wait. */
+  offer(event: Message | Held | Finished): boolean;
+  /** The hold is over, or the wait's signal has been aborted. */
+  fail(error: unknown): void;
+  unwatch?: (() => void) | undefined;
+}
+
+/** The promise of a commit that may wait to be merged. `await` calls `then` too, because this is not a plain promise. */
+class CommitPromise<T> extends Promise<T> {
+  holding: Holding | undefined;
+
+  static override get [Symbol.species](): PromiseConstructor {
+    return Promise;
+  }
+
+  override then<A = T, B = never>(
+    onOk?: ((value: T) => A | PromiseLike<A>) | null,
+    onFailure?: ((reason: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    this.holding?.hastenCommits();
+    this.holding = undefined;
+    return super.then(onOk, onFailure);
+  }
+
+  /** To catch a failure is not to wait, unless the result is awaited in turn. */
+  override catch<B = never>(onFailure?: ((reason: unknown) => B | PromiseLike<B>) | null): Promise<T | B> {
+    const caught = new CommitPromise<T | B>((resolve) => resolve(super.then(undefined, onFailure)));
+    caught.holding = this.holding;
+    return caught;
+  }
+}
+
 export class Holding {
   readonly held: Held;
-  readonly changed = new Waiters();
   lost: HoldLost | undefined;
   isLetGo = false;
   /** For a loan, whether the application has released it, although that may not have taken effect yet. */
@@ -41,6 +74,8 @@ export class Holding {
   /** The core's answer to a `Take`, during that exchange. */
   #took: Message | Held | Finished | undefined;
   #ended: AbortController | undefined;
+  readonly #takers: Taker[] = [];
+  #isTurnDue = false;
 
   constructor(
     engine: Engine,
@@ -66,11 +101,19 @@ export class Holding {
   commit({ life, seq }: Position, options: CallOptions): Promise<void> {
     this.#check(true);
     const { commands } = this.#engine;
-    return this.#engine.call(
-      (call, madeAt, timeout) => commands.commit(call, madeAt, timeout, this.#id, life, seq),
+    const promise = this.#engine.call(
+      (call, madeAt, timeout) => commands.commitLazily(call, madeAt, timeout, this.#id, life, seq),
       ignore,
       options,
-    );
+      CommitPromise,
+    ) as CommitPromise<void>;
+    promise.holding = this;
+    return promise;
+  }
+
+  hastenCommits(): void {
+    this.#engine.commands.hasten(this.#id);
+    this.#engine.flushSoon();
   }
 
   /** Makes any other call on the hold's behalf. Throws if it is refused on the spot. */
@@ -107,13 +150,42 @@ export class Holding {
     if (!this.lost) this.lose(new HoldLost("HOLD_LOST"));
   }
 
-  /** Whether there may be something to take, or never will be. */
-  isReadable(): boolean {
-    return this.#messages.length > 0 || this.#hasMore || !!this.lost;
+  /** Offers events to a taker, behind those who were waiting before. Throws if the signal is aborted already. */
+  enlist(taker: Taker, signal: AbortSignal | undefined): void {
+    signal?.throwIfAborted();
+    taker.unwatch = signal && this.#watch(taker, signal);
+    this.#takers.push(taker);
+    this.#wake();
+  }
+
+  #watch(taker: Taker, signal: AbortSignal): () => void {
+    return onAbort(signal, () => {
+      this.#takers.splice(this.#takers.indexOf(taker), 1);
+      taker.unwatch?.();
+      taker.fail(signal.reason);
+    });
+  }
+
+  #wake(): void {
+    if (this.#isTurnDue || !this.#takers.length) return;
+    this.#isTurnDue = this.#messages.length > 0 || this.#hasMore || !!this.lost;
+    // In a callback of its own, no other code can run, and suspend, while the message passes through
+    // promises to the application. It also gives every hold and socket its turn during a backlog.
+    if (this.#isTurnDue) setImmediate(Holding.#takeTurn, this);
+  }
+
+  static #takeTurn(holding: Holding): void {
+    holding.#isTurnDue = false;
+    const taker = holding.#takers[0];
+    if (!taker) return;
+    const event = holding.#take();
+    if (!event && holding.lost) taker.fail(holding.lost);
+    if (event ? taker.offer(event) : holding.lost) holding.#takers.shift()!.unwatch?.();
+    holding.#wake();
   }
 
   /** Only now does a message count as received by the application. */
-  take(): Message | Held | Finished | undefined {
+  #take(): Message | Held | Finished | undefined {
     let event: Message | Held | Finished | undefined = this.#messages.shift();
     if (event) {
       this.#engine.commands.taken(this.#id);
@@ -130,12 +202,12 @@ export class Holding {
 
   deliver(message: Message): void {
     this.#messages.push(message);
-    this.changed.wake();
+    this.#wake();
   }
 
   handleMore(): void {
     this.#hasMore = true;
-    this.changed.wake();
+    this.#wake();
   }
 
   handleTook({ messages: [message], held, end }: wire.Followed, round: number): void {
@@ -158,7 +230,7 @@ export class Holding {
     this.#engine.holds.delete(this.#id);
     // The signal's listeners are the application's, and may call back in.
     if (this.#ended) queueMicrotask(() => this.#ended?.abort(reason));
-    this.changed.wake();
+    this.#wake();
   }
 
   #check(commits: boolean): void {

@@ -16,6 +16,7 @@ export type {
   ReadOptions,
   SendOptions,
   Servers,
+  WriterOptions,
 } from "./client.js";
 export { ConditionFailed, EndOfChannel, HoldLost, Refused, RunnelError, Unknown } from "./errors.js";
 export { History, type HistoryOptions, now } from "./history.js";
@@ -39,5 +40,6 @@ export type {
   Topic,
   TopicSettings,
 } from "./values.js";
+export { type WriteOptions, Writer } from "./writer.js";
 export type { Cluster, Salvage } from "./wire/cluster.js";
 export { Code, type NodeStatus } from "./wire/runnel.js";

@@ -7,7 +7,7 @@
 
 import { Refused, attempt } from "./errors.js";
 import type { Message, Position } from "./values.js";
-import type * as wire from "./wire/runnel.js";
+import * as wire from "./wire/runnel.js";
 
 export const MAX_MESSAGE_BYTES = 1 << 20;
 export const MAX_HEADERS = 64;
@@ -36,6 +36,9 @@ export const CALL_OPTIONS = ["timeout", "signal"];
 export const CHANNEL_OPTIONS = [...CALL_OPTIONS, "topic"];
 export const FAIL_OPTIONS = [...CALL_OPTIONS, "reason"];
 export const GROUP_OPTIONS = [...CHANNEL_OPTIONS, "group"];
+
+/** The default of the calls that are made for each token, which needs no check. */
+export const NO_OPTIONS = Object.freeze({});
 
 /** Text is sent as UTF-8. */
 export type Bytes = Uint8Array | string;
@@ -78,6 +81,7 @@ export function flag(what: string, value = false): boolean {
 
 /** Refuses options that are not an object or have a key that is not `known`, since a misspelt one would be ignored. */
 export function checkOptions(options: object, known: readonly string[]): void {
+  if (options === NO_OPTIONS) return;
   // This also catches a Date, a Map or an AbortSignal in place of the options, which have no keys to complain of.
   if (Object.prototype.toString.call(options) !== "[object Object]")
     throw new Refused("BAD_REQUEST", `expected an object with some of the keys ${known.join(", ")}`);
@@ -217,6 +221,16 @@ export function message(body: Uint8Array, headers: Headers = []): [wire.Send, nu
     throw new Refused("MESSAGE_TOO_LARGE", why);
   }
   return [{ body, headers: copies.map(([name, value]) => ({ name, value })) }, size];
+}
+
+/** Checks a message whose body goes into a command as it is. Returns its headers as a command has them. */
+export function checkMessage(body: Bytes, headers: Headers | undefined): Uint8Array {
+  const isBytes = body instanceof Uint8Array;
+  const isValid = isBytes || (typeof body === "string" && body.isWellFormed());
+  // A unit of UTF-16 takes three bytes at most.
+  if (isValid && headers === undefined && 3 * body.length <= MAX_MESSAGE_BYTES) return NOTHING;
+  const [send] = message(isBytes ? body : copy(body), headers);
+  return wire.Send.encode({ ...send, body: NOTHING }).finish();
 }
 
 /** Makes a call with `attempt`, once its options have been found to have only `known` keys. */

@@ -11,7 +11,6 @@ import {
   type Position,
   formFrom,
   heldFrom,
-  messageFrom,
   positionFrom,
 } from "./values.js";
 import type * as wire from "./wire/runnel.js";
@@ -202,12 +201,14 @@ export function follow(
     generation: generation === undefined ? undefined : BigInt(limits.integer("a generation", generation)),
   };
   const call = new Call(subject, { $case: "follow", value } as const);
-  return engine.ask(call, followedFrom, { timeout: value.wait + limits.timeout(timeout), signal });
+  return engine.ask(call, (answer) => followedFrom(answer, engine.items), {
+    timeout: value.wait + limits.timeout(timeout),
+    signal,
+  });
 }
 
-function followedFrom(answer: wire.Followed): Followed {
+function followedFrom(answer: wire.Followed, messages: Message[]): Followed {
   const held = answer.held && heldFrom(answer.held);
-  const messages = answer.messages.map((message) => messageFrom(message, held?.round ?? 0));
   const [after, end, form] = [
     positionFrom(answer.after),
     answer.end && positionFrom(answer.end),

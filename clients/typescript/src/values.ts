@@ -250,8 +250,7 @@ export function formFrom(form: wire.Form | undefined): Form {
   };
 }
 
-export function pageFrom(page: wire.Page): Page {
-  const messages = page.messages.map((message) => messageFrom(message, 0));
+export function pageFrom(page: wire.Page, messages: Message[]): Page {
   const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
   return { messages, end, nextStart: last && last.compare(end) < 0 ? last.next() : undefined };
 }

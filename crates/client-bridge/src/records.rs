@@ -104,6 +104,23 @@ records! {
         Drain { call: u64, limit: f64 },
         /// Ends a watch or a server of turns at once.
         CallOff { call: u64 },
+        /// Like `Commit`, but it may wait up to 250 ms to be merged with the hold's next ones.
+        CommitLazily { call: u64, made_at: f64, timeout: f64, hold: u32, life: u64, seq: u64 },
+        /// The application waits for one of the hold's lazy commits. The hold may have been let go of.
+        Hasten { hold: u32 },
+        /// Makes a writer, whose id is the next number of a call.
+        OpenWriter { writer: u64, topic: &'a [u8], channel: &'a [u8] },
+        /// Sends a message through a writer. It takes the number of a call, but no ending follows.
+        Put { call: u64, made_at: f64, timeout: f64, writer: u64, body: &'a [u8], headers: &'a [u8] },
+        /// In place of `Put`: the host itself has refused the message, which fails the writer.
+        RefusePut { call: u64, writer: u64, error: &'a [u8] },
+        /// Waits until all that was put is stored, and ends with `Sent`, or only for room, and ends with `Done`. It has the
+        /// deadlines of those messages. Its failure needs `Seen` or `Dropped`, as a send's does.
+        AwaitWriter { call: u64, writer: u64, until_stored: bool },
+        /// Frees a writer that has no `AwaitWriter` left. Its messages go on.
+        ReleaseWriter { writer: u64 },
+        /// Like `Call`, but the messages of a read or a follow come as `Item`s, and are left out of the answer.
+        Fetch { call: u64, made_at: f64, timeout: f64, request: &'a [u8] },
     }
 }
 
@@ -174,5 +191,11 @@ records! {
         Problem { call: u64, conversation: &'a str, error: &'a [u8] },
         /// Log this. Warnings come last in a batch.
         Warning { text: &'a str },
+        /// The writer has no room, or has failed. Follow its next `Put` with an `AwaitWriter`, and have the application wait.
+        Crowded { writer: u64 },
+        /// So many of a writer's first messages are stored. This comes just before each `AwaitWriter` ends, and undoes `Crowded`.
+        Stored { writer: u64, count: u64 },
+        /// A message that belongs in the next `Answered`.
+        Item { life: u64, seq: u64, time: u64, round: u64, body: &'a [u8], headers: &'a [u8] },
     }
 }

@@ -23,7 +23,9 @@ const NOT_FOR_HOSTS: Malformed = Malformed("a call is of a kind that this record
 #[derive(Clone, Copy)]
 pub(crate) enum Expected {
     Sent,
-    Appended { has_messages: bool },
+    Appended {
+        has_messages: bool,
+    },
     Followed,
     Held,
     Done,
@@ -32,6 +34,8 @@ pub(crate) enum Expected {
     Channel,
     Listing,
     Cluster,
+    /// A writer's send, whose ending is only recorded.
+    Nothing,
 }
 
 impl Expected {
@@ -152,6 +156,41 @@ fn start(read: &wire::Read) -> Start {
         Some(read::Start::From(position)) => Start::From(position),
         Some(read::Start::Since(time)) => Start::Since(time),
         Some(read::Start::Last(count)) => Start::Last(count),
+    }
+}
+
+/// Decodes a record's `headers`.
+#[inline]
+pub(crate) fn headers(encoded: &[u8]) -> Result<Vec<wire::Header>, Malformed> {
+    Ok(if encoded.is_empty() { Vec::new() } else { wire::Send::decode(encoded)?.headers })
+}
+
+#[inline]
+pub(crate) fn encode_headers(headers: &[wire::Header]) -> Vec<u8> {
+    match headers {
+        [] => Vec::new(),
+        _ => wire::Send { headers: headers.to_vec(), ..Default::default() }.encode_to_vec(),
+    }
+}
+
+/// Takes the messages out of a reply, and writes them as `Item`s.
+pub(crate) fn write_items(reply: &mut Reply, events: &mut Vec<u8>) {
+    let mut write = |wire::Position { life, seq }, time, round, body: &[u8], headers: &[wire::Header]| {
+        Event::Item { life, seq, time, round, body, headers: &encode_headers(headers) }.write(events);
+    };
+    match reply {
+        Reply::Page(page) => {
+            for it in std::mem::take(&mut page.messages) {
+                write(it.position, it.time, it.round, &it.body, &it.headers);
+            }
+        }
+        Reply::Followed(followed) => {
+            let round = followed.held.as_ref().map_or(0, |held| held.round);
+            for it in std::mem::take(&mut followed.messages) {
+                write(it.position.unwrap_or_default(), it.time, round, &it.body, &it.headers);
+            }
+        }
+        _ => {}
     }
 }
 

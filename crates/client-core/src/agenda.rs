@@ -36,6 +36,11 @@ id! {
 }
 
 id! {
+    /// A writer, until the application releases it. Never used twice.
+    WriterId(u64)
+}
+
+id! {
     /// A call's place in the order of its session.
     CallNumber(u64)
 }

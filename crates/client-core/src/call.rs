@@ -3,7 +3,7 @@
 use runnel_proto::wire::{self, call::Kind};
 use runnel_proto::{Error, ShardId, Token, limits};
 
-use super::agenda::{Agenda, CallId, CallNumber, Ending, Timer};
+use super::agenda::{Agenda, CallId, CallNumber, Ending, Timer, WriterId};
 use crate::outcome::Failure;
 use crate::time::Instant;
 
@@ -29,6 +29,8 @@ pub(crate) struct Call {
     pub is_leased: bool,
     /// Whether it is a send or an append that has a place in its channel's pipeline.
     pub is_pipelined: bool,
+    /// The writer that made this send, and gets its ending.
+    pub writer: Option<WriterId>,
     /// For a follow: when its wait is over, however often it is sent.
     pub waits_until: Option<Instant>,
 }
@@ -43,6 +45,7 @@ impl Call {
             is_sent: false,
             is_leased: false,
             is_pipelined: false,
+            writer: None,
             waits_until: None,
         })
     }

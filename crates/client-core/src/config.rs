@@ -47,6 +47,9 @@ pub struct Config {
     /// A loan that arrives this long after it was asked for is given back. This is for applications that are not told
     /// [`Lent::asked`](crate::Lent::asked).
     pub borrow_timeout: Duration,
+    /// Whether each send of a writer ends with an [`Output::Ended`](super::Output::Ended) too, for a driver that records
+    /// a history. The driver must not report those as seen or discarded.
+    pub reports_writes: bool,
 }
 
 impl Default for Config {
@@ -61,6 +64,7 @@ impl Default for Config {
             max_queued_bytes: 128 << 20,
             independent_sends: false,
             borrow_timeout: Duration::MAX,
+            reports_writes: false,
         }
     }
 }

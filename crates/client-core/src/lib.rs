@@ -48,11 +48,11 @@ pub mod throttle;
 mod time;
 mod tokens;
 
-pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output};
+pub use agenda::{CallId, ConnectionId, Ending, HoldId, MemberId, Output, WriterId};
 pub use channel::{Channel, keep_invalid};
 pub use config::{Access, Config, Secret};
 pub use hold::Preview;
-pub use machine::{Location, Machine, Stats};
+pub use machine::{Location, Machine, Stats, Until};
 pub use message::{Held, HoldEvent, Message, Page, Start};
 pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};
 pub use outcome::{Failure, Outcome, Reply};

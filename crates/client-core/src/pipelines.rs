@@ -14,6 +14,7 @@ use runnel_proto::{Code, Error, ShardId, name};
 
 use super::agenda::{CallId, CallNumber};
 use super::call::Call;
+use super::channel::Channel;
 
 /// 1 s: a failed send that the application has not looked at for this long is logged.
 const UNSEEN_SWEEPS: u64 = 4;
@@ -145,6 +146,12 @@ impl Pipelines {
         self.by_channel.get(key).map(|pipeline| &pipeline.sends)
     }
 
+    /// Whether any of a channel's sends is waiting out an overload.
+    pub fn is_throttled(&self, channel: &Channel) -> bool {
+        let last = self.by_channel.get(&KeyOf(&channel.topic, &channel.name)).and_then(|it| it.sends.back());
+        last.is_some_and(|slot| matches!(slot.place, Place::Throttled(_)))
+    }
+
     /// A send's slot, followed by the slots behind it that have numbers.
     pub fn numbered_from(&mut self, call: &Call) -> Vec<Slot> {
         let (sends, index) = self.find(call);
@@ -234,6 +241,23 @@ impl Pipelines {
         blocker.visible += 1;
         self.unreported.insert(id, (key.clone(), blocker.id));
         Some(blocker.error.clone())
+    }
+
+    /// Has a wait stand for a writer's `failed` sends, of which it reports the `first`. To see its failure is to see theirs.
+    pub fn report_through(&mut self, first: CallId, failed: &[CallId], wait: CallId) {
+        if let Some(unseen) = self.unseen.remove(&first) {
+            for send in failed {
+                self.unseen.remove(send);
+            }
+            self.unseen.insert(wait, unseen);
+        }
+        if let Some((key, cause)) = self.unreported.get(&first).cloned()
+            && let Some(pipeline) = self.by_channel.get_mut(&key)
+            && let Some(blocker) = pipeline.blockers.iter_mut().find(|blocker| blocker.id == cause)
+        {
+            blocker.visible += 1;
+            self.unreported.insert(wait, (key, cause));
+        }
     }
 
     /// Forgets a call's refusal, if it had one. That unblocks its channel if the application saw it, since every

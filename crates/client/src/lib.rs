@@ -25,6 +25,8 @@
 //! A send waits out an overload until its deadline. Later sends and deletes keep their place behind it, but
 //! other calls, such as commits and reads, go ahead without it.
 //!
+//! To stream an answer, use a [`Writer`]. It paces you, and gives one outcome for all of its messages.
+//!
 //! # Holds
 //!
 //! [`Client::attach`] takes a channel from whoever held it, and gives a [`Hold`]: a stream of everything
@@ -70,7 +72,7 @@ pub use protocol::{
 };
 pub use runtime::{
     BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report,
-    Survey, Worker, node_status, vouch,
+    Survey, Worker, Writer, node_status, vouch,
 };
 #[doc(hidden)]
 pub use {

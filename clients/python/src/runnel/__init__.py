@@ -21,6 +21,7 @@ from ._values import (
     Position,
     Stats,
 )
+from ._writer import Writer
 from .wire.cluster_pb2 import Cluster, Salvage, Topic
 from .wire.codes import Code
 from .wire.runnel_pb2 import NodeStatus
@@ -59,6 +60,7 @@ __all__ = [
     "Topic",
     "Unknown",
     "Verdict",
+    "Writer",
     "node_status",
     "salvage",
     "vouch",

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from ._values import ChannelInfo, Page, Paused, channel_from, page_from, paused_from
+from ._values import ChannelInfo, Message, Page, Paused, channel_from, paused_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
 
@@ -27,8 +27,8 @@ def as_paused(answer: pb.Answer) -> Paused:
     return paused_from(answer.paused)
 
 
-def as_page(answer: pb.Answer) -> Page:
-    return page_from(answer.page)
+def as_page(items: list[Message], answer: pb.Answer) -> Page:
+    return Page(items.copy(), position_from(answer.page.end))
 
 
 def as_channel(answer: pb.Answer) -> ChannelInfo:

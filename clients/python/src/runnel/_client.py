@@ -33,6 +33,7 @@ from ._streams import Appended, Followed, Mode, Outgoing, Producer
 from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
 from ._values import ChannelInfo, Location, Message, Page, Paused, Position, Stats, held_from, position_from
+from ._writer import Writer
 from .history import EPOCH_NS, History
 from .wire import runnel_pb2 as pb
 from .wire.cluster_pb2 import Cluster
@@ -120,7 +121,7 @@ class Client:
             max_queued_calls=max_queued_calls,
             max_queued_bytes=max_queued_bytes,
             # Lingering saves a write for each commit of a quiet client. It is off because it adds 5 ms to an
-            # awaited commit. Turn it on once commits are merged, and no longer awaited (journal 1490).
+            # awaited commit. Turn it on only where no commit is awaited (journal 1490).
             lingers=False,
             epoch=EPOCH_NS / 1e9,
             recorded_as=f"{name}-{client.hex()[:12]}".lstrip("-") if history else "",
@@ -150,6 +151,11 @@ class Client:
             return engine.call(SendFuture(loop=engine.loop), None, timeout, records.send, *fields)
         except Refused as error:
             return self._refuse_send(channel, topic, error)
+
+    def writer(self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None) -> Writer:
+        """Makes a `Writer`, which streams messages without awaiting each. The timeout is for each message."""
+        timeout = self._engine.settings.timeout if timeout is None else limits.seconds(timeout)
+        return Writer(self._engine, limits.topic_name(topic), limits.channel_name(channel), timeout)
 
     def room(
         self, channel: str, *, topic: str = DEFAULT, timeout: float | None = None
@@ -393,7 +399,9 @@ class Client:
         elif start is not None:
             # The field's name is a keyword in Python.
             limits.put_position(getattr(read, "from"), start)
-        return self._ask(pb.Call(read=read), as_page, channel, topic, None, timeout)
+        return self._ask(
+            pb.Call(read=read), functools.partial(as_page, self._engine.items), channel, topic, None, timeout
+        )
 
     @paged
     async def replay(

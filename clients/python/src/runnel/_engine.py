@@ -6,6 +6,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from os import getpid
 from time import monotonic
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -29,6 +30,8 @@ if TYPE_CHECKING:
     from ._member import Member
 
 T = TypeVar("T")
+# A named tuple's own constructor takes twice as long.
+_new_tuple = tuple.__new__
 
 
 @dataclass(frozen=True)
@@ -37,6 +40,26 @@ class Settings:
     timeout: float
     history: History | None = None
     token: str | Provider = field(default="", repr=False)
+
+
+@dataclass(slots=True)
+class Progress:
+    """What the core has said of a writer."""
+
+    stored: int = 0
+    is_crowded: bool = False
+
+
+class CommitFuture(asyncio.Future[None]):
+    """The future of a commit that may wait to be merged. Whoever waits for a future adds a callback to it."""
+
+    __slots__ = ("holding",)
+    holding: Holding
+
+    def add_done_callback(self, callback: Callable[[Any], object], /, **context: Any) -> None:
+        if not self.done():
+            self.holding.hasten_commits()
+        super().add_done_callback(callback, **context)
 
 
 class Engine(TurnEvents, Driver):
@@ -50,6 +73,9 @@ class Engine(TurnEvents, Driver):
         # The holds and members that the core may still have news of.
         self.holds: dict[int, Holding] = {}
         self.members: dict[int, Member] = {}
+        self.writers: dict[int, Progress] = {}
+        # The messages of the answer that is being handled.
+        self.items: list[Message] = []
         self.last_call = self.last_member = 0
         # What undoes each blocking call whose thread was interrupted. Any thread may append to it.
         self.interrupted: deque[Callable[[], None]] = deque()
@@ -75,7 +101,8 @@ class Engine(TurnEvents, Driver):
         `write` makes its command from the call's id, the time, the timeout and `fields`. Raises `Refused` for
         a bad timeout.
         """
-        self.abort_if_forked()
+        if self._pid != getpid():
+            self.abort_if_forked()
         timeout = self.settings.timeout if timeout is None else seconds(timeout)
         self.last_call = call = self.last_call + 1
         command = write(call, monotonic(), timeout, *fields)
@@ -93,7 +120,7 @@ class Engine(TurnEvents, Driver):
         is_append = wire.HasField("append")
         future: asyncio.Future[T] = SendFuture(loop=self.loop) if is_append else self.loop.create_future()
         try:
-            return self.call(future, call.convert, timeout, records.call, wire.SerializeToString())
+            return self.call(future, call.convert, timeout, records.fetch, wire.SerializeToString())
         except Refused as error:
             return self.refuse_send(wire, error) if is_append else self.refuse(error)
 
@@ -139,7 +166,7 @@ class Engine(TurnEvents, Driver):
             self.exchange(records.abort(False))
 
     def on_sent(self, call: int, life: int, seq: int) -> None:
-        self._succeed(call, Position(life, seq))
+        self._succeed(call, _new_tuple(Position, (life, seq)))
 
     def on_done(self, call: int) -> None:
         self._succeed(call, None)
@@ -154,6 +181,19 @@ class Engine(TurnEvents, Driver):
         else:
             _, convert = self._calls[call]
             self._succeed(call, convert(wire))
+        self.items.clear()
+
+    def on_item(self, life: int, seq: int, time: int, round: int, body: bytes, headers: bytes) -> None:
+        pairs = _headers(headers) if headers else ()
+        self.items.append(Message(_new_tuple(Position, (life, seq)), body, pairs, time, round))
+
+    def on_crowded(self, writer: int) -> None:
+        if progress := self.writers.get(writer):
+            progress.is_crowded = True
+
+    def on_stored(self, writer: int, count: int) -> None:
+        progress = self.writers[writer]
+        progress.stored, progress.is_crowded = count, False
 
     def on_returned(self, call: int, json: str) -> None:
         _, convert = self._calls[call]
@@ -176,8 +216,8 @@ class Engine(TurnEvents, Driver):
     def on_message(
         self, hold: int, life: int, seq: int, time: int, round: int, body: bytes, headers: bytes
     ) -> None:
-        pairs = tuple((it.name, it.value) for it in pb.Send.FromString(headers).headers) if headers else ()
-        self.holds[hold].deliver(Message(Position(life, seq), body, pairs, time, round))
+        pairs = _headers(headers) if headers else ()
+        self.holds[hold].deliver(Message(_new_tuple(Position, (life, seq)), body, pairs, time, round))
 
     def on_more(self, hold: int) -> None:
         self.holds[hold].handle_more()
@@ -253,6 +293,9 @@ class Engine(TurnEvents, Driver):
             future.set_exception(error)
         if isinstance(future, SendFuture):
             self._failures.watch(call, future, error)
+        elif isinstance(future, CommitFuture) and error.code in (Code.DISPLACED, Code.HOLD_LOST):
+            # The hold itself tells of its end, so asyncio need not log each commit that was waiting.
+            _ = future.cancelled() or future.exception()
 
     async def _ask_provider(self) -> None:
         # An eager task would otherwise run the application's code in the middle of a batch of events.
@@ -262,6 +305,10 @@ class Engine(TurnEvents, Driver):
         except Exception as error:
             answer = records.token(False, f"{type(error).__name__}: {error}")
         self.exchange(answer)
+
+
+def _headers(encoded: bytes) -> tuple[tuple[str, bytes], ...]:
+    return tuple((header.name, header.value) for header in pb.Send.FromString(encoded).headers)
 
 
 def _refusal(error: bytes) -> Refused:

@@ -110,6 +110,7 @@ class Hold:
         """Records that everything up to here has been dealt with, so that the next holder starts after it.
 
         A lower position than before changes nothing. There is no need to await it before the next message.
+        Until it is awaited, or has a callback, it may wait up to 250 ms to be merged with the next ones.
         """
         life, seq = position_of(through)
         return self._holding.commit(life, seq, timeout)

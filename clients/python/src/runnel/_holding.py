@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from . import _records as records
-from ._engine import Engine
+from ._engine import CommitFuture, Engine
 from ._errors import Error, Refused
 from ._values import Finished, Held, Message, Position, held_from, message_from, position_from
 from .wire import runnel_pb2 as pb
@@ -63,8 +63,12 @@ class Holding:
     def commit(self, life: int, seq: int, timeout: float | None) -> asyncio.Future[None]:
         """Raises `Refused` if it is refused on the spot."""
         self._check(commits=True)
-        engine = self.engine
-        return engine.call(engine.loop.create_future(), None, timeout, records.commit, self._id, life, seq)
+        future = CommitFuture(loop=self.engine.loop)
+        future.holding = self
+        return self.engine.call(future, None, timeout, records.commit_lazily, self._id, life, seq)
+
+    def hasten_commits(self) -> None:
+        self.engine.queue(records.hasten(self._id))
 
     def ask(
         self, wire: pb.Call, convert: Callable[[pb.Answer], T], timeout: float | None

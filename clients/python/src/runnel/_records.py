@@ -38,6 +38,14 @@ _pack_chunk = Struct("<BQI").pack
 _pack_pull = Struct("<BQ").pack
 _pack_drain = Struct("<BQd").pack
 _pack_call_off = Struct("<BQ").pack
+_pack_commit_lazily = Struct("<BQddIQQ").pack
+_pack_hasten = Struct("<BI").pack
+_pack_open_writer = Struct("<BQII").pack
+_pack_put = Struct("<BQddQII").pack
+_pack_refuse_put = Struct("<BQQI").pack
+_pack_await_writer = Struct("<BQQ?").pack
+_pack_release_writer = Struct("<BQ").pack
+_pack_fetch = Struct("<BQddI").pack
 _unpack_from_sent = Struct("<BQQQ").unpack_from
 _unpack_from_done = Struct("<BQ").unpack_from
 _unpack_from_message = Struct("<BIQQQQII").unpack_from
@@ -70,6 +78,9 @@ _unpack_from_attempt_idle = Struct("<BQ").unpack_from
 _unpack_from_attempt_cancelled = Struct("<BQ").unpack_from
 _unpack_from_problem = Struct("<BQII").unpack_from
 _unpack_from_warning = Struct("<BI").unpack_from
+_unpack_from_crowded = Struct("<BQ").unpack_from
+_unpack_from_stored = Struct("<BQQ").unpack_from
+_unpack_from_item = Struct("<BQQQQII").unpack_from
 
 
 def send(call: int, made_at: float, timeout: float, topic: bytes, channel: bytes, body: bytes, headers: bytes) -> bytes:
@@ -221,6 +232,38 @@ def call_off(call: int) -> bytes:
     return _pack_call_off(34, call)
 
 
+def commit_lazily(call: int, made_at: float, timeout: float, hold: int, life: int, seq: int) -> bytes:
+    return _pack_commit_lazily(35, call, made_at, timeout, hold, life, seq)
+
+
+def hasten(hold: int) -> bytes:
+    return _pack_hasten(36, hold)
+
+
+def open_writer(writer: int, topic: bytes, channel: bytes) -> bytes:
+    return _pack_open_writer(37, writer, len(topic), len(channel)) + topic + channel
+
+
+def put(call: int, made_at: float, timeout: float, writer: int, body: bytes, headers: bytes) -> bytes:
+    return _pack_put(38, call, made_at, timeout, writer, len(body), len(headers)) + body + headers
+
+
+def refuse_put(call: int, writer: int, error: bytes) -> bytes:
+    return _pack_refuse_put(39, call, writer, len(error)) + error
+
+
+def await_writer(call: int, writer: int, until_stored: bool) -> bytes:
+    return _pack_await_writer(40, call, writer, until_stored)
+
+
+def release_writer(writer: int) -> bytes:
+    return _pack_release_writer(41, writer)
+
+
+def fetch(call: int, made_at: float, timeout: float, request: bytes) -> bytes:
+    return _pack_fetch(42, call, made_at, timeout, len(request)) + request
+
+
 class Events(Protocol):
     def on_sent(self, call: int, life: int, seq: int) -> None: ...
     def on_done(self, call: int) -> None: ...
@@ -254,6 +297,9 @@ class Events(Protocol):
     def on_attempt_cancelled(self, attempt: int) -> None: ...
     def on_problem(self, call: int, conversation: str, error: bytes) -> None: ...
     def on_warning(self, text: str) -> None: ...
+    def on_crowded(self, writer: int) -> None: ...
+    def on_stored(self, writer: int, count: int) -> None: ...
+    def on_item(self, life: int, seq: int, time: int, round: int, body: bytes, headers: bytes) -> None: ...
 
 
 def dispatch(batch: bytes, to: Events) -> None:
@@ -272,6 +318,10 @@ def dispatch(batch: bytes, to: Events) -> None:
             _, hold, life, seq, time, round, body, headers = _unpack_from_message(batch, at)
             at += 45
             to.on_message(hold, life, seq, time, round, batch[at : (at := at + body)], batch[at : (at := at + headers)])
+        elif tag == 34:
+            _, life, seq, time, round, body, headers = _unpack_from_item(batch, at)
+            at += 41
+            to.on_item(life, seq, time, round, batch[at : (at := at + body)], batch[at : (at := at + headers)])
         elif tag == 3:
             _, connection, data = _unpack_from_write(batch, at)
             at += 13
@@ -386,5 +436,13 @@ def dispatch(batch: bytes, to: Events) -> None:
             _, text = _unpack_from_warning(batch, at)
             at += 5
             to.on_warning(batch[at : (at := at + text)].decode())
+        elif tag == 32:
+            _, writer = _unpack_from_crowded(batch, at)
+            at += 9
+            to.on_crowded(writer)
+        elif tag == 33:
+            _, writer, count = _unpack_from_stored(batch, at)
+            at += 17
+            to.on_stored(writer, count)
         else:
             raise ValueError("an event's tag is unknown")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import enum
+import functools
 import re
 from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass
@@ -14,7 +15,7 @@ from . import _limits as limits
 from ._calls import Call
 from ._errors import Refused
 from ._limits import Duration, Headers
-from ._values import Form, Held, Message, Position, form_from, held_from, message_from, position_from
+from ._values import Form, Held, Message, Position, form_from, held_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
@@ -101,10 +102,10 @@ def appended_from(wire: pb.Appended) -> Appended:
     return Appended(Verdict(wire.verdict), position_from(wire.end), wire.closed, wire.producer)
 
 
-def _followed(answer: pb.Answer) -> Followed:
+def _followed(items: list[Message], answer: pb.Answer) -> Followed:
     wire = answer.followed
     return Followed(
-        messages=[message_from(message, wire.held.round) for message in wire.messages],
+        messages=items.copy(),
         after=position_from(wire.after),
         end=position_from(wire.end) if wire.HasField("end") else None,
         form=form_from(wire.form),
@@ -200,7 +201,7 @@ def follow(
         wire.follow.at_end.SetInParent()
     elif after is not None:
         limits.put_position(wire.follow.after, after)
-    call, seconds = Call(wire, _followed), wire.follow.wait / 1000
+    call, seconds = Call(wire, functools.partial(_followed, engine.items)), wire.follow.wait / 1000
     return engine.ask(
         call, seconds + (engine.settings.timeout if timeout is None else limits.seconds(timeout))
     )

@@ -180,7 +180,7 @@ def position_from(wire: pb.Position) -> Position:
     return Position(wire.life, wire.seq)
 
 
-def message_from(wire: pb.Message, round: int = 0) -> Message:
+def message_from(wire: pb.Message, round: int) -> Message:
     position, headers = wire.position, wire.headers
     pairs = tuple((header.name, header.value) for header in headers) if headers else ()
     return Message(Position(position.life, position.seq), wire.body, pairs, wire.time, round)
@@ -198,10 +198,6 @@ def form_from(wire: pb.Form) -> Form:
     ttl = wire.ttl if wire.HasField("ttl") else None
     expires_at = wire.expires_at if wire.HasField("expires_at") else None
     return Form(wire.content_type, wire.closed, ttl, expires_at, wire.abandon_after or None, wire.abandoned)
-
-
-def page_from(wire: pb.Page) -> Page:
-    return Page([message_from(message) for message in wire.messages], position_from(wire.end))
 
 
 def channel_from(wire: pb.ChannelInfo) -> ChannelInfo:

@@ -25,11 +25,13 @@ from ._spawning import handler_threads, start_loop_thread
 from ._threads import Errand, is_on
 from .wire.codes import Code
 
-__all__ = ["Admin", "Client", "Hold", "Lease", "Loan", "Pool", "wrap"]
+__all__ = ["Admin", "Client", "Hold", "Lease", "Loan", "Pool", "Writer", "wrap"]
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Inner = TypeVar("Inner", bound="runnel.Client | runnel.Admin | runnel.Hold | runnel.Lease | runnel.Pool")
+Inner = TypeVar(
+    "Inner", bound="runnel.Client | runnel.Admin | runnel.Hold | runnel.Lease | runnel.Pool | runnel.Writer"
+)
 _Self = TypeVar("_Self")
 
 # Takes back what a call gave, or the error that it raised, when that never reached the application.
@@ -352,6 +354,22 @@ class Lease(_Wrapper[runnel.Lease]):
     detach = _waits(runnel.Lease.detach)
 
 
+class Writer(_Wrapper[runnel.Writer]):
+    """Streams messages to one channel. `write` waits only for room, and leaving a `with` flushes."""
+
+    stored = _Field[int]()
+
+    write = _waits(runnel.Writer.write)
+    flush = _waits(runnel.Writer.flush)
+
+    def __enter__(self) -> Writer:
+        return self
+
+    def __exit__(self, raising: type[BaseException] | None, *_: object) -> None:
+        if raising is None:
+            self.flush()
+
+
 class Admin(_Wrapper[runnel.Admin]):
     """An operator's calls, as `client.admin`."""
 
@@ -412,6 +430,7 @@ class Client(_Wrapper[runnel.Client]):
         self._owned = (join, stop)
 
     send = _waits(runnel.Client.send)
+    writer = _wraps(runnel.Client.writer, Writer)
     room = _waits(runnel.Client.room)
     append = _waits(runnel.Client.append)
     close_channel = _waits(runnel.Client.close_channel)

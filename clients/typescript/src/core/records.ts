@@ -201,6 +201,57 @@ export class Commands extends Writer {
     this.begin(34, 9);
     this.putU64(1, call);
   }
+  commitLazily(call: number, madeAt: number, timeout: number, hold: number, life: number, seq: number): void {
+    this.begin(35, 45);
+    this.putU64(1, call);
+    this.putF64(9, madeAt);
+    this.putF64(17, timeout);
+    this.putU32(25, hold);
+    this.putU64(29, life);
+    this.putU64(37, seq);
+  }
+  hasten(hold: number): void {
+    this.begin(36, 5);
+    this.putU32(1, hold);
+  }
+  openWriter(writer: number, topic: Uint8Array | string, channel: Uint8Array | string): void {
+    this.begin(37, 17);
+    this.putU64(1, writer);
+    this.putBytes(9, topic);
+    this.putBytes(13, channel);
+  }
+  put(call: number, madeAt: number, timeout: number, writer: number, body: Uint8Array | string, headers: Uint8Array | string): void {
+    this.begin(38, 41);
+    this.putU64(1, call);
+    this.putF64(9, madeAt);
+    this.putF64(17, timeout);
+    this.putU64(25, writer);
+    this.putBytes(33, body);
+    this.putBytes(37, headers);
+  }
+  refusePut(call: number, writer: number, error: Uint8Array | string): void {
+    this.begin(39, 21);
+    this.putU64(1, call);
+    this.putU64(9, writer);
+    this.putBytes(17, error);
+  }
+  awaitWriter(call: number, writer: number, untilStored: boolean): void {
+    this.begin(40, 18);
+    this.putU64(1, call);
+    this.putU64(9, writer);
+    this.putBool(17, untilStored);
+  }
+  releaseWriter(writer: number): void {
+    this.begin(41, 9);
+    this.putU64(1, writer);
+  }
+  fetch(call: number, madeAt: number, timeout: number, request: Uint8Array | string): void {
+    this.begin(42, 29);
+    this.putU64(1, call);
+    this.putF64(9, madeAt);
+    this.putF64(17, timeout);
+    this.putBytes(25, request);
+  }
 }
 
 /** Bytes are views of the core's memory, which last only until the handler returns. */
@@ -237,6 +288,9 @@ export interface Events {
   onAttemptCancelled(attempt: number): void;
   onProblem(call: number, conversation: string, error: Uint8Array): void;
   onWarning(text: string): void;
+  onCrowded(writer: number): void;
+  onStored(writer: number, count: number): void;
+  onItem(life: number, seq: number, time: number, round: number, body: Uint8Array, headers: Uint8Array): void;
 }
 
 export function dispatch(batch: Reader, to: Events): void {
@@ -369,6 +423,18 @@ export function dispatch(batch: Reader, to: Events): void {
       case 31:
         batch.begin(5);
         to.onWarning(batch.getText(1));
+        break;
+      case 32:
+        batch.begin(9);
+        to.onCrowded(batch.getU64(1));
+        break;
+      case 33:
+        batch.begin(17);
+        to.onStored(batch.getU64(1), batch.getU64(9));
+        break;
+      case 34:
+        batch.begin(41);
+        to.onItem(batch.getU64(1), batch.getU64(9), batch.getU64(17), batch.getU64(25), batch.getBytes(33), batch.getBytes(37));
         break;
       default:
         throw new Error("an event's tag is unknown");

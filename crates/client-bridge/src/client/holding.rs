@@ -1,11 +1,10 @@
 //! What the application has done with one hold, as far as the machine does not keep that.
 
-use prost::Message as _;
 use runnel_client_core::{Held, HoldEvent, HoldId, Message, Preview};
-use runnel_proto::wire::{self, call::Kind};
+use runnel_proto::wire::call::Kind;
 use runnel_proto::{Position, ShardId};
 
-use crate::Event;
+use crate::{Event, translate};
 
 pub(super) struct Holding {
     pub shard: ShardId,
@@ -76,7 +75,7 @@ pub(super) fn write_preview(HoldId(hold): HoldId, preview: Preview, events: &mut
             ref body,
             ref headers,
         }) => {
-            let headers = &wire::Send { headers: headers.clone(), ..Default::default() }.encode_to_vec();
+            let headers = &translate::encode_headers(headers);
             Event::Message { hold, life, seq, time, round, body, headers }.write(events);
         }
     }

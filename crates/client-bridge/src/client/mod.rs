@@ -3,12 +3,13 @@
 mod holding;
 mod sockets;
 mod turns;
+mod writers;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use prost::Message as _;
 use runnel_client_core::{
     Access, CallId, Channel, Config, ConnectionId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId,
@@ -19,8 +20,9 @@ use runnel_proto::{Error, Position};
 
 use self::holding::Holding;
 use self::sockets::Sockets;
+use self::writers::Writers;
 use crate::clock::{Clock, span};
-use crate::recorder::Recorder;
+use crate::recorder::{RecordedCall, Recorder};
 use crate::translate::{self, Expected, wire_held, write_failure, write_reply};
 use crate::{Command, Event, Malformed};
 
@@ -41,6 +43,9 @@ pub(crate) struct Client {
     has_just_closed: bool,
     sockets: Sockets,
     calls: HashMap<CallId, Expected>,
+    /// Those of the calls that were made by `Fetch`.
+    fetches: HashSet<CallId>,
+    writers: Writers,
     /// A run of `Cancel`s, which are carried out together because each search looks at every call.
     cancelled: BTreeSet<CallId>,
     /// The holds that the host knows of, which leaves out the loans that it has not taken.
@@ -91,6 +96,7 @@ impl Client {
             max_queued_calls: max_queued_calls.try_into().unwrap_or(usize::MAX),
             max_queued_bytes: max_queued_bytes.try_into().unwrap_or(usize::MAX),
             borrow_timeout: span(timeout),
+            reports_writes: !recorded_as.is_empty(),
             ..Config::default()
         };
         let id = client.try_into().map_err(|_| Malformed("a client's id does not have 16 bytes"))?;
@@ -115,6 +121,8 @@ impl Client {
             has_just_closed: false,
             sockets: Sockets::default(),
             calls: HashMap::default(),
+            fetches: HashSet::default(),
+            writers: Writers::default(),
             cancelled: BTreeSet::new(),
             holds: HashMap::default(),
             readable: Vec::new(),
@@ -135,15 +143,35 @@ impl Client {
         }
         match command {
             Command::Send { call, made_at, timeout, topic, channel, body, headers } => {
-                let kind = Some(Kind::Send(wire::Send { body: copy(body), ..wire::Send::decode(headers)? }));
+                let kind =
+                    Some(Kind::Send(wire::Send { body: copy(body), headers: translate::headers(headers)? }));
                 let request =
                     wire::Call { topic: copy(topic), channel: copy(channel), kind, ..Default::default() };
                 self.call(Caller { call, made_at, timeout }, None, request, events)?;
             }
             Command::Commit { call, made_at, timeout, hold, life, seq } => {
-                let request =
-                    wire::Call { kind: Some(Kind::Commit(Position { life, seq })), ..Default::default() };
-                self.call(Caller { call, made_at, timeout }, Some(HoldId(hold)), request, events)?;
+                self.call(Caller { call, made_at, timeout }, Some(HoldId(hold)), commit(life, seq), events)?;
+            }
+            Command::CommitLazily { call, made_at, timeout, hold, life, seq } => {
+                let (id, hold, at) = (CallId(call), HoldId(hold), self.clock.moment(made_at));
+                let position = Position { life, seq };
+                self.holds.get_mut(&hold).ok_or(UNKNOWN_HOLD)?.note_call(&Kind::Commit(position));
+                let recorded =
+                    self.recorder.as_mut().and_then(|it| it.describe(at, &commit(life, seq), Some(hold)));
+                self.calls.insert(id, Expected::Done);
+                self.machine.name_next_call(id);
+                self.machine.commit_lazily(at, at + span(timeout), hold, position);
+                self.record_call(id, recorded, events);
+            }
+            Command::Hasten { hold } => self.machine.hasten_commits(now, HoldId(hold)),
+            Command::OpenWriter { .. }
+            | Command::Put { .. }
+            | Command::RefusePut { .. }
+            | Command::AwaitWriter { .. }
+            | Command::ReleaseWriter { .. } => self.carry_out_for_writer(command, events)?,
+            Command::Fetch { call, made_at, timeout, request } => {
+                self.fetches.insert(CallId(call));
+                self.call(Caller { call, made_at, timeout }, None, wire::Call::decode(request)?, events)?;
             }
             Command::Call { call, made_at, timeout, request } => {
                 self.call(Caller { call, made_at, timeout }, None, wire::Call::decode(request)?, events)?;
@@ -242,6 +270,7 @@ impl Client {
         self.hurry(events);
         self.run_turns(events);
         self.report_holds(events);
+        self.report_writers(events);
         if std::mem::take(&mut self.has_just_closed) {
             self.turns = None;
             self.record_stop(events);
@@ -292,13 +321,18 @@ impl Client {
             }
             _ => self.machine.call(at, deadline, translate::operation(request)?),
         };
+        self.record_call(id, recorded, events);
+        Ok(())
+    }
+
+    /// Records a call that has just been made, unless it was refused on the spot.
+    fn record_call(&mut self, id: CallId, recorded: Option<RecordedCall>, events: &mut Vec<u8>) {
         self.drain(events);
         if let (Some(recorder), Some(recorded)) = (&mut self.recorder, recorded)
             && self.calls.contains_key(&id)
         {
             recorder.begin(id, recorded, events);
         }
-        Ok(())
     }
 
     fn cancel(&mut self) {
@@ -478,8 +512,16 @@ impl Client {
         if let Some(recorder) = &mut self.recorder {
             recorder.end(self.now, id, &ending, events);
         }
+        self.report_stored(id, events);
+        let is_fetch = self.fetches.remove(&id);
         match ending {
-            Ending::Done(Ok(reply)) => write_reply(id.0, expected, reply, events),
+            _ if matches!(expected, Expected::Nothing) => {}
+            Ending::Done(Ok(mut reply)) => {
+                if is_fetch {
+                    translate::write_items(&mut reply, events);
+                }
+                write_reply(id.0, expected, reply, events)
+            }
             Ending::Attached(Ok((hold, held))) => {
                 self.holds.insert(hold, Holding::new(&held, false));
                 Event::Attached { call: id.0, hold: hold.0, held: &wire_held(held).encode_to_vec() }
@@ -490,6 +532,10 @@ impl Client {
             }
         }
     }
+}
+
+fn commit(life: u64, seq: u64) -> wire::Call {
+    wire::Call { kind: Some(Kind::Commit(Position { life, seq })), ..Default::default() }
 }
 
 fn channel_of(topic: &[u8], name: &[u8]) -> Channel {

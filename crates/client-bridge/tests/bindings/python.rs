@@ -5,6 +5,9 @@ use runnel_client_bridge::{Command, Event, Layout, Type};
 
 use crate::{NOTICE, is_tail, size};
 
+/// Python compares a tag with one after another, so these come right behind the first.
+const FREQUENT_EVENTS: [&str; 3] = ["Done", "Message", "Item"];
+
 pub fn generate() -> Vec<String> {
     let mut lines =
         vec![format!("\"\"\"{NOTICE}\"\"\"\n\nfrom struct import Struct\nfrom typing import Protocol\n")];
@@ -24,7 +27,9 @@ pub fn generate() -> Vec<String> {
     }
     lines.push("\n\ndef dispatch(batch: bytes, to: Events) -> None:".into());
     lines.push("    at, end = 0, len(batch)\n    while at < end:\n        tag = batch[at]".into());
-    for (tag, layout) in Event::LAYOUTS.iter().enumerate() {
+    let mut events = Vec::from_iter(Event::LAYOUTS.iter().enumerate());
+    events.sort_by_key(|(tag, layout)| *tag != 0 && !FREQUENT_EVENTS.contains(&layout.name));
+    for (tag, layout) in events {
         reader(tag, layout, &mut lines);
     }
     lines.push("        else:\n            raise ValueError(\"an event's tag is unknown\")".into());

@@ -10,6 +10,7 @@ use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::{self, answer, call::Kind};
 use runnel_proto::{Code, Error, ShardId};
 
+use super::writers::Writing;
 use super::{Machine, Phase};
 use crate::agenda::{CallId, CallNumber, Ending, MemberId, Output, Timer};
 use crate::call::{self, Call, Caller};
@@ -27,11 +28,22 @@ impl Machine {
     /// Makes a call, which takes its place in the order now. It ends by `deadline` with an
     /// [`Output::Ended`], as does one that is refused on the spot.
     pub fn call(&mut self, now: Instant, deadline: Instant, operation: Operation) -> CallId {
+        self.make_call(now, deadline, operation, None)
+    }
+
+    pub(super) fn make_call(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        operation: Operation,
+        writing: Option<Writing>,
+    ) -> CallId {
         let caller = self.new_caller(deadline);
         let is_attach = matches!(operation, Operation::Attach(_));
         let is_leased = matches!(operation, Operation::Leased(..));
-        let pipeline = (operation.destination().filter(|_| !self.config.independent_sends))
-            .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
+        let pipeline =
+            (operation.destination().filter(|_| writing.is_some() || !self.config.independent_sends))
+                .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
         let is_pipelined = pipeline.is_some();
         let call = operation.into_call(self.config.window).map(|wire| {
             let waits_until = match wire.kind {
@@ -42,6 +54,7 @@ impl Machine {
             };
             let mut call = Call::new(wire, Some(caller));
             (call.is_leased, call.is_pipelined, call.waits_until) = (is_leased, is_pipelined, waits_until);
+            call.writer = writing.map(|writing| writing.writer);
             call
         });
         // A send that is wrong in itself gets its own error, even if its channel is blocked.
@@ -49,12 +62,15 @@ impl Machine {
             && let Some(error) =
                 pipeline.as_ref().and_then(|key| self.pipelines.refuse_if_blocked(key, caller.id))
         {
-            self.refuse(caller, false, error);
+            self.refuse_new(caller, false, writing, error);
             return caller.id;
         }
-        match call
-            .and_then(|call| self.check_pressure(now, pipeline.as_ref()).and_then(|()| self.admit(call)))
-        {
+        let is_paced = writing.is_some_and(|writing| writing.is_paced) && self.phase == Phase::Running;
+        let admitted = call.and_then(|call| match is_paced {
+            true => Ok(self.count_as_queued(call)),
+            false => self.check_pressure(now, pipeline.as_ref()).and_then(|()| self.admit(call)),
+        });
+        match admitted {
             Ok(call) => {
                 if let Some(key) = pipeline {
                     self.pipelines.push(key, caller.id);
@@ -67,15 +83,19 @@ impl Machine {
                 if let Some(key) = pipeline {
                     self.pipelines.block(&key, caller.id, &error);
                 }
-                self.refuse(caller, is_attach, error)
+                self.refuse_new(caller, is_attach, writing, error)
             }
         }
         caller.id
     }
 
     pub(super) fn new_caller(&mut self, deadline: Instant) -> Caller {
+        Caller { id: self.new_call_id(), deadline }
+    }
+
+    pub(super) fn new_call_id(&mut self) -> CallId {
         self.last_call += 1;
-        Caller { id: CallId(self.last_call), deadline }
+        CallId(self.last_call)
     }
 
     /// Counts a call against the bounds on what is queued. It must then be seen to its [`end`](Self::end).
@@ -90,9 +110,22 @@ impl Machine {
             let message = "the client has too many unanswered calls; wait for some, or raise its bounds";
             return Err(Error::new(Code::Overloaded, message));
         }
+        Ok(self.count_as_queued(call))
+    }
+
+    fn count_as_queued(&mut self, call: Box<Call>) -> Box<Call> {
         *self.queued.count_of(&call) += 1;
         self.queued.bytes += call.bytes();
-        Ok(call)
+        call
+    }
+
+    fn refuse_new(&mut self, caller: Caller, is_attach: bool, writing: Option<Writing>, error: Error) {
+        match writing {
+            Some(Writing { writer, bytes, .. }) => {
+                self.end_write(writer, caller.id, bytes, Ending::Done(Err(Failure::Refused(error))))
+            }
+            None => self.refuse(caller, is_attach, error),
+        }
     }
 
     /// Ends a call that was not admitted.
@@ -273,6 +306,9 @@ impl Machine {
         let Some(mut caller) = call.caller else { return };
         *self.queued.count_of(call) -= 1 + call.merged.len();
         self.queued.bytes -= call.bytes();
+        if let Some(writer) = call.writer {
+            return self.end_write(writer, caller.id, call.bytes(), ending);
+        }
         for &next in &call.merged {
             self.agenda.emit(Output::Ended(caller.id, ending.clone()));
             caller = next;

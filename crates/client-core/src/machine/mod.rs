@@ -2,9 +2,9 @@
 //!
 //! Its other methods are grouped by what they concern: `transport` turns bytes into events and requests
 //! into bytes, `routing` keeps each session open at its shard's leader, `calls` sees each call to its
-//! one ending, `sends` keeps each channel's sends in order, `room` has senders wait, `holds` looks after deliveries,
-//! `merging` after commits, `pools` after members and their loans, and `bearer` after the access token.
-//! `hosts` has what only drivers in other languages need.
+//! one ending, `sends` keeps each channel's sends in order, `room` has senders wait, `writers` streams sends,
+//! `holds` looks after deliveries, `merging` after commits, `pools` after members and their loans, and `bearer` after
+//! the access token. `hosts` has what only drivers in other languages need.
 
 mod bearer;
 mod calls;
@@ -17,6 +17,7 @@ mod routing;
 mod sends;
 mod splits;
 mod transport;
+mod writers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ use slab::Slab;
 
 use self::bearer::Bearer;
 use self::room::RoomWaiter;
+pub use self::writers::Until;
+use self::writers::Writers;
 use super::agenda::{Agenda, CallId, HoldId, MemberId, Output, Timer};
 use super::call::Call;
 use super::commits::Commits;
@@ -127,6 +130,7 @@ pub struct Machine {
     pressure: Pressure,
     room_waiters: BTreeMap<CallId, RoomWaiter>,
     has_room_timer: bool,
+    writers: Writers,
     commits: Commits,
     last_call: u64,
     queued: Queued,
@@ -171,6 +175,7 @@ impl Machine {
             pressure: Pressure::default(),
             room_waiters: BTreeMap::new(),
             has_room_timer: false,
+            writers: Writers::default(),
             commits: Commits::default(),
             last_call: 0,
             queued: Queued::default(),

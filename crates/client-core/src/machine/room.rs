@@ -83,9 +83,13 @@ impl Machine {
     }
 
     /// Half of the client's bounds is left for the many senders that may be told at once.
-    fn has_room(&self, now: Instant, channel: &ChannelKey) -> bool {
+    pub(super) fn has_spare_capacity(&self) -> bool {
         self.queued.calls <= self.config.max_queued_calls / 2
             && self.queued.bytes <= self.config.max_queued_bytes / 2
+    }
+
+    fn has_room(&self, now: Instant, channel: &ChannelKey) -> bool {
+        self.has_spare_capacity()
             && self.pipelines.sends(channel).is_none_or(|sends| sends.len() < MAX_UNANSWERED)
             && self.time_behind(now, channel) < MAX_TIME_BEHIND
     }

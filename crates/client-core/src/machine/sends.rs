@@ -64,6 +64,11 @@ impl Machine {
 
     /// Ends a send that the machine no longer keeps, and draws the consequences for the sends behind it.
     pub(super) fn end_send(&mut self, call: &Call, ending: Ending) {
+        self.end_in_pipeline(call, ending);
+        self.settle_writers();
+    }
+
+    fn end_in_pipeline(&mut self, call: &Call, ending: Ending) {
         let has_messages =
             matches!(&call.wire.kind, Some(Kind::Append(append)) if !append.messages.is_empty());
         let refusal = match &ending {

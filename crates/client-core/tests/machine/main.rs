@@ -14,3 +14,4 @@ mod relays;
 mod routing;
 mod sends;
 mod stage;
+mod writers;

@@ -25,6 +25,7 @@ use super::pending::{CLUSTER, Check, DONE, FOLLOWED, Finish, PAUSED, Pending};
 use super::pool::Worker;
 use super::provider::Provider;
 use super::shared::Shared;
+use super::writer::Writer;
 use crate::protocol::{
     Access, Channel, Config, Location, Machine, Operation, Page, Pool, Reply, Secret, Start, Stats,
     Suspension,
@@ -33,7 +34,7 @@ use crate::protocol::{
 /// Long enough to sit out several elections.
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(10);
 
-const SENT: Finish<Position> =
+pub(super) const SENT: Finish<Position> =
     Finish::Reply(|reply| if let Reply::Sent(position) = reply { Some(position) } else { None });
 const APPENDED: Finish<Appended> =
     Finish::Reply(|reply| if let Reply::Appended(appended) = reply { Some(appended) } else { None });
@@ -238,6 +239,11 @@ impl Client {
         headers: Vec<Header>,
     ) -> Pending<Position> {
         self.call(Operation::Send(channel.into(), body.into(), headers), SENT)
+    }
+
+    /// Makes a [`Writer`], which streams messages to a channel without awaiting each. Each has the client's deadline.
+    pub fn writer(&self, channel: impl Into<Channel>) -> Writer {
+        Writer::new(self.handle.clone(), self.patience, channel.into())
     }
 
     /// Waits until the channel has room for another send, which is at once unless the cluster is behind.

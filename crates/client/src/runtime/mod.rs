@@ -22,6 +22,7 @@ mod stream;
 mod survey;
 mod turns;
 mod waiters;
+mod writer;
 
 pub use client::{Builder, Client};
 pub use hold::{Hold, Holder};
@@ -33,3 +34,4 @@ pub use pending::Pending;
 pub use pool::{Loan, Worker};
 pub use survey::{Report, Survey};
 pub use turns::{TurnsCall, TurnsLink};
+pub use writer::Writer;

@@ -260,3 +260,20 @@ fn names_are_looked_up_while_every_blocking_thread_is_busy() {
         }
     });
 }
+
+#[tokio::test]
+async fn a_writer_waits_only_for_room_and_fails_as_its_first_failed_message() {
+    let mut node = Node::start().await;
+    let client = node.client();
+    let mut writer = client.writer("chat");
+    for _ in 1..1_024 {
+        writer.write("a").await.unwrap();
+    }
+    let room = writer.write("b");
+    node.answer_next(answer::Kind::Sent(at(1))).await;
+    assert_eq!((room.await, writer.stored()), (Ok(()), 1));
+    node.answer_next(answer::Kind::Refused(Code::LimitReached.into())).await;
+    let refusal = Failure::Refused(Code::LimitReached.into());
+    assert_eq!(writer.flush().await, Err(refusal.clone()));
+    assert_eq!((writer.write("c").await, writer.stored()), (Err(refusal), 1));
+}

@@ -1,0 +1,148 @@
+//! A writer stores the start of what it is given, paces its application, and has one outcome.
+
+use std::time::Duration;
+
+use runnel_client_core::{CallId, Config, Ending, Reply, Until, WriterId};
+use runnel_proto::Code;
+use runnel_proto::limits::MAX_MESSAGE_BYTES;
+
+use crate::stage::{DEADLINE_MS, NOTHING, Stage, at, config, refused, sent};
+
+/// The shard is open at node 1, and the next call gets the number 2.
+fn writing(config: Config) -> (Stage, WriterId) {
+    let mut stage = Stage::holding(config).0;
+    let writer = stage.machine.open_writer("chat".into());
+    (stage, writer)
+}
+
+fn write(stage: &mut Stage, writer: WriterId, bodies: &[&str]) {
+    for &body in bodies {
+        stage.machine.write(stage.now, stage.deadline(), writer, body.to_owned().into(), Vec::new());
+    }
+    stage.settle();
+}
+
+fn wait(stage: &mut Stage, writer: WriterId, until: Until) -> CallId {
+    let call = stage.machine.await_writer(writer, until);
+    stage.settle();
+    call
+}
+
+#[test]
+fn a_flush_waits_through_a_failover_for_the_messages_before_it_and_no_others() {
+    let (mut stage, writer) = writing(Config { independent_sends: true, ..config() });
+    write(&mut stage, writer, &["a", "b"]);
+    let flush = wait(&mut stage, writer, Until::Stored);
+    write(&mut stage, writer, &["c"]);
+    assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| call.previous)), [0, 2, 3]);
+    stage.answer(1, 2, sent(1));
+    stage.elect(2, 2);
+    assert_eq!(stage.outcome(flush), "waiting");
+    stage.answer(2, 3, sent(2));
+    assert_eq!(stage.ending(flush), &Ending::Done(Ok(Reply::Sent(at(2)))));
+    assert_eq!(stage.machine.stored(writer), 2);
+}
+
+#[test]
+fn a_refusal_ends_the_writer_and_blocks_the_channel_until_it_is_seen() {
+    let (mut stage, writer) = writing(config());
+    stage.is_attentive = false;
+    write(&mut stage, writer, &["a", "b", "c"]);
+    stage.answer(1, 2, sent(1));
+    stage.answer(1, 3, refused(Code::LimitReached));
+    stage.requests();
+    assert!(stage.machine.must_wait(writer));
+    let [room, flush] = [Until::Room, Until::Stored].map(|until| wait(&mut stage, writer, until));
+    assert_eq!([room, flush].map(|call| stage.outcome(call)), ["refused LIMIT_REACHED"; 2]);
+    assert_eq!(stage.machine.stored(writer), 1);
+
+    stage.machine.handle_discarded(room);
+    stage.send("in ignorance");
+    stage.machine.handle_reported(flush);
+    write(&mut stage, writer, &["d"]);
+    stage.send("b");
+    assert_eq!(stage.requests(), ["node 1: #5 send b"]);
+}
+
+#[test]
+fn nothing_is_sent_behind_a_message_that_may_be_missing() {
+    let (mut stage, writer) = writing(config());
+    write(&mut stage, writer, &["a"]);
+    stage.wait(DEADLINE_MS);
+    stage.requests();
+    write(&mut stage, writer, &["b"]);
+    let flush = wait(&mut stage, writer, Until::Stored);
+    assert_eq!(stage.outcome(flush), "unknown DEADLINE");
+    assert_eq!(stage.requests(), NOTHING);
+}
+
+#[test]
+fn the_outcome_is_that_of_the_earliest_message_although_a_later_one_failed_sooner() {
+    let (mut stage, writer) = writing(config());
+    write(&mut stage, writer, &["a", &"x".repeat(MAX_MESSAGE_BYTES + 1)]);
+    let waits = [Until::Room, Until::Stored].map(|until| wait(&mut stage, writer, until));
+    assert_eq!(waits.map(|call| stage.outcome(call)), ["waiting"; 2]);
+    stage.wait(DEADLINE_MS);
+    assert_eq!(waits.map(|call| stage.outcome(call)), ["unknown DEADLINE"; 2]);
+}
+
+#[test]
+fn a_writer_has_room_for_so_many_messages_or_bytes() {
+    for (count, body) in [(1_024, "a"), (4, &"x".repeat(MAX_MESSAGE_BYTES))] {
+        let (mut stage, writer) = writing(config());
+        write(&mut stage, writer, &vec![body; count - 1]);
+        assert!(!stage.machine.must_wait(writer));
+        write(&mut stage, writer, &[body]);
+        let room = wait(&mut stage, writer, Until::Room);
+        assert_eq!(stage.outcome(room), "waiting");
+        stage.answer(1, 2, sent(1));
+        assert_eq!(stage.outcome(room), "ok");
+    }
+}
+
+#[test]
+fn a_writer_waits_out_an_overload() {
+    let (mut stage, writer) = writing(config());
+    write(&mut stage, writer, &["a"]);
+    stage.answer(1, 2, refused(Code::Overloaded));
+    assert!(stage.machine.must_wait(writer));
+    let room = wait(&mut stage, writer, Until::Room);
+    stage.wait(1_000);
+    stage.answer(1, 3, sent(1));
+    assert_eq!(stage.outcome(room), "ok");
+}
+
+#[test]
+fn a_full_client_refuses_only_a_writer_that_does_not_wait() {
+    let (mut stage, writer) = writing(Config { max_queued_calls: 1, ..config() });
+    write(&mut stage, writer, &["a", "b"]);
+    wait(&mut stage, writer, Until::Room);
+    write(&mut stage, writer, &["c"]);
+    let room = wait(&mut stage, writer, Until::Room);
+    assert_eq!(stage.requests(), ["node 1: #2 send a", "node 1: #3 send b"]);
+    stage.answer(1, 2, sent(1));
+    stage.answer(1, 3, sent(2));
+    assert_eq!((stage.outcome(room), stage.machine.stored(writer)), ("refused OVERLOADED".into(), 2));
+}
+
+#[test]
+fn a_released_writer_blocks_nothing() {
+    let (mut stage, writer) = writing(config());
+    write(&mut stage, writer, &["a", "b"]);
+    stage.machine.release_writer(writer);
+    stage.answer(1, 2, refused(Code::LimitReached));
+    stage.send("c");
+    assert_eq!(stage.requests().last().unwrap(), "node 1: #4 send c");
+}
+
+#[test]
+fn closing_ends_every_wait() {
+    let (mut stage, writer) = writing(config());
+    let late = stage.machine.open_writer("other".into());
+    write(&mut stage, writer, &["a"]);
+    stage.machine.close(stage.now, stage.now + Duration::from_secs(1));
+    write(&mut stage, late, &["b"]);
+    let flushes = [writer, late].map(|writer| wait(&mut stage, writer, Until::Stored));
+    stage.wait(1_000);
+    assert_eq!(flushes.map(|call| stage.outcome(call)), ["unknown CLOSED", "refused CLOSED"]);
+}

@@ -1,0 +1,87 @@
+//! The application's side of a writer.
+
+use bytes::Bytes;
+use runnel_proto::Position;
+use runnel_proto::wire::Header;
+
+use super::client::SENT;
+use super::clock::Patience;
+use super::handle::Handle;
+use super::pending::{DONE, Finish, Pending};
+use crate::protocol::{Channel, Outcome, Until, WriterId};
+
+/// Streams messages to one channel, with one outcome for all of them.
+///
+/// What is stored is always the start of what was written. Once a message has failed the writer sends no more, and
+/// its calls fail as that message did. [`stored`](Self::stored) then says where a new writer can go on.
+///
+/// ```no_run
+/// # async fn answer(client: runnel_client::Client) -> runnel_client::Outcome<()> {
+/// let mut writer = client.writer("chat-1");
+/// for token in ["Hel", "lo"] {
+///     writer.write(token).await?;
+/// }
+/// writer.flush().await?;
+/// # Ok(()) }
+/// ```
+///
+/// Dropping it calls off nothing. A failure that nobody has looked at for a second is logged as a warning.
+#[derive(Debug)]
+pub struct Writer {
+    handle: Handle,
+    id: WriterId,
+    patience: Patience,
+}
+
+impl Writer {
+    pub(super) fn new(handle: Handle, patience: Patience, channel: Channel) -> Writer {
+        Writer { id: handle.turn(|state| state.machine.open_writer(channel)), handle, patience }
+    }
+
+    /// Sends a message now. The future waits only until there is room for the next, which is usually at once.
+    /// So ok does not mean stored, and a failure may be an earlier message's.
+    pub fn write<B: Into<Bytes>>(&mut self, body: B) -> impl Future<Output = Outcome<()>> + use<B> {
+        self.write_with_headers(body, Vec::new())
+    }
+
+    /// Like [`write`](Self::write), with headers.
+    pub fn write_with_headers<B: Into<Bytes>>(
+        &mut self,
+        body: B,
+        headers: Vec<Header>,
+    ) -> impl Future<Output = Outcome<()>> + use<B> {
+        let body = body.into();
+        let must_wait = self.handle.turn(|state| {
+            let (now, deadline) = self.patience.starting_now();
+            state.machine.write(now, deadline, self.id, body, headers);
+            state.machine.must_wait(self.id)
+        });
+        let room = must_wait.then(|| self.wait(Until::Room, DONE));
+        async { if let Some(room) = room { room.await } else { Ok(()) } }
+    }
+
+    /// Answers once all that has been written is synced on 2 of 3 replicas, with the last message's position.
+    /// That is [`Position::START`] if there was none.
+    #[must_use = "only this says whether the messages were stored"]
+    pub fn flush(&mut self) -> Pending<Position> {
+        self.wait(Until::Stored, SENT)
+    }
+
+    /// How many of the first messages are known to be stored. After a refusal no others are, and after an unknown
+    /// outcome some of the next may be.
+    pub fn stored(&self) -> u64 {
+        self.handle.turn(|state| state.machine.stored(self.id))
+    }
+
+    fn wait<T>(&self, until: Until, finish: Finish<T>) -> Pending<T> {
+        Pending::new(&self.handle, self.patience, finish, |state, _, _| {
+            state.machine.await_writer(self.id, until)
+        })
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.handle.turn(|state| state.machine.release_writer(self.id));
+    }
+}
