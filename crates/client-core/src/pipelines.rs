@@ -20,8 +20,15 @@ use super::channel::Channel;
 const UNSEEN_SWEEPS: u64 = 4;
 
 /// A topic and a channel's name. The default topic has only its empty spelling here.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Eq, Hash)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "it compares the same fields")]
 pub(crate) struct ChannelKey(Bytes, Bytes);
+
+impl PartialEq for ChannelKey {
+    fn eq(&self, other: &ChannelKey) -> bool {
+        KeyOf(&self.0, &self.1).equivalent(other)
+    }
+}
 
 impl ChannelKey {
     pub fn new(topic: &Bytes, channel: &Bytes) -> ChannelKey {
