@@ -159,10 +159,10 @@ impl Hold {
         readable.is_some_and(|activity| !std::mem::replace(&mut activity.announced, true))
     }
 
-    pub fn deliver(&mut self, message: wire::Message) {
+    pub fn deliver(&mut self, message: Message) {
         let activity = self.activity.get_or_insert_default();
         if matches!(activity.state, State::Delivering) {
-            activity.messages.push_back(Message::from_wire(message, self.round));
+            activity.messages.push_back(Message { round: self.round, ..message });
         }
     }
 

@@ -11,9 +11,10 @@ use prost::encoding::encode_varint;
 
 pub use crate::frequent_calls::PlainCall;
 pub use crate::frequent_events::PlainDelivery;
+pub use crate::frequent_in_clients::PlainEvent;
 use crate::limits::MAX_FRAME_BYTES;
 use crate::versions::{CLIENT_PROTOCOL, Misfit, NODE_PROTOCOL, Versions};
-use crate::wire::{Call, Request, request};
+use crate::wire::{Call, Event, Request, request};
 use crate::{Code, Error, varint};
 
 /// The length of what a caller sends first.
@@ -91,6 +92,9 @@ impl Writer {
 
     /// Adds the `Request` that has this call, which spares cloning the call into one.
     pub fn push_call(&mut self, call: &Call) {
+        if self.push_plain_send(call) {
+            return;
+        }
         let length = call.encoded_len();
         self.push_with(|bytes| {
             encode_varint((1 + prost::length_delimiter_len(length) + length) as u64, bytes);
@@ -263,6 +267,19 @@ impl Items<Request> {
         let request = Request { kind: Some(request::Kind::Call(call.to_wire(&self.rest))) };
         self.rest.advance(self.rest.len() - left);
         Some(Ok(request))
+    }
+}
+
+impl Items<Event> {
+    /// Passes on the events up to the first that is not plain, which is left for `next`.
+    #[inline]
+    pub fn pass_plain(&mut self, mut take: impl FnMut(PlainEvent)) {
+        while let Some((item, rest)) = self.split_next()
+            && let Some(event) = PlainEvent::decode(item)
+        {
+            take(event);
+            self.rest.advance(self.rest.len() - rest.len());
+        }
     }
 }
 

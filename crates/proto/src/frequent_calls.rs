@@ -91,15 +91,15 @@ impl<'a> Kind<'a> {
 }
 
 const VARINT: u16 = 0;
-const LENGTH_DELIMITED: u16 = 2;
+pub(crate) const LENGTH_DELIMITED: u16 = 2;
 const FIXED32: u16 = 5;
 
 /// What is left of a message. A field that does not come next has its default, and `None` means malformed.
-struct Fields<'a>(&'a [u8]);
+pub(crate) struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
     #[inline(always)]
-    fn take_key(&mut self, field: u16, wire_type: u16) -> bool {
+    pub fn take_key(&mut self, field: u16, wire_type: u16) -> bool {
         let rest = match field << 3 | wire_type {
             key @ ..0x80 => self.0.strip_prefix(&[key as u8]),
             key => self.0.strip_prefix(&[key as u8 | 0x80, (key >> 7) as u8]),
@@ -109,18 +109,18 @@ impl<'a> Fields<'a> {
     }
 
     #[inline(always)]
-    fn take_delimited(&mut self) -> Option<&'a [u8]> {
+    pub fn take_delimited(&mut self) -> Option<&'a [u8]> {
         let length = usize::try_from(varint::take(&mut self.0)?).ok()?;
         self.0.split_off(..length)
     }
 
     #[inline(always)]
-    fn number(&mut self, field: u16) -> Option<u64> {
+    pub fn number(&mut self, field: u16) -> Option<u64> {
         if self.take_key(field, VARINT) { varint::take(&mut self.0) } else { Some(0) }
     }
 
     #[inline(always)]
-    fn bytes(&mut self, field: u16) -> Option<&'a [u8]> {
+    pub fn bytes(&mut self, field: u16) -> Option<&'a [u8]> {
         if self.take_key(field, LENGTH_DELIMITED) { self.take_delimited() } else { Some(&[]) }
     }
 

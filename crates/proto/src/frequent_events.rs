@@ -29,7 +29,7 @@ impl Writer {
         let (field, position) = sent.map_or((4, Position::default()), |position| (3, position));
         let answer_len = number_len(shard.0.into()) + number_len(number) + nested_len(position_len(position));
         self.push_with(|out| {
-            begin_event(out, 1, answer_len);
+            begin_item(out, 1, answer_len);
             put_number(out, 1, shard.0.into());
             put_number(out, 2, number);
             put_position(out, field, position);
@@ -42,7 +42,7 @@ impl Writer {
         let body_len = if body.is_empty() { 0 } else { nested_len(body.len()) };
         let message_len = nested_len(position_len(position)) + number_len(time) + body_len;
         self.push_with(|out| {
-            begin_event(out, 2, number_len(shard.0.into()) + number_len(token.0) + nested_len(message_len));
+            begin_item(out, 2, number_len(shard.0.into()) + number_len(token.0) + nested_len(message_len));
             put_number(out, 1, shard.0.into());
             put_number(out, 2, token.0);
             begin_nested(out, 3, message_len);
@@ -57,30 +57,30 @@ impl Writer {
 }
 
 #[inline(always)]
-fn begin_event(out: &mut Vec<u8>, field: u8, length: usize) {
+pub(crate) fn begin_item(out: &mut Vec<u8>, field: u8, length: usize) {
     varint::put(nested_len(length) as u64, out);
     begin_nested(out, field, length);
 }
 
 #[inline(always)]
-fn nested_len(length: usize) -> usize {
+pub(crate) fn nested_len(length: usize) -> usize {
     1 + encoded_len_varint(length as u64) + length
 }
 
 /// Here and below, `field` is under 16, so that its key is one byte.
 #[inline(always)]
-fn begin_nested(out: &mut Vec<u8>, field: u8, length: usize) {
+pub(crate) fn begin_nested(out: &mut Vec<u8>, field: u8, length: usize) {
     out.push(field << 3 | 2);
     varint::put(length as u64, out);
 }
 
 #[inline(always)]
-fn number_len(number: u64) -> usize {
+pub(crate) fn number_len(number: u64) -> usize {
     if number == 0 { 0 } else { 1 + encoded_len_varint(number) }
 }
 
 #[inline(always)]
-fn put_number(out: &mut Vec<u8>, field: u8, number: u64) {
+pub(crate) fn put_number(out: &mut Vec<u8>, field: u8, number: u64) {
     if number != 0 {
         out.push(field << 3);
         varint::put(number, out);
@@ -88,12 +88,12 @@ fn put_number(out: &mut Vec<u8>, field: u8, number: u64) {
 }
 
 #[inline(always)]
-fn position_len(position: Position) -> usize {
+pub(crate) fn position_len(position: Position) -> usize {
     number_len(position.life) + number_len(position.seq)
 }
 
 #[inline(always)]
-fn put_position(out: &mut Vec<u8>, field: u8, position: Position) {
+pub(crate) fn put_position(out: &mut Vec<u8>, field: u8, position: Position) {
     begin_nested(out, field, position_len(position));
     put_number(out, 1, position.life);
     put_number(out, 2, position.seq);

@@ -9,6 +9,7 @@ mod error;
 pub mod frame;
 mod frequent_calls;
 mod frequent_events;
+mod frequent_in_clients;
 pub mod grants;
 mod ids;
 pub mod limits;

@@ -14,7 +14,7 @@ use crate::agenda::{CallId, ConnectionId, Ending, HoldId, Output, Timer};
 use crate::call::{Call, Caller};
 use crate::connection::{Haste, LINGER};
 use crate::hold::Hold;
-use crate::message::{Held, HoldEvent};
+use crate::message::{Held, HoldEvent, Message};
 use crate::operation::HoldOperation;
 use crate::outcome::{Failure, Outcome, Reply};
 use crate::pool::loan_millis;
@@ -176,9 +176,14 @@ impl Machine {
     }
 
     pub(super) fn handle_delivery(&mut self, delivery: wire::Delivery) {
-        if let Some(id) = self.hold_by_token(ShardId(delivery.shard), Token(delivery.token))
-            && let Some(message) = delivery.message
-        {
+        if let Some(message) = delivery.message {
+            self.deliver(ShardId(delivery.shard), Token(delivery.token), Message::from_wire(message, 0));
+        }
+    }
+
+    /// The hold gives the message its round.
+    pub(super) fn deliver(&mut self, shard: ShardId, token: Token, message: Message) {
+        if let Some(id) = self.hold_by_token(shard, token) {
             self.hold(id).deliver(message);
             self.announce(id);
         }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use bytes::{Bytes, BytesMut};
+use runnel_proto::frame::{PlainDelivery, PlainEvent};
 use runnel_proto::wire::{self, Event, Request, event, request};
 use runnel_proto::{Code, Error, NodeId, ShardId, frame};
 
@@ -13,6 +14,7 @@ use super::Machine;
 use super::routing::REMOVED;
 use crate::agenda::{ConnectionId, MemberId, Timer};
 use crate::connection::{Haste, Outlet, Target};
+use crate::message::Message;
 use crate::session::{Session, State};
 use crate::time::Instant;
 
@@ -219,11 +221,30 @@ impl Machine {
         received: &mut BytesMut,
     ) -> Result<(), Error> {
         while let Some(frame) = frame::split(received)? {
-            for event in frame::items(frame) {
+            let mut events = frame::items(frame);
+            loop {
+                events.pass_plain(|event| self.handle_plain_event(now, id, event));
+                let Some(event) = events.next() else { break };
                 self.handle_event(now, id, event?);
             }
         }
         Ok(())
+    }
+
+    /// A short way for what [`handle_node_event`](Self::handle_node_event) would do with these.
+    fn handle_plain_event(&mut self, now: Instant, id: ConnectionId, event: PlainEvent) {
+        let (PlainEvent::Sent { shard, .. } | PlainEvent::Delivery(PlainDelivery { shard, .. })) = event;
+        match event {
+            _ if self.sessions.get(&shard).is_none_or(|session| session.state() != State::Open(id)) => {}
+            PlainEvent::Sent { number, position, .. } => {
+                let kind = Some(wire::answer::Kind::Sent(position));
+                self.handle_answer(now, wire::Answer { shard: shard.0, number, kind })
+            }
+            PlainEvent::Delivery(PlainDelivery { token, position, time, body, .. }) => {
+                let body = Bytes::copy_from_slice(body);
+                self.deliver(shard, token, Message { position, time, body, headers: Vec::new(), round: 0 })
+            }
+        }
     }
 
     fn handle_welcome(&mut self, now: Instant, id: ConnectionId, welcome: wire::Welcome) {
