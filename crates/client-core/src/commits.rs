@@ -16,8 +16,6 @@ use crate::time::Instant;
 
 /// The longest that a commit waits to be merged. A holder that crashes has up to so much more delivered again.
 pub(crate) const MERGE_INTERVAL: Duration = Duration::from_millis(250);
-/// Intervals that begin within this time end together, so that many holds share a wake-up and a write.
-const SHARED_WITHIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 struct Interval {
@@ -32,7 +30,6 @@ pub(crate) struct Commits {
     intervals: HashMap<HoldId, Interval>,
     /// The holds that have a waiting commit, by a hash of the channel's name.
     by_name: HashMap<u64, HoldId>,
-    latest_end: Option<Instant>,
 }
 
 impl Commits {
@@ -40,8 +37,7 @@ impl Commits {
     pub fn join_interval(&mut self, now: Instant, hold: HoldId) -> Option<Instant> {
         let interval = self.intervals.entry(hold).or_insert(Interval { ends: now, waiting: None });
         if interval.ends <= now && interval.waiting.is_none() {
-            let shared = self.latest_end.filter(|&end| end + SHARED_WITHIN > now + MERGE_INTERVAL);
-            interval.ends = *self.latest_end.insert(shared.unwrap_or(now + MERGE_INTERVAL));
+            interval.ends = now + MERGE_INTERVAL;
             return None;
         }
         Some(interval.ends)
