@@ -51,6 +51,8 @@ PREPARATIONS = [
     Step("python-env", "source clients/python/tools.sh"),
     Step("adapters-env", "source clients/python/adapter-tests/tools.sh"),
     Step("typescript-build", "source clients/typescript/tools/prepare.sh"),
+    # Both of these may install the compiler for WebAssembly.
+    Step("go-build", "scripts/needs go && clients/go/build", after=("typescript-build",)),
 ]
 
 # Suites start in this order, so the longest come first.
@@ -88,8 +90,9 @@ SUITES = [
         clusters=SOME,
     ),
     waiting("unit", f"{CARGO_TEST} $(scripts/testing/unit-targets)"),
-    waiting("compat", "compat/test"),
-    waiting("packaging", "packaging/test", "typescript-build", "python-env"),
+    waiting("go", f"clients/go/test -parallel {min(SOME, 4)}", "go-build", clusters=4),
+    waiting("compat", "compat/test", system=("javac",)),
+    waiting("packaging", "packaging/test", "typescript-build", "python-env", "go-build"),
     waiting("adapters", "clients/python/test-adapters", "python-env", "adapters-env"),
     waiting(
         "audit",

@@ -1,6 +1,7 @@
 //! Generates each host's writer of commands and reader of events from `src/records.rs`, and checks that the committed
 //! files are current. `REGENERATE=1` writes them.
 
+mod go;
 mod python;
 mod typescript;
 
@@ -38,4 +39,9 @@ fn the_typescript_records_are_current() {
 #[test]
 fn the_python_records_are_current() {
     check("clients/python/src/runnel/_records.py", python::generate());
+}
+
+#[test]
+fn the_go_records_are_current() {
+    check("clients/go/internal/core/records.go", go::generate());
 }

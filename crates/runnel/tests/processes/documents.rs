@@ -220,7 +220,16 @@ fn anchors(page: &str) -> Vec<String> {
 
 #[test]
 fn every_link_between_documents_leads_somewhere() {
-    let folders = ["", "docs", "deploy", "audit", "crates/client", "clients/python", "clients/typescript"];
+    let folders = [
+        "",
+        "docs",
+        "deploy",
+        "audit",
+        "crates/client",
+        "clients/go",
+        "clients/python",
+        "clients/typescript",
+    ];
     let mut broken = vec![];
     for page in folders.into_iter().flat_map(files_in).filter(|path| path.extension() == Some("md".as_ref()))
     {

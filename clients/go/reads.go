@@ -1,0 +1,79 @@
+package runnel
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"runnel/internal/wire"
+)
+
+// A Start says where a read begins. A read is refused with NOT_HELD if the message at its start has gone.
+type Start struct {
+	read *wire.Read
+}
+
+// Oldest starts at the oldest retained message. It is the zero value.
+func Oldest() Start { return Start{} }
+
+// From starts at the first message at or after a position.
+func From(first Position) Start { return Start{&wire.Read{Start: &wire.Read_From{From: first.wire()}}} }
+
+// Since starts at the first message that was sent at or after a time.
+func Since(moment time.Time) Start {
+	return Start{&wire.Read{Start: &wire.Read_Since{Since: uint64(max(moment.UnixMilli(), 0))}}}
+}
+
+// Last starts so many messages before the end.
+func Last(count uint64) Start { return Start{&wire.Read{Start: &wire.Read_Last{Last: count}}} }
+
+// A Page is a run of a channel's messages.
+type Page struct {
+	Messages []Message
+	// End is the channel's last position when it was read.
+	End Position
+}
+
+// Next returns where the next page starts, unless this one reaches the end.
+func (p Page) Next() (start Start, hasMore bool) {
+	if len(p.Messages) == 0 {
+		return From(p.End.Next()), false
+	}
+	last := p.Messages[len(p.Messages)-1].Position
+	return From(last.Next()), last.Compare(p.End) < 0
+}
+
+// Read returns one page, and moves no position. A page has at most limit messages, unless that is 0.
+// It never has more than 1,000, or much more than 1 MiB.
+func (c *Client) Read(ctx context.Context, channel string, start Start, limit uint32) (Page, error) {
+	return c.read(ctx, channel, &wire.Read{Start: start.read.GetStart(), Limit: limit})
+}
+
+// Replay reads page by page until it has reached the channel's end. An error ends the sequence.
+func (c *Client) Replay(ctx context.Context, channel string, start Start) iter.Seq2[Message, error] {
+	return func(yield func(Message, error) bool) {
+		for next, hasMore := start, true; hasMore; {
+			page, err := c.read(ctx, channel, &wire.Read{Start: next.read.GetStart(), MayEndEarly: true})
+			if err != nil {
+				yield(Message{}, err)
+				return
+			}
+			for _, message := range page.Messages {
+				if !yield(message, nil) {
+					return
+				}
+			}
+			next, hasMore = page.Next()
+		}
+	}
+}
+
+func (c *Client) read(ctx context.Context, channel string, read *wire.Read) (Page, error) {
+	call, err := c.ask(ctx, channel, &wire.Call{Kind: &wire.Call_Read{Read: read}}, nil)
+	from := call.answer.GetPage()
+	page := Page{make([]Message, len(from.GetMessages())), positionFrom(from.GetEnd())}
+	for index, message := range from.GetMessages() {
+		page.Messages[index] = messageFrom(message, 0)
+	}
+	return page, err
+}
