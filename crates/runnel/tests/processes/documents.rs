@@ -164,6 +164,12 @@ async fn the_rust_of_the_clients_readme() -> Result<(), Box<dyn std::error::Erro
     }
     client.close_channel(answer.clone()).await?;
 
+    let mut writer = client.writer("answer-8");
+    for token in ["Once", " upon", " a time"] {
+        writer.write(token).await?; // Waits only while the cluster is behind.
+    }
+    assert_eq!(writer.flush().await?.seq, 3);
+
     let followed = client.follow(answer, Follow::default()).await?;
     assert_eq!(followed.messages.len(), 3);
 
