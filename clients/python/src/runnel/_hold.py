@@ -163,6 +163,17 @@ class Hold:
         return self
 
     async def __anext__(self) -> Message:
+        holding = self._holding
+        # A token finds its reader waiting. This spares it the three coroutines below `next`.
+        if holding.is_idle():
+            waiter = holding.add_waiter()
+            try:
+                await waiter
+            finally:
+                holding.waiters.remove(waiter)
+            self._slice_end = monotonic() + TIME_SLICE
+            if message := holding.take_copy():
+                return message
         try:
             return await self.next()
         except EndOfChannel:

@@ -25,7 +25,7 @@ Event = Message | Held | Finished
 class Holding:
     __slots__ = (
         *("engine", "topic", "channel", "group", "held", "lost", "is_let_go", "is_leaving", "given_up_after"),
-        *("finished", "_id", "_is_loan", "_round", "_messages", "_has_more", "_took", "_waiters"),
+        *("finished", "_id", "_is_loan", "_round", "_messages", "_has_more", "_took", "waiters"),
     )
 
     def __init__(
@@ -57,7 +57,7 @@ class Holding:
         self._has_more = False
         # The core's answer to a `Take`, during that exchange.
         self._took: Event | None = None
-        self._waiters: list[asyncio.Future[None]] = []
+        self.waiters: list[asyncio.Future[None]] = []
         engine.holds[id] = self
 
     def commit(self, life: int, seq: int, timeout: float | None) -> asyncio.Future[None]:
@@ -97,13 +97,21 @@ class Holding:
     def is_readable(self) -> bool:
         return bool(self._messages) or self._has_more
 
+    def is_idle(self) -> bool:
+        """Whether there is nothing to do but wait for a change."""
+        return not (self._messages or self._has_more or self.lost or self.is_leaving)
+
+    def take_copy(self) -> Message | None:
+        if not self._messages:
+            return None
+        message, self.finished = self._messages.pop(0), None
+        self.engine.queue(records.taken(self._id))
+        return message
+
     def take(self) -> Event | None:
         """Only now does a message count as received by the application."""
-        event: Event | None = None
-        if self._messages:
-            event = self._messages.pop(0)
-            self.engine.queue(records.taken(self._id))
-        elif self._has_more:
+        event: Event | None = self.take_copy()
+        if event is None and self._has_more:
             self._has_more = False
             self.engine.exchange(records.take(self._id))
             event, self._took = self._took, None
@@ -117,13 +125,18 @@ class Holding:
             round = self._round if isinstance(event, Finished) else event.round
             self.engine.exchange(records.give_back(self._id, round, _encode(event)))
 
-    async def changed(self) -> None:
+    def add_waiter(self) -> asyncio.Future[None]:
+        """A future that is done at the next change. Its caller must remove it from `waiters`."""
         waiter = self.engine.loop.create_future()
-        self._waiters.append(waiter)
+        self.waiters.append(waiter)
+        return waiter
+
+    async def changed(self) -> None:
+        waiter = self.add_waiter()
         try:
             await waiter
         finally:
-            self._waiters.remove(waiter)
+            self.waiters.remove(waiter)
 
     def deliver(self, message: Message) -> None:
         self._messages.append(message)
@@ -162,7 +175,7 @@ class Holding:
             raise Refused(self.lost.code, self.lost.message)
 
     def _wake(self) -> None:
-        for waiter in self._waiters:
+        for waiter in self.waiters:
             if not waiter.done():
                 waiter.set_result(None)
 

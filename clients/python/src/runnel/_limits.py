@@ -98,7 +98,10 @@ def position_of(of: Message | Position) -> tuple[int, int]:
     position = of.position if isinstance(of, Message) else of
     if not isinstance(position, tuple) or len(position) != 2:
         raise Refused(Code.BAD_REQUEST, f"{of!r} is not a Position; `Position.parse` reads one from text")
-    return integer("a life", position[0]), integer("a seq", position[1])
+    life, seq = position
+    if type(life) is int and type(seq) is int and 0 <= life | seq < NUMBER_LIMIT:
+        return position
+    return integer("a life", life), integer("a seq", seq)
 
 
 def put_position(wire: pb.Position, of: Message | Position) -> None:
@@ -165,7 +168,7 @@ def call_on(channel: str, topic: str, group: str | None = None) -> pb.Call:
 
 def message(body: object, headers: Headers) -> tuple[bytes, bytes]:
     """A send's body and headers, as the core takes them."""
-    encoded = data("a body", body)
+    encoded = body if type(body) is bytes else data("a body", body)
     if headers == () and len(encoded) <= MAX_MESSAGE_BYTES:
         return encoded, b""
     send = pb.Send()
