@@ -54,7 +54,7 @@ export class Writer implements AsyncDisposable {
   }
 
   /**
-   * Sends a message now. The promise waits only until there is room for the next, which is usually at once. So its
+   * Sends a message. The promise waits only until there is room for the next, which is usually at once. So its
    * success does not mean stored, and its error may be an earlier message's.
    */
   write(body: limits.Bytes, options: WriteOptions = limits.NO_OPTIONS): Promise<void> {

@@ -68,7 +68,7 @@ records! {
         /// Makes the core a client, as its first command. `servers` has an address on each line, `client` is 16 random
         /// bytes, and `cluster` is an id in hexadecimal, or empty. `epoch` is the Unix time at which the host's clock read 0.
         /// The `timeout` is for closing, and for borrowing a loan.
-        /// With `lingers`, a commit waits up to 5 ms for company. If `recorded_as` has a name, `Record`s follow.
+        /// With `lingers`, even an awaited commit waits up to 5 ms for company. If `recorded_as` has a name, `Record`s follow.
         Start {
             servers: &'a str,
             client: &'a [u8],

@@ -153,10 +153,9 @@ impl Pipelines {
         self.by_channel.get(key).map(|pipeline| &pipeline.sends)
     }
 
-    /// Whether any of a channel's sends is waiting out an overload.
-    pub fn is_throttled(&self, channel: &Channel) -> bool {
-        let last = self.by_channel.get(&KeyOf(&channel.topic, &channel.name)).and_then(|it| it.sends.back());
-        last.is_some_and(|slot| matches!(slot.place, Place::Throttled(_)))
+    /// Where the latest of a channel's unanswered sends is.
+    pub fn last_place(&self, channel: &Channel) -> Option<Place> {
+        Some(self.by_channel.get(&KeyOf(&channel.topic, &channel.name))?.sends.back()?.place)
     }
 
     /// A send's slot, followed by the slots behind it that have numbers.

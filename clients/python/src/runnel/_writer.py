@@ -51,7 +51,7 @@ class Writer:
         *,
         headers: Mapping[str, bytes | str] | Iterable[tuple[str, bytes | str]] = (),
     ) -> asyncio.Future[None]:
-        """Sends a message now. The future waits only until there is room for the next, usually not at all.
+        """Sends a message. The future waits only until there is room for the next, usually not at all.
 
         So its success does not mean stored, and its error may be an earlier message's.
         """

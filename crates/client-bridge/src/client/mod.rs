@@ -141,6 +141,14 @@ impl Client {
         if !matches!(command, Command::Cancel { .. }) {
             self.cancel();
         }
+        self.is_hurried |= !self.lingers
+            && matches!(
+                command,
+                Command::Commit { .. }
+                    | Command::Hasten { .. }
+                    | Command::Call { .. }
+                    | Command::Fetch { .. }
+            );
         match command {
             Command::Send { call, made_at, timeout, topic, channel, body, headers } => {
                 let kind =
@@ -342,7 +350,9 @@ impl Client {
     }
 
     fn hurry(&mut self, events: &mut Vec<u8>) {
-        if std::mem::take(&mut self.is_hurried) || !self.lingers {
+        if std::mem::take(&mut self.is_hurried)
+            || !(self.lingers || self.machine.is_gathering_writes(self.now))
+        {
             self.machine.stop_lingering();
         }
         self.drain(events);

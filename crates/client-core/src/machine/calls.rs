@@ -154,6 +154,13 @@ impl Machine {
             }
             None => (call.is_detach() || call.is_release()) && self.phase == Phase::Running,
         };
+        let haste = match call.caller {
+            Some(caller) if call.writer.is_some() && caller.deadline > now + DISTANT_DEADLINE => {
+                self.writers.haste(now)
+            }
+            _ if can_linger => Haste::By(now + LINGER),
+            _ => Haste::Now,
+        };
         call.wire.shard = shard.0;
         call.wire.salt = self.salt.stir(now) as u32;
         call.update_times(now);
@@ -165,7 +172,7 @@ impl Machine {
         if call.caller.is_some_and(|caller| caller.deadline < now + DISTANT_DEADLINE) {
             call.set_timer(&mut self.agenda);
         }
-        self.enlist(shard, if can_linger { Haste::By(now + LINGER) } else { Haste::Now });
+        self.enlist(shard, haste);
         self.seek_if_idle(now, shard);
     }
 

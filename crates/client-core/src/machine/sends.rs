@@ -11,6 +11,7 @@ use runnel_proto::{Code, Error, ShardId};
 use super::{Machine, Phase};
 use crate::agenda::{CallId, ConnectionId, Ending, Timer};
 use crate::call::Call;
+use crate::connection::Haste;
 use crate::outcome::{Failure, Reply};
 use crate::pipelines::{ChannelKey, Place, Slot};
 use crate::time::Instant;
@@ -143,6 +144,8 @@ impl Machine {
             } else {
                 let call = self.take_throttled(shard, id);
                 self.enqueue(now, shard, call);
+                // It has waited already, even if it is a writer's.
+                self.enlist(shard, Haste::Now);
             }
         }
     }

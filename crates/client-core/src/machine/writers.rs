@@ -14,8 +14,10 @@ use runnel_proto::{Error, Position, limits};
 use super::Machine;
 use crate::agenda::{CallId, Ending, Output, WriterId};
 use crate::channel::Channel;
+use crate::connection::{Haste, LINGER};
 use crate::operation::Operation;
 use crate::outcome::{Failure, Reply};
+use crate::pipelines::Place;
 use crate::time::Instant;
 
 /// A writer with this many unanswered sends, or this many bytes in them, has no room.
@@ -37,6 +39,18 @@ pub(super) struct Writers {
     by_id: HashMap<WriterId, Writer>,
     /// The writers that may have waits to end, once the pipelines are in order again.
     unsettled: Vec<WriterId>,
+    /// When the latest of the writers' messages was to leave.
+    departure: Option<Instant>,
+}
+
+impl Writers {
+    /// A message leaves at once if the writers have been quiet, and otherwise with the others of its 5 ms. A write,
+    /// and the wake-ups for its answers and deliveries, cost as much as tens of messages.
+    pub fn haste(&mut self, now: Instant) -> Haste {
+        let next = self.departure.map_or(now, |last| if now < last { last } else { now.max(last + LINGER) });
+        self.departure = Some(next);
+        if next == now { Haste::Now } else { Haste::By(next) }
+    }
 }
 
 #[derive(Debug)]
@@ -133,8 +147,17 @@ impl Machine {
                 writer.flushes.push(Flush { id: call, unanswered: writer.unanswered, last: writer.last })
             }
         }
+        let writer = &self.writers.by_id[&id];
+        if let Some(Place::Numbered(shard, _)) = self.pipelines.last_place(&writer.channel) {
+            self.enlist(shard, Haste::Now);
+        }
         self.settle_writer(id);
         call
+    }
+
+    /// Whether some of the writers' messages are waiting to leave together.
+    pub fn is_gathering_writes(&self, now: Instant) -> bool {
+        self.writers.departure.is_some_and(|departure| now < departure)
     }
 
     /// How many of a writer's first messages are known to be stored.
@@ -216,7 +239,7 @@ impl Machine {
             writer.unanswered < MAX_UNANSWERED
                 && writer.unanswered_bytes < MAX_UNANSWERED_BYTES
                 && self.has_spare_capacity()
-                && !self.pipelines.is_throttled(&writer.channel)
+                && !matches!(self.pipelines.last_place(&writer.channel), Some(Place::Throttled(_)))
         };
         writer.failure.is_none() && (writer.unanswered == 0 || is_within_bounds())
     }

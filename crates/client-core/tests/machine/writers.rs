@@ -15,11 +15,16 @@ fn writing(config: Config) -> (Stage, WriterId) {
     (stage, writer)
 }
 
-fn write(stage: &mut Stage, writer: WriterId, bodies: &[&str]) {
+fn write_now(stage: &mut Stage, writer: WriterId, bodies: &[&str]) {
     for &body in bodies {
         stage.machine.write(stage.now, stage.deadline(), writer, body.to_owned().into(), Vec::new());
     }
     stage.settle();
+}
+
+fn write(stage: &mut Stage, writer: WriterId, bodies: &[&str]) {
+    write_now(stage, writer, bodies);
+    stage.wait(5);
 }
 
 fn wait(stage: &mut Stage, writer: WriterId, until: Until) -> CallId {
@@ -123,6 +128,22 @@ fn a_full_client_refuses_only_a_writer_that_does_not_wait() {
     stage.answer(1, 2, sent(1));
     stage.answer(1, 3, sent(2));
     assert_eq!((stage.outcome(room), stage.machine.stored(writer)), ("refused OVERLOADED".into(), 2));
+}
+
+#[test]
+fn messages_leave_together_every_5_ms_unless_the_writers_were_quiet_or_flush() {
+    let (mut stage, writer) = writing(config());
+    write_now(&mut stage, writer, &["a"]);
+    for body in ["b", "c"] {
+        stage.wait(2);
+        write_now(&mut stage, writer, &[body]);
+    }
+    assert_eq!(stage.requests(), ["node 1: #2 send a"]);
+    stage.wait(1);
+    write_now(&mut stage, writer, &["d"]);
+    assert_eq!(stage.requests(), ["node 1: #3 send b", "node 1: #4 send c"]);
+    wait(&mut stage, writer, Until::Stored);
+    assert_eq!(stage.requests(), ["node 1: #5 send d"]);
 }
 
 #[test]

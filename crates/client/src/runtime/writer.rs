@@ -38,7 +38,7 @@ impl Writer {
         Writer { id: handle.turn(|state| state.machine.open_writer(channel)), handle, patience }
     }
 
-    /// Sends a message now. The future waits only until there is room for the next, which is usually at once.
+    /// Sends a message. The future waits only until there is room for the next, which is usually at once.
     /// So ok does not mean stored, and a failure may be an earlier message's.
     pub fn write<B: Into<Bytes>>(&mut self, body: B) -> impl Future<Output = Outcome<()>> + use<B> {
         self.write_with_headers(body, Vec::new())
