@@ -203,6 +203,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1490](1490-one-client-core.md) Python and TypeScript run the Rust machine behind batches of bytes, as an extension module and as WebAssembly.
 - [1481](1481-merged-commits.md) A commit that nobody awaits may wait 250 ms to be merged with the next ones.
 - [1482](1482-a-cheaper-client.md) Six changes cut the instructions for a token by 40%, which is short of the goal.
+- [1920](1920-writers.md) A writer streams an answer with one outcome, and every library merges commits. The goals for a token's CPU time were missed.
 
 ## Streams and HTTP
 
