@@ -22,6 +22,9 @@ A writer is a record in the machine, and its messages are ordinary pipelined sen
 A host thus writes up to a batch too much, so the client's bounds must not refuse it. My first rule refused a writer that had been told to wait. But a host
 is told between two writes, and can wait only after the second. The bounds now apply only to a write that is made while a wait is under way.
 
+The fault test found one bug, in one of eight crowded runs. If the first failure was unknown and a later message was refused, that refusal was never reported, so it
+blocked the channel. Seeing a writer's failure now counts for all of its refusals.
+
 ## Knowing that a commit is awaited
 
 Python's future overrides `add_done_callback`, which tasks, `gather` and other threads all use. TypeScript's promise overrides `then`, which `await` calls on

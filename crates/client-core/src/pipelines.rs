@@ -257,7 +257,9 @@ impl Pipelines {
             }
             self.unseen.insert(wait, unseen);
         }
-        if let Some((key, cause)) = self.unreported.get(&first).cloned()
+        // The first may have ended as unknown, and a later one have been refused.
+        let refusals = failed.iter().filter_map(|send| self.unreported.get(send));
+        if let Some((key, cause)) = refusals.min_by_key(|(_, cause)| *cause).cloned()
             && let Some(pipeline) = self.by_channel.get_mut(&key)
             && let Some(blocker) = pipeline.blockers.iter_mut().find(|blocker| blocker.id == cause)
         {

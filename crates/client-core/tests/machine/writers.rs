@@ -167,3 +167,13 @@ fn closing_ends_every_wait() {
     stage.wait(1_000);
     assert_eq!(flushes.map(|call| stage.outcome(call)), ["unknown CLOSED", "refused CLOSED"]);
 }
+
+#[test]
+fn seeing_an_unknown_outcome_frees_the_channel_of_a_refusal_behind_it() {
+    let (mut stage, writer) = writing(config());
+    write(&mut stage, writer, &["a", &"x".repeat(MAX_MESSAGE_BYTES + 1)]);
+    stage.wait(DEADLINE_MS);
+    let flush = wait(&mut stage, writer, Until::Stored);
+    let next = stage.send("b");
+    assert_eq!([flush, next].map(|call| stage.outcome(call)), ["unknown DEADLINE", "waiting"]);
+}
