@@ -249,6 +249,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [087](087-one-run-on-many-machines.md) How load generators on several machines start together and merge their reports.
 - [1900](1900-tokens-on-forty-machines.md) `tokens` on six and on forty separate machines, and a zone that loses its power.
 - [1901](1901-a-window-smaller-than-a-segment.md) With very large packets, TCP held a burst of calls back for as long as deliveries went on.
+- [1902](1902-the-light-generator-follows-splits.md) The light generator and the judge of availability follow splits.
 - [099](099-changes-beside-faults.md) The `chaos` scenario changes membership alongside its other faults.
 - [107](107-judging-loans.md) How the checker judges the loans of a worker pool.
 - [112](112-a-tolerance-that-hid-gaps.md) A clock tolerance once hid missing deliveries from the checker.
