@@ -25,7 +25,7 @@ OPEN = ["GET /healthz", "GET /readyz", "GET /", "GET /console/main.js", "GET /v1
 STREAMS = {"/v1/stream/{*channel}", "/v1/topics/{topic}/{*channel}"}
 NAMED = "?topic=default&name=alice/chat"
 GUARDED = ["GET /metrics", "GET /api/cluster", "POST /api/skip", "POST /api/resume", "POST /api/suspend"]
-GUARDED += [f"GET /api/{route}{NAMED}" for route in ["search", "channel", "messages"]]
+GUARDED += [f"GET /api/{route}{NAMED}" for route in ["search", "channel", "turns", "messages"]]
 
 
 class Node:
