@@ -53,6 +53,8 @@ use crate::driver::Driver;
 /// Resumed holds cost the consumers more than the nodes, so the shards share one pace. A cluster with more shards than
 /// this is taken to have more consumers too, and resumes holds faster in proportion.
 const SHARDS_SHARING_RESUMES: usize = 160;
+/// Once followers have this much to apply in a step, others that can wait do. No message should wait behind several batches.
+const STEP_FINISH_BYTES: u64 = 64 << 10;
 
 /// Some of a node's shards, which one thread at a time runs.
 pub struct Worker {
@@ -65,6 +67,8 @@ pub struct Worker {
     syncing: Vec<ShardId>,
     /// Shards that have been advanced, and are to be [finished](Shard::finish) once their messages are on their way.
     unfinished: BTreeSet<ShardId>,
+    /// What the followers among those that this step has added must apply.
+    bytes_to_finish: u64,
     /// The [`Shard::next_deadline`] of each shard that has one.
     deadlines: BTreeMap<ShardId, Instant>,
     unrepaired_reads: UnrepairedReads,
@@ -126,6 +130,7 @@ impl Worker {
             out: Outbox::default(),
             syncing: Vec::new(),
             unfinished: BTreeSet::new(),
+            bytes_to_finish: 0,
             deadlines: BTreeMap::new(),
             unrepaired_reads: UnrepairedReads::default(),
             mark,
@@ -254,16 +259,19 @@ impl Worker {
     }
 
     fn advance(&mut self, shard: ShardId, view: &NodeView, now: Instant, log: &mut impl Log) {
+        let is_step_full = self.bytes_to_finish >= STEP_FINISH_BYTES;
         let (shards, mut cx) = self.split(view, now);
         let Some(replica) = shards.get_mut(shard) else { return };
         let was_syncing = replica.is_syncing();
         let applied_before = cx.local.counters.calls_applied;
         replica.advance(&mut cx, log);
-        let is_finish_due = replica.is_finish_due(cx.read());
+        let is_finish_due = replica.is_finish_due(is_step_full, cx.read());
+        let to_apply = if replica.leader().is_some() { 0 } else { replica.state.pending_bytes() };
         let (is_syncing, due) = (replica.is_syncing(), replica.next_deadline(now));
         self.shards.count_work(shard, LEADER_WEIGHT * (self.local.counters.calls_applied - applied_before));
         if is_finish_due {
             self.unfinished.insert(shard);
+            self.bytes_to_finish += to_apply;
         }
         if is_syncing && !was_syncing {
             self.await_sync(shard);
@@ -313,6 +321,7 @@ impl Worker {
         now: Instant,
         driver: &mut impl Driver<Source>,
     ) {
+        self.bytes_to_finish = 0;
         while let Some(shard) = self.unfinished.pop_first() {
             let (shards, mut cx) = self.split(view, now);
             let Some(replica) = shards.get_mut(shard) else { continue };

@@ -375,14 +375,17 @@ impl Shard {
 
     /// Whether the replica should be [finished](Shard::finish) in this turn. No client waits for a follower to apply entries, so
     /// on a busy node it lets a few gather: their records can then be fetched from memory side by side.
-    pub fn is_finish_due(&self, cx: ReadContext) -> bool {
+    ///
+    /// If other followers have filled the step, it lets half as many again gather.
+    pub fn is_finish_due(&self, is_step_full: bool, cx: ReadContext) -> bool {
+        let halves: u8 = if is_step_full { 3 } else { 2 };
         let may_wait = cx.view.is_busy
             && self.election_timer.has_leader()
             && !self.consensus.leads()
             && self.shard != ShardId::CONTROL
-            && cx.now < self.finished_at + TICK
-            && self.state.pending_entries() < APPLY_BATCH_ENTRIES
-            && self.state.pending_bytes() < APPLY_BATCH_BYTES;
+            && cx.now < self.finished_at + TICK * halves.into() / 2
+            && self.state.pending_entries() < APPLY_BATCH_ENTRIES * usize::from(halves) / 2
+            && self.state.pending_bytes() < APPLY_BATCH_BYTES * u64::from(halves) / 2;
         !may_wait
     }
 
