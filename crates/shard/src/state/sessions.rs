@@ -477,6 +477,23 @@ mod tests {
 
     proptest! {
         #[test]
+        fn a_call_may_follow_exactly_the_successes_that_are_still_awaited(
+            calls in prop::collection::vec((1..3u64, 0..8u32, prop::bool::weighted(0.8)), 1..30),
+        ) {
+            let (session, mut sessions, mut number) = (SessionId(1), Sessions::default(), 0);
+            sessions.open(session, [9; 16], SubjectId(3));
+            for (gap, awaited, succeeds) in calls {
+                number += gap;
+                let origin = Origin { session, number, awaited, fingerprint: PRINT, previous: 0 };
+                sessions.record(origin, if succeeds { Outcome::Done } else { Outcome::Refused(Code::Unread) });
+                for previous in 1..=number + 1 {
+                    let is_known = sessions.recall(session, previous, PRINT) == Recollection::Applied(Outcome::Done);
+                    prop_assert_eq!(sessions.may_follow(Origin { previous, ..origin }), is_known);
+                }
+            }
+        }
+
+        #[test]
         fn a_verdict_survives_a_checkpoint(
             verdict in 0..=10, closed: bool, life: u64, seq in 0..=1u64 << 53, producer in 0..=1u64 << 53,
         ) {
