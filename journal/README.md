@@ -27,6 +27,7 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1440](1440-free-running-workers-or-fork-join.md) Free-running workers have half the p99 of fork-join under heavy load, for a quarter more CPU.
 - [1640](1640-shorter-pauses.md) Pauses took nearly a third of the workers' time at the ceiling, and now take about a tenth.
 - [1642](1642-fewer-workers.md) Workers are added only for idle cores or long steps, and a lone worker gathers its input sooner.
+- [1820](1820-what-makes-the-tail.md) An overloaded worker that the balancer could not see, too many workers and the disk made the tail at 2M a second.
 - [1641](1641-the-storm-of-handshakes-was-a-flood-of-pings.md) A flood of pings before `Hello`, and no worker, silenced a node in a storm of handshakes.
 - [1441](1441-the-number-of-workers-follows-the-load.md) How workers share sockets, why they wait in order to batch, and what that costs at ordinary loads.
 - [007](007-the-baseline.md) The first commit that ran the main benchmark, and its figures before any tuning.
