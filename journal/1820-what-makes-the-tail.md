@@ -74,6 +74,9 @@ These had two workers, 400,000 talking channels and 1,000 idle ones.
 | `dense` | B | 4.9 | 10.2, 10.1 | 80.5 |
 | Interval 0.25 ms, steps 0.1 ms apart | B | 4.1 | 9.4, 9.7 | 86.5 |
 
+So two workers now step at most 0.3 ms apart, and their interval follows their calls, since their busy time differs too little: 82% in `streaming`, and 65% in `dense`.
+By arithmetic that gives `streaming` 2.6 ms, and leaves `dense` as it was. The rule itself was not timed.
+
 No interval brings `dense` to 6 ms. Its logs spend 1.3% of their time in syncs of over 4 ms, and replication takes 2.7 ms on average.
 
 ## What is left

@@ -331,7 +331,7 @@ impl Engine<'_, '_> {
     fn alarm_after_control_step(&self, paused: &mut Paused, now: Instant) -> Alarm {
         let Shared { broker, network, syncs, results, .. } = &paused.shared;
         if paused.workers.len() > 1 {
-            return Alarm { spacing: paused.workers.at(0).spacing(), ..Alarm::now() };
+            return Alarm { spacing: paused.workers.at(0).spacing(&paused.shared), ..Alarm::now() };
         }
         if network.has_input() || !results.is_empty() || !self.news.is_empty() {
             return Alarm::now();

@@ -40,10 +40,15 @@ const INTERVAL_PER_CLIENT: Duration = Duration::from_micros(15);
 /// Workers that are busier than this on average lengthen the interval, by `LONGEST_RELIEF` if they never rest.
 const STRAINED: f64 = 0.85;
 const LONGEST_RELIEF: Duration = Duration::from_millis(1);
+/// Two workers look equally busy under a wide range of loads, since they use their spare time on smaller packets. So their
+/// interval is at least this for each unit of [work](runnel_engine::ShardLoad) in a second, within a limit (journal 1820).
+const INTERVAL_PER_WORK: Duration = Duration::from_nanos(4);
+const LONGEST_FOR_WORK: Duration = Duration::from_millis(3);
 const SHORTEST_INTERVAL: Duration = Duration::from_micros(250);
 const LONGEST_INTERVAL: Duration = Duration::from_millis(4);
 const STEPS_PER_INTERVAL: u32 = 3;
 const LONGEST_SPACING: Duration = Duration::from_micros(700);
+const LONGEST_SPACING_OF_TWO: Duration = Duration::from_micros(300);
 
 /// How things have been since the last review.
 #[derive(Clone, Copy, Debug)]
@@ -101,10 +106,12 @@ impl Load {
     }
 
     /// Several workers always have an interval, since they do not wake each other for clients' output.
-    pub fn client_interval(&self, active_clients: usize) -> Duration {
+    pub fn client_interval(&self, active_clients: usize, work_per_second: f64) -> Duration {
+        let for_work = INTERVAL_PER_WORK.mul_f64(if self.workers == 2 { work_per_second } else { 0.0 });
         let for_many = INTERVAL_PER_CORE.mul_f64((self.busy - 0.5).max(0.0));
         let strain = (self.mean() - STRAINED).max(0.0) / (1.0 - STRAINED);
         (for_many + LONGEST_RELIEF.mul_f64(strain))
+            .max(for_work.min(LONGEST_FOR_WORK))
             .min(INTERVAL_PER_CLIENT * active_clients as u32)
             .clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL)
     }
@@ -112,8 +119,10 @@ impl Load {
 
 /// The least time between two steps of one of several workers. Without it, each batch from each other worker, and each packet
 /// from each worker of each peer, would cost a step of its own, and those steps would use up any number of cores.
-pub fn step_spacing(client_interval: Duration) -> Duration {
-    (client_interval / STEPS_PER_INTERVAL).clamp(SHORTEST_INTERVAL, LONGEST_SPACING)
+/// Two workers have few such batches.
+pub fn step_spacing(client_interval: Duration, workers: usize) -> Duration {
+    let longest = if workers == 2 { LONGEST_SPACING_OF_TWO } else { LONGEST_SPACING };
+    (client_interval / STEPS_PER_INTERVAL).clamp(SHORTEST_INTERVAL, longest)
 }
 
 /// How busy so many workers may be on average before another is added. Two may be busier, because a third costs a seventh more
@@ -226,11 +235,24 @@ mod tests {
 
     #[test]
     fn the_interval_grows_with_the_load_and_spares_a_few_clients() {
-        let micros = |workers, busy, clients| load(workers, busy).client_interval(clients).as_micros();
+        let micros = |workers, busy, clients| load(workers, busy).client_interval(clients, 0.0).as_micros();
         assert_eq!(
             [micros(2, 0.3, 300), micros(2, 1.0, 300), micros(3, 2.0, 300), micros(9, 7.0, 300)],
             [250, 500, 1_500, 4_000]
         );
         assert_eq!([micros(9, 7.0, 4), micros(2, 2.0, 300)], [250, 2_500]);
+    }
+
+    #[test]
+    fn two_workers_with_many_calls_serve_clients_less_often_and_other_nodes_as_often() {
+        let micros = |workers, clients, work| {
+            let interval = load(workers, 1.5).client_interval(clients, work);
+            [interval, step_spacing(interval, workers)].map(|it| it.as_micros())
+        };
+        assert_eq!(
+            [2e5, 6.5e5, 2e6].map(|work| micros(2, 300, work)),
+            [[1_000, 300], [2_600, 300], [3_000, 300]]
+        );
+        assert_eq!([micros(2, 4, 2e6), micros(3, 300, 2e6)], [[250, 250], [1_000, 333]]);
     }
 }

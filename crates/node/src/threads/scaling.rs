@@ -37,6 +37,7 @@ pub struct Scaling<'scope, 'env> {
     busy_since_balancing: Vec<f64>,
     balanced_at: Instant,
     active_clients: usize,
+    work_per_second: f64,
     /// As of the last review that found the node busy.
     core_times: CoreTimes,
     cores: usize,
@@ -57,6 +58,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             busy_since_balancing: Vec::new(),
             balanced_at: Instant::now(),
             active_clients: 0,
+            work_per_second: 0.0,
             core_times: CoreTimes::default(),
             cores: 1,
             cores_due_at: Instant::now(),
@@ -93,7 +95,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         };
         let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
-            let interval = load.client_interval(self.active_clients);
+            let interval = load.client_interval(self.active_clients, self.work_per_second);
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }
@@ -111,8 +113,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
 
     fn balance(&mut self, paused: &mut Paused, workers: usize, now: Instant) {
         let busy = std::mem::take(&mut self.busy_since_balancing);
-        self.balanced_at = now;
-        self.active_clients = rearrange(paused, workers, |items| {
+        let period = now - std::mem::replace(&mut self.balanced_at, now);
+        let (active_clients, work) = rearrange(paused, workers, |items| {
             balance::calibrate(items, &busy);
             if self.config.shuffles_workers {
                 items.iter_mut().for_each(|item| item.worker = rand::random_range(0..workers));
@@ -123,6 +125,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
                 balance::deal(items, workers);
             }
         });
+        self.active_clients = active_clients;
+        self.work_per_second = work as f64 / period.max(REVIEW_INTERVAL).as_secs_f64();
     }
 
     /// Ends the threads whose workers the node has removed by itself. Call it after the node's step.
@@ -199,8 +203,8 @@ impl Drop for Scaling<'_, '_> {
 }
 
 /// Gives the node so many workers, and moves each shard and connection to where `place` puts it. Says how many clients have
-/// been active.
-fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item])) -> usize {
+/// been active, and how much work the shards have done.
+fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item])) -> (usize, u64) {
     let broker = &mut paused.shared.broker;
     let (shards, connections) =
         (broker.shard_loads(), Vec::from_iter(paused.shared.network.connection_loads()));
@@ -230,7 +234,10 @@ fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item]
     for (connection, item) in connections.iter().zip(&items[shards.len()..]) {
         move_connection(paused, connection.key, connection.worker, item.worker);
     }
-    connections.iter().filter(|it| it.is_client && it.cost > 0).count()
+    (
+        connections.iter().filter(|it| it.is_client && it.cost > 0).count(),
+        shards.iter().map(|it| it.work).sum(),
+    )
 }
 
 fn move_connection(paused: &mut Paused, key: usize, from: usize, to: usize) {

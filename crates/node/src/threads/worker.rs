@@ -87,12 +87,12 @@ impl WorkerThread {
             shared.control_requests.ask(Urgency::AtOnce);
             shared.mailboxes[0].alert();
         }
-        Alarm { at: self.alarm_at, is_exact: true, spacing: self.spacing() }
+        Alarm { at: self.alarm_at, is_exact: true, spacing: self.spacing(shared) }
     }
 
     /// The least time between two of its steps, if it is one of several.
-    pub fn spacing(&self) -> Duration {
-        policy::step_spacing(self.poller.client_interval())
+    pub fn spacing(&self, shared: &Shared) -> Duration {
+        policy::step_spacing(self.poller.client_interval(), shared.mailboxes.len())
     }
 
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
