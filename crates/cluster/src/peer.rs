@@ -704,6 +704,13 @@ impl Entry {
 }
 
 impl RaftMessage {
+    /// Whether it only goes on replicating, in the term and the role that its sender has reported.
+    pub fn continues(&self, report: &Report) -> bool {
+        let usual = if report.lead.is_some() { MessageType::MsgAppend } else { MessageType::MsgAppendResponse };
+        (self.shard, self.from, self.term, self.kind) == (report.shard, report.replica, report.term, usual as i32)
+            && !self.reject
+    }
+
     pub fn from_raft(shard: u32, message: eraftpb::Message, lease: Duration) -> Option<RaftMessage> {
         let eraftpb::Message {
             msg_type,

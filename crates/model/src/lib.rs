@@ -17,6 +17,7 @@ pub mod fingerprint;
 pub mod ids;
 pub mod message;
 pub mod notes;
+pub mod probe;
 pub mod read_queue;
 pub mod shares;
 pub mod stats;

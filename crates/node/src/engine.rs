@@ -243,7 +243,7 @@ impl Engine<'_, '_> {
         let began = Instant::now();
         let due_at = self.put_off_at.take().unwrap_or(began);
         let next = all.try_pause(patience(began - due_at), |paused| {
-            let next = self.control_step(paused, began, membership);
+            let next = self.control_step(paused, began, membership); runnel_model::note!("due", due_at.elapsed().as_micros());
             if !matches!(next, Ok(Some(_))) {
                 // The node keeps its workers, so no thread may take another step.
                 self.scaling.end_threads(1, paused);
@@ -287,7 +287,8 @@ impl Engine<'_, '_> {
         began: Instant,
         membership: &mut Membership,
     ) -> Result<Option<Alarm>, Error> {
-        let had_several = paused.workers.len() > 1;
+        let mut t = runnel_model::probe::Instant::now();
+let had_several = paused.workers.len() > 1;
         paused.collect_workers();
         let now = self.take_input(paused)?;
         // After a pause of the process, connections would seem silent that have only not been looked at.
@@ -320,7 +321,8 @@ impl Engine<'_, '_> {
         let ended = Instant::now();
         if had_several {
             self.budget.spend(ended);
-            self.pauses += 1;
+            self.pauses += 1; runnel_model::note!("pause", (ended - began).as_micros());
+runnel_model::lap!("ctl", t);
             self.time_paused += ended - began;
         } else {
             paused.workers.at(0).count_step(ended - began, &self.pace);

@@ -22,6 +22,7 @@ mod network;
 mod overload;
 mod pace;
 mod queue;
+mod recycler;
 mod relay;
 mod scheduling;
 mod threads;
@@ -44,6 +45,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
 
+pub use recycler::Recycler;
 pub use config::{Config, check_founders};
 use founding::Aim;
 pub use init::{InitError, init};
@@ -138,6 +140,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         .map_err(|source| Error::Listen { address: config.listen.clone(), source })?;
     // The standard library's queue is too short for every agent server connecting at once.
     socket2::SockRef::from(&listener).listen(4_096)?;
+    link::limit_segments(&listener)?;
     listener.set_nonblocking(true)?;
     // The successor may be down by now. But a stale name can make the successor itself seem replaced, so the folder
     // forgets the mark when the address is seen to lead here.

@@ -155,6 +155,17 @@ fn connect(from: IpAddr, address: SocketAddr) -> io::Result<std::net::TcpStream>
     Ok(socket.into())
 }
 
+/// Keeps the TCP segments of all that a listener accepts, in both directions, to those of a jumbo frame.
+///
+/// Where packets may be far larger, as in some tunnels, a receiver's window can shrink below one segment. A Linux sender
+/// with a full segment then waits for a timer that each incoming packet restarts, so a burst of calls would wait
+/// until the deliveries on its connection pause (journal 1901).
+pub fn limit_segments(_listener: &std::net::TcpListener) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    if runnel_model::knob!("mss", 1) == 1 {     socket2::SockRef::from(_listener).set_tcp_mss(8_960)?; }
+    Ok(())
+}
+
 /// The engine's end of a connection.
 pub struct Link {
     pub outlet: Arc<Outlet>,
@@ -169,7 +180,8 @@ pub struct Link {
 impl Link {
     pub fn new(stream: TcpStream, mut session: Option<Session>, is_node: bool) -> io::Result<Link> {
         stream.set_nodelay(true)?;
-        let (has_tls, mut received) = (session.is_some(), BytesMut::new());
+        if runnel_model::knob!("reno", 0) == 1 { socket2::SockRef::from(&stream).set_tcp_congestion(b"reno")?; }
+let (has_tls, mut received) = (session.is_some(), BytesMut::new());
         take_in(session.as_deref_mut(), &[], &mut received)?;
         session.iter_mut().for_each(|session| session.set_buffer_limit(Some(SEALED_BYTES)));
         let outlet = Arc::new(Outlet { stream, unsent: Mutex::new(Unsent { session, ..Unsent::default() }) });

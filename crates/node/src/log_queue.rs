@@ -39,7 +39,9 @@ impl LogQueue {
     ///
     /// Other appends and the next sync wait for `append`, so it should only copy. Call [`LogQueue::wake`] afterwards.
     pub fn append<E>(&self, append: impl FnOnce(&mut LogBuffer) -> Result<Mark, E>) -> Result<(), E> {
-        let mut state = self.lock();
+        let mut t = runnel_model::probe::Instant::now();
+let mut state = self.lock();
+runnel_model::lap!("lock", t);
         match append(&mut state.buffer) {
             Ok(mark) => state.mark = state.mark.max(mark),
             Err(error) => {

@@ -28,6 +28,7 @@ pub struct Pace {
     adjusted_at: Instant,
     at_adjustment: Scheduling,
     wait_share: f64,
+ rec: Option<crate::recycler::Recycling>,
 }
 
 impl Pace {
@@ -37,12 +38,14 @@ impl Pace {
             interval: Duration::ZERO,
             adjusted_at: Instant::now(),
             at_adjustment: Scheduling::default(),
-            wait_share: 0.0,
+            wait_share: 0.0, rec: None,
         }
     }
 
     pub fn turn_begins(&mut self, now: Instant, is_alone: bool) {
         self.iteration_began = now;
+if is_alone || runnel_model::knob!("tc", 1) == 0 { self.rec = None } else { self.rec.get_or_insert_with(crate::recycler::Recycling::begin); }
+crate::scheduling::set_slice(runnel_model::knob!("ws", 0));
         let period = now - self.adjusted_at;
         if period >= ADJUSTMENT_PERIOD
             && let Some(totals) = Scheduling::of_this_thread()

@@ -79,3 +79,15 @@ mod tests {
         assert_eq!([times.idle_since(CoreTimes::default()), times.idle_since(times)], [Some(0.25), None]);
     }
 }
+#[allow(unsafe_code, clippy::all)]
+pub fn set_slice(micros: u64) {
+    thread_local!(static SET: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    if SET.replace(micros) != micros {
+        unsafe {
+            let mut attr: libc::sched_attr = std::mem::zeroed();
+            libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attr, size_of_val(&attr), 0);
+            attr.sched_runtime = micros * 1000;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attr, 0);
+        }
+    }
+}

@@ -83,8 +83,8 @@ impl StepClock {
     }
 
     /// The next moment at which an `interval` ends. All threads get the same moments.
-    pub fn next_multiple_of(&self, interval: Duration) -> Instant {
-        let begun = (self.told_at - self.started).as_nanos() % interval.as_nanos();
+    pub fn next_multiple_of(&self, interval: Duration, shift: Duration) -> Instant {
+        let begun = (self.told_at - self.started + shift).as_nanos() % interval.as_nanos();
         self.told_at + interval - Duration::from_nanos(begun as u64)
     }
 }

@@ -54,6 +54,12 @@ impl<'a> PlainCall<'a> {
         ShardId(self.shard)
     }
 
+    /// The names of its topic and its channel.
+    #[inline]
+    pub fn channel(&self) -> (&'a [u8], &'a [u8]) {
+        (self.topic, self.channel)
+    }
+
     /// The call shares `owner`, which must be what it was decoded from.
     #[inline(always)]
     pub fn to_wire(self, owner: &Bytes) -> Call {

@@ -21,9 +21,11 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use runnel_node::Recycler;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+#[expect(unsafe_code, reason = "it must be the global allocator, which it is")]
+static ALLOCATOR: Recycler<mimalloc::MiMalloc> = unsafe { Recycler::new(mimalloc::MiMalloc) };
 
 /// A message broker in which every conversation has its own cheap, resumable channel.
 #[derive(Debug, Parser)]

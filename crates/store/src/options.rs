@@ -30,7 +30,7 @@ impl Options {
 impl Default for Options {
     fn default() -> Options {
         Options {
-            segment_bytes: 32 << 20,
+            segment_bytes: (runnel_model::knob!("seg", 32) as u32) << 20,
             chunk_bytes: 1 << 20,
             clock: Duration::default,
             core_wait: Duration::default,

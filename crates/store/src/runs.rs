@@ -61,20 +61,35 @@ pub fn write(home_of: impl Fn(u64) -> SpaceId, runs: &[(Position, Run)], writes:
 /// The locations in a run or a moved entry.
 fn decode(bytes: &[u8]) -> Result<Run, Malformed> {
     let Some(bytes) = bytes.strip_prefix(&[0]) else { return decode_run(bytes) };
-    let (mut reader, mut last) = (Reader(bytes), Location::default());
     let mut run = Run::with_capacity(bytes.len() / 4);
+    for_each_joined(bytes, |location| run.push(location))?;
+    Ok(run)
+}
+
+#[inline]
+fn for_each_joined(bytes: &[u8], mut take: impl FnMut(Location)) -> Result<(), Malformed> {
+    let (mut reader, mut last) = (Reader(bytes), Location::default());
     while !reader.is_empty() {
         let address = Address(last.address.0.wrapping_add(reader.number()?));
         last = Location { address, length: changed_length(last.length, reader.number()?) };
-        run.push(last);
+        take(last);
     }
-    Ok(run)
+    Ok(())
 }
 
 /// Whether a run or a moved entry is well formed, and `test` is true of an address in each of its segments.
 pub fn lies_only_in(bytes: &[u8], test: impl Fn(Address) -> bool) -> bool {
-    let share_segment = |a: &Location, b: &Location| SegmentId::of(a.address) == SegmentId::of(b.address);
-    decode(bytes).is_ok_and(|run| run.chunk_by(share_segment).all(|same| test(same[0].address)))
+    let (mut segment, mut is_true) = (None, true);
+    let mut take = |Location { address, .. }| {
+        if segment.replace(SegmentId::of(address)) != segment {
+            is_true = is_true && test(address);
+        }
+    };
+    let decoded = match bytes.strip_prefix(&[0]) {
+        Some(joined) => for_each_joined(joined, take),
+        None => decode_run(bytes).map(|run| run.into_iter().for_each(&mut take)),
+    };
+    decoded.is_ok() && is_true
 }
 
 /// Looks up locations in one view of the index, and remembers the last run.

@@ -38,6 +38,7 @@ pub(super) struct Collection {
     plan: CheckpointPlan,
     remaining: BTreeSet<ShardId>,
     collected: Vec<Collected>,
+    pub due_at: Instant,
 }
 
 impl Collection {
@@ -90,6 +91,7 @@ impl Worker {
                 cx.quotas.room.saving(number, replica.state.unsaved_bytes());
                 replica.state.take_changes()
             });
+            if let Some(changes) = &changes { collection.due_at = now + std::time::Duration::from_nanos(runnel_model::knob!("cp", 0) * (changes.records.len() + changes.sessions.len()).min(800) as u64); }
             let offspring = replica.state.take_offspring(|| cx.quotas.new_space());
             collection.collected.push(Collected { note, changes, offspring, needs_log_from });
             if replica.checkpoint_collected() {

@@ -80,6 +80,11 @@ impl Requests {
         self.items.iter().map(|item| (item.from, item.shard))
     }
 
+    /// Where each lies in [`Requests::open`], from the oldest on.
+    pub fn places(&self) -> impl Iterator<Item = Range<usize>> {
+        self.items.iter().map(|item| item.bytes.clone())
+    }
+
     /// Takes out the oldest, and says where it lies in [`Requests::open`].
     #[inline]
     pub fn pop(&mut self) -> Option<(ConnectionId, Range<usize>)> {

@@ -52,6 +52,8 @@ use crate::driver::Driver;
 /// Resumed holds cost the consumers more than the nodes, so the shards share one pace. A cluster with more shards than
 /// this is taken to have more consumers too, and resumes holds faster in proportion.
 const SHARDS_SHARING_RESUMES: usize = 160;
+/// Once followers have this much to apply in a step, others that can wait do. No message should wait behind several batches.
+const STEP_FINISH_BYTES: u64 = 64 << 10;
 
 /// Some of a node's shards, which one thread at a time runs.
 pub struct Worker {
@@ -64,6 +66,8 @@ pub struct Worker {
     syncing: Vec<ShardId>,
     /// Shards that have been advanced, and are to be [finished](Shard::finish) once their messages are on their way.
     unfinished: BTreeSet<ShardId>,
+    /// What the followers among those that this step has added must apply.
+    bytes_to_finish: u64,
     /// The [`Shard::next_deadline`] of each shard that has one.
     deadlines: BTreeMap<ShardId, Instant>,
     unrepaired_reads: UnrepairedReads,
@@ -125,6 +129,7 @@ impl Worker {
             out: Outbox::default(),
             syncing: Vec::new(),
             unfinished: BTreeSet::new(),
+            bytes_to_finish: 0,
             deadlines: BTreeMap::new(),
             unrepaired_reads: UnrepairedReads::default(),
             mark,
@@ -193,6 +198,13 @@ impl Worker {
         self.with_log(now, driver, |worker, log| worker.advance_all(view, now, log))
     }
 
+    fn advance_followers<Source>(&mut self, view: &NodeView, now: Instant, driver: &mut impl Driver<Source>) -> bool {
+        if self.is_halted() { return false; }
+        let followers = self.shards.take_touched_followers();
+        self.with_log(now, driver, |worker, log| followers.iter().for_each(|&shard| worker.advance(shard, view, now, log)));
+        !followers.is_empty() && !self.is_halted()
+    }
+
     /// Has every shard append what it would if it were advanced, so that the log agrees with the shards.
     pub(crate) fn write_shards<Source>(
         &mut self,
@@ -244,25 +256,32 @@ impl Worker {
                 return Stepped::Interrupted;
             }
         }
-        self.serve_ready_sets(view, now);
+        let mut t = runnel_model::probe::Instant::now();
+self.serve_ready_sets(view, now);
+runnel_model::lap!("serve", t);
         self.serve_lanes(view, now);
-        if self.is_collecting() {
-            self.collect(view, now, log);
+        if self.is_collecting() && self.collection.due_at <= now {
+            let mut t = runnel_model::probe::Instant::now();
+self.collect(view, now, log);
+runnel_model::lap!("coll", t);
         }
         Stepped::Done
     }
 
     fn advance(&mut self, shard: ShardId, view: &NodeView, now: Instant, log: &mut impl Log) {
+        let is_step_full = self.bytes_to_finish >= STEP_FINISH_BYTES;
         let (shards, mut cx) = self.split(view, now);
         let Some(replica) = shards.get_mut(shard) else { return };
         let was_syncing = replica.is_syncing();
         let applied_before = cx.local.counters.calls_applied;
         replica.advance(&mut cx, log);
-        let is_finish_due = replica.is_finish_due(cx.read());
+        let is_finish_due = replica.is_finish_due(is_step_full, cx.read());
+        let to_apply = if replica.leader().is_some() { 0 } else { replica.state.pending_bytes() };
         let (is_syncing, due) = (replica.is_syncing(), replica.next_deadline(now));
         self.shards.count_work(shard, LEADER_WEIGHT * (self.local.counters.calls_applied - applied_before));
         if is_finish_due {
             self.unfinished.insert(shard);
+            self.bytes_to_finish += to_apply;
         }
         if is_syncing && !was_syncing {
             self.await_sync(shard);
@@ -312,6 +331,7 @@ impl Worker {
         now: Instant,
         driver: &mut impl Driver<Source>,
     ) {
+        self.bytes_to_finish = 0;
         while let Some(shard) = self.unfinished.pop_first() {
             let (shards, mut cx) = self.split(view, now);
             let Some(replica) = shards.get_mut(shard) else { continue };
@@ -345,7 +365,9 @@ impl Worker {
     /// Does what the node has left for every shard to do.
     pub(crate) fn catch_up_with_node(&mut self, view: &NodeView, now: Instant) {
         if take(&mut self.has_new_checkpoint) {
-            self.shards.touch_all(|replica| replica.state.saved());
+            let mut t = runnel_model::probe::Instant::now();
+self.shards.touch_all(|replica| replica.state.saved());
+runnel_model::lap!("saved", t);
             if self.shards.iter().any(|replica| !replica.state.offspring.is_empty()) {
                 self.out.emit(NodeEvent::OffspringSaved);
             }
@@ -399,7 +421,7 @@ impl Worker {
     /// When the next step must begin, if that cannot wait for a tick.
     pub(crate) fn next_deadline(&self, now: Instant) -> Option<Instant> {
         let Local { urgent_lane, background_lane, clients, .. } = &self.local;
-        let is_behind_node = self.due_tick.is_some() || self.has_new_checkpoint || self.is_collecting();
+        let is_behind_node = self.due_tick.is_some() || self.has_new_checkpoint;
         if is_behind_node
             || self.shards.has_touched()
             || !self.unfinished.is_empty()
@@ -407,7 +429,7 @@ impl Worker {
         {
             return Some(now);
         }
-        let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at()];
+        let lanes = [urgent_lane.due_at(), background_lane.due_at(), clients.resumed_due_at(), self.is_collecting().then_some(self.collection.due_at)];
         self.deadlines.values().copied().chain(lanes.into_iter().flatten()).min()
     }
 }

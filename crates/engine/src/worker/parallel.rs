@@ -22,7 +22,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::peer::{Item, Kind, Lane};
-use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId};
+use runnel_model::channel::Key;
+use runnel_model::ids::{ConnectionId, LogTime, Map, SpaceId, TopicId};
 use runnel_model::message::Address;
 use runnel_model::storage::{Done, Mark};
 use runnel_model::time::Instant;
@@ -30,10 +31,11 @@ use runnel_proto::frame::PlainCall;
 use runnel_proto::wire::Request;
 use runnel_proto::{Code, Error, NodeId};
 use runnel_shard::context::NodeView;
+use runnel_shard::state::Table;
 
 use super::disk::Addressee;
 use super::mail::{Mail, peek_shard};
-use super::{Assignment, Stepped, Worker, shard_of_message, shard_of_request};
+use super::{Assignment, Shards, Stepped, Worker, shard_of_message, shard_of_request};
 use crate::driver::Driver;
 
 /// The sessions of so many requests are fetched from memory together.
@@ -80,12 +82,25 @@ pub(super) struct Parallel {
     /// By the worker that it is for.
     outgoing: Vec<Option<Mail>>,
     for_node: Vec<NodeInput>,
-    /// The peers that have an item in `for_node`.
-    waiting_peers: BTreeSet<NodeId>,
+    /// The peers that have items in `for_node`, each with the place of its item if it has only one.
+    waiting_peers: BTreeMap<NodeId, Option<usize>>,
     heard_marks: BTreeMap<NodeId, Mark>,
 }
 
 impl Parallel {
+    /// Whether a peer's message may go ahead of all that it has sent for the next control step.
+    #[inline]
+    fn may_overtake(&self, from: NodeId, kind: &Kind) -> bool {
+        let Some(place) = self.waiting_peers.get(&from) else { return true };
+        if runnel_model::knob!("hb", 1) == 0 { return false; }
+        match (kind, place.map(|place| &self.for_node[place])) {
+            (Kind::Raft(message), Some(NodeInput::Peer(_, Item { kind: Some(Kind::Heartbeat(heartbeat)) }))) => {
+                heartbeat.replicas.iter().any(|report| message.continues(report))
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn may_cut_step_short(&self) -> bool {
         self.steps_cut_short < MAX_STEPS_CUT_SHORT
     }
@@ -161,7 +176,7 @@ impl Worker {
             return;
         }
         let needs_node = !state.briefing.heeded_peers.contains(&from)
-            || state.waiting_peers.contains(&from)
+            || !state.may_overtake(from, &kind)
             // The node checks that these are from after their shard's last salvage.
             || matches!(kind, Kind::Wanted(_) | Kind::Found(_));
         match shard_of_message(&kind).filter(|_| !needs_node) {
@@ -169,7 +184,11 @@ impl Worker {
                 state.mail_for(state.briefing.assignment.worker_of(shard)).from_peers.push((from, kind))
             }
             None => {
-                state.waiting_peers.insert(from);
+                // Quotas have nothing to do with Raft.
+                if !matches!(kind, Kind::QuotaReport(_) | Kind::QuotaTotals(_)) {
+                    let place = state.waiting_peers.entry(from).and_modify(|place| *place = None);
+                    place.or_insert(Some(state.for_node.len()));
+                }
                 state.for_node.push(NodeInput::Peer(from, Item { kind: Some(kind) }));
             }
         }
@@ -230,26 +249,38 @@ impl Worker {
         if self.is_halted() {
             return;
         }
+let mut t = runnel_model::probe::Instant::now();
         // Timers come after the input, or they would judge a silence that has ended.
         self.open_mail(view, now);
+runnel_model::lap!("mail", t);
         let may_pause = self.parallel.may_cut_step_short();
+        if runnel_model::knob!("ff", 0) == 1 && self.advance_followers(view, now, driver) {
+            driver.start_sync();
+            driver.write_to_nodes(self);
+        }
         self.open_requests(view, now, || may_pause && driver.is_pause_wanted());
+runnel_model::lap!("req", t);
         if !self.parallel.inbox.is_empty() {
             self.parallel.steps_cut_short += 1;
             return;
         }
         self.catch_up_with_node(view, now);
+runnel_model::lap!("tick", t);
         if self.is_halted() {
             return;
         }
         let stepped = self.advance_shards(view, now, driver);
         driver.start_sync();
+runnel_model::lap!("adv", t);
         // Otherwise the output waits for the control step. So no client hears of a description before the node has taken it.
         if stepped == Stepped::Done {
             driver.write_to_nodes(self);
+runnel_model::lap!("wn", t);
             driver.write_to_clients(self);
+runnel_model::lap!("wc", t);
             self.finish_shards(view, now, driver);
             self.start_jobs(driver);
+runnel_model::lap!("fin", t);
         }
         let is_cut_short = stepped == Stepped::Interrupted || !self.unfinished.is_empty();
         self.parallel.steps_cut_short = if is_cut_short { self.parallel.steps_cut_short + 1 } else { 0 };
@@ -352,6 +383,10 @@ impl Worker {
                     leader.expect_call(id);
                 }
             }
+            if view.config.needs_tokens && runnel_model::knob!("peek", 1) == 1 {
+                let calls = mail.requests.places().take(EXPECTED_AT_ONCE);
+                expect_channels(calls.filter_map(|at| PlainCall::decode(&encoded[at])), &self.shards, view);
+            }
             for _ in 0..EXPECTED_AT_ONCE {
                 let mail = &mut self.parallel.inbox[0];
                 let Some((id, place)) = mail.requests.pop() else {
@@ -389,6 +424,16 @@ impl Worker {
             self.pass_to_shard(id, request, view, now);
         }
     }
+}
+
+/// A send that counts against a quota asks whether its channel has a record.
+#[inline(never)]
+fn expect_channels<'a>(calls: impl Iterator<Item = PlainCall<'a>>, shards: &Shards, view: &NodeView) {
+    Table::warm_names(calls.filter_map(|call| {
+        let (topic, name) = call.channel();
+        let key = Key { topic: TopicId(view.cluster.topic(topic)?.id), name };
+        Some((&shards.get(call.shard())?.state.table, key))
+    }));
 }
 
 #[cfg(test)]

@@ -81,6 +81,14 @@ impl Shards {
         self.touched.iter().copied().collect()
     }
 
+    pub(super) fn take_touched_followers(&mut self) -> Vec<ShardId> {
+        let follows = |shard: &ShardId| *shard != ShardId::CONTROL && self.get(*shard).is_some_and(|it| it.leader().is_none());
+        let followers = Vec::from_iter(self.touched.iter().copied().filter(follows));
+        followers.iter().for_each(|shard| self.is_touched[shard.0 as usize] = false);
+        self.touched.retain(|shard| self.is_touched[shard.0 as usize]);
+        followers
+    }
+
     pub(super) fn count_work(&mut self, shard: ShardId, work: u64) {
         self.work[shard.0 as usize] += work;
     }

@@ -42,7 +42,8 @@ impl LogThread {
         spawn(scope, "log", move || {
             let mut written = None;
             while let Some(mut batch) = log.next_batch(written) {
-                let began_at = Instant::now();
+                crate::scheduling::set_slice(runnel_model::knob!("ls", 0));
+let began_at = Instant::now();
                 let (end, mark) = match writer.write(&mut batch) {
                     Ok(Done::Synced(end, mark)) => (end, mark),
                     Ok(_) => unreachable!("the writer reports only syncs"),
@@ -52,7 +53,7 @@ impl LogThread {
                 let ended_at = Instant::now();
                 writer.record_duration(ended_at - began_at);
                 synced(Ok(Synced { end, mark, began_at, ended_at }));
-                bells.ring();
+                bells.ring(); runnel_model::note!("sync", (ended_at - began_at).as_micros());
                 written = Some(batch);
                 std::thread::sleep(writer.shortest_interval().saturating_sub(ended_at - began_at));
             }

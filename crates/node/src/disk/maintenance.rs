@@ -78,7 +78,8 @@ impl Maintenance {
         let (compactor, stop) = (worker.clone(), stopped.clone());
         let mut is_merging = false;
         let compact = move || {
-            let is_turn = is_merging || may_begin_merge(node, UNIX_EPOCH.elapsed().unwrap_or_default());
+            if runnel_model::knob!("comp", 1) == 0 { return false; }
+let is_turn = is_merging || may_begin_merge(node, UNIX_EPOCH.elapsed().unwrap_or_default());
             is_merging = (is_turn || !compactor.store.can_compaction_wait())
                 && compactor.step(|store, _| store.compact());
             is_merging

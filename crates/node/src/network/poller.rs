@@ -235,13 +235,25 @@ impl Poller {
         }
     }
 
+    /// The same, without having polled.
+    pub fn read_nodes_again(&mut self, network: &Network, broker: &mut impl Broker) {
+        for (.., link) in network.links().filter(|&(_, lane, _)| lane == Lane::Main) {
+            self.with(link.key, network, |poller, connection| {
+                connection.readable = true;
+                poller.queue(link.key, connection);
+                Ok(())
+            });
+        }
+        self.read_nodes(network, broker);
+    }
+
     /// If the clients' interval is over, finds those that have sent something, and has this step write to all.
     pub fn begin_client_pass(&mut self, network: &Network, broker: &mut impl Broker) {
         let now = self.clock.now();
         if !self.has_client_interval() || now < self.clients_due_at {
             return;
         }
-        self.clients_due_at = self.clock.next_multiple_of(self.client_interval);
+        self.clients_due_at = self.clock.next_multiple_of(self.client_interval, self.client_interval * (self.index as u64 * runnel_model::knob!("stag", 0)) as u32 / 6);
         self.is_write_due = true;
         // There is room for an event of every connection, so one call finds them all.
         let wanted = network.connections.len().next_power_of_two();
@@ -262,7 +274,7 @@ impl Poller {
         let mut total = 0;
         (self.parsed, self.time_slice) = (0, TimeSlice::begin());
         while let Some((key, since)) =
-            self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < STEP_CLIENT_BYTES)
+            self.clients_to_read.pop_front_if(|_| total.max(self.parsed) < (runnel_model::knob!("cb", STEP_CLIENT_BYTES >> 10) as usize) << 10)
         {
             broker.handle_behind(self.overload.after_wait(since, self.clock.now()));
             total += self.read_from(key, READ_BYTES, network, broker).max(1);
@@ -280,6 +292,12 @@ impl Poller {
         let mut total = 0;
         self.with(key, network, |poller, connection| {
             connection.queued = false;
+            if poller.is_write_due && !connection.staged.is_empty() && runnel_model::knob!("wr", 1) > 0 {
+                // The write carries TCP's acknowledgment, and the read finds the socket in the processor's cache. If the
+                // write fails, the client's last calls must still be read.
+                let ending = connection.flush(broker, &network.totals).err();
+                poller.for_control.endings.extend(ending.map(|ending| (key, ending)));
+            }
             while connection.readable && total < budget && connection.rest.is_none() {
                 if matches!(connection.party, Party::Node(_)) && connection.link.received.is_empty() {
                     connection.link.received = std::mem::take(&mut poller.spare_for_nodes);

@@ -9,7 +9,7 @@ pub struct Item {
     pub worker: usize,
     /// An estimate, in any unit.
     pub cost: f64,
-    pub is_client: bool,
+    pub is_client: bool, pub is_link: bool,
 }
 
 impl Item {
@@ -49,16 +49,28 @@ pub fn deal(items: &mut [Item], workers: usize) {
 
 /// Moves a few items off the workers that have too much.
 pub fn even_out(items: &mut [Item], workers: usize) {
+    let io = runnel_model::knob!("io", 0) as usize;
+    if io == 0 || io >= workers { return even_out_all(items, workers); }
+    for (is_client, first, count) in [(false, io, workers - io), (true, 0, io)] {
+        let mut part = Vec::from_iter(items.iter().filter(|it| (it.is_client || it.is_link) == is_client).copied());
+        let is_new = part.iter().any(|it| !(first..first + count).contains(&it.worker));
+        part.iter_mut().for_each(|it| { it.worker = if is_new { 0 } else { it.worker - first }; it.is_client = false; });
+        if is_new && count != 2 { deal(&mut part, count) } else { even_out_all(&mut part, count) }
+        items.iter_mut().filter(|it| (it.is_client || it.is_link) == is_client).zip(part).for_each(|(it, new)| it.worker = new.worker + first);
+    }
+}
+fn even_out_all(items: &mut [Item], workers: usize) {
     let mut loads = loads(items, workers);
+    let tolerance = if workers == 2 { TOLERANCE } else { runnel_model::knob!("tol", 2) as f64 / 100.0 };
     let mean = loads.iter().sum::<f64>() / workers as f64;
-    if loads.iter().all(|&load| load <= mean * (1.0 + TOLERANCE)) {
+    if loads.iter().all(|&load| load <= mean * (1.0 + tolerance)) {
         return;
     }
     let mut movable = Vec::from_iter(largest_first(items).take_while(|item| item.cost > 0.0));
-    movable.sort_by_key(|item| workers == 2 && item.worker == item.best_of_two());
+    movable.sort_by_key(|item| if workers == 2 { item.worker == item.best_of_two() } else { tolerance < 0.09 && !item.is_client });
     for item in movable {
         let (from, to) = (item.worker, lightest(&loads));
-        if loads[from] > mean * (1.0 + TOLERANCE / 2.0) && loads[to] + 1.5 * item.cost < loads[from] {
+        if loads[from] > mean * (1.0 + tolerance / 2.0) && loads[to] + 1.5 * item.cost < loads[from] {
             loads[from] -= item.cost;
             loads[to] += item.cost;
             item.worker = to;
@@ -87,7 +99,7 @@ mod tests {
     use super::*;
 
     fn items(worker: usize, costs: impl IntoIterator<Item = f64>) -> Vec<Item> {
-        costs.into_iter().map(|cost| Item { worker, cost, is_client: false }).collect()
+        costs.into_iter().map(|cost| Item { worker, cost, is_client: false, is_link: false }).collect()
     }
 
     #[test]

@@ -20,8 +20,13 @@ const SPARE: f64 = 1.0 / 3.0;
 const SPARE_FOR_THIRD: f64 = 0.5;
 /// Workers whose steps take this long on average are falling behind. A message waits for about nine steps.
 const LONG_STEP: Duration = Duration::from_millis(3);
-/// Beyond this share of time in which workers wait for a core, none is added, and one is removed unless they are behind.
+/// Beyond this share of time in which workers wait for a core, none is added.
 const CROWDED: f64 = 0.12;
+/// Without spare cores, one of three or more workers is removed beyond this share unless they are behind, and none is added
+/// beyond half of it. One more on each node of a machine would double the waits, and lengthen the tail (journal 1820).
+const TIGHT: f64 = 0.08;
+/// The share that decides that is a moving average over about so many reviews.
+const AVERAGED_REVIEWS: f64 = 5.0;
 /// Beyond this share one is removed in any case. Only that removes one of two, since a lone worker has much longer steps.
 const OVERCROWDED: f64 = 0.35;
 /// In how many reviews in a row there must be too few workers, or too many. One burst, or one lull, changes nothing.
@@ -60,6 +65,8 @@ pub struct Policy {
     too_many_for: u32,
     /// The most workers that were needed in those reviews.
     needed: usize,
+    /// The moving average of [`Load::waiting`].
+    usual_waiting: Option<f64>,
 }
 
 impl Load {
@@ -77,15 +84,20 @@ impl Load {
     }
 
     /// A second worker always pays, because it takes the clients' sockets off the shards' thread.
-    fn wants_another(&self) -> bool {
+    fn wants_another(&self, usual_waiting: f64) -> bool {
         let has_spare_cores =
             if self.workers == 2 { self.idle >= SPARE_FOR_THIRD } else { self.idle >= SPARE };
-        let would_help = self.workers == 1 || has_spare_cores || self.is_behind();
+        let would_help = self.workers == 1
+            || has_spare_cores
+            || self.is_behind() && (self.workers == 2 || usual_waiting <= TIGHT / 2.0);
         self.mean() > grow_above(self.workers) && self.waiting <= CROWDED && would_help
     }
 
-    fn lacks_cores(&self) -> bool {
-        self.waiting > if self.workers <= 2 || self.is_behind() { OVERCROWDED } else { CROWDED }
+    fn lacks_cores(&self, usual_waiting: f64) -> bool {
+        match self.workers <= 2 || self.is_behind() {
+            true => self.waiting > OVERCROWDED,
+            false => usual_waiting > if self.idle < SPARE { TIGHT } else { CROWDED },
+        }
     }
 
     /// Several workers always have an interval, since they do not wake each other for clients' output.
@@ -123,13 +135,15 @@ pub fn most_workers(cores: usize) -> usize {
 impl Policy {
     /// How many workers there should be from now on.
     pub fn review(&mut self, load: Load, most: usize) -> usize {
-        let Load { workers, busy, .. } = load;
+        let Load { workers, busy, waiting, .. } = load;
+        let usual_waiting = self.usual_waiting.map_or(waiting, |it| it + (waiting - it) / AVERAGED_REVIEWS);
+        self.usual_waiting = Some(usual_waiting);
         let mut needed =
             (1..workers).find(|&fewer| busy / fewer as f64 <= shrink_to(fewer)).unwrap_or(workers);
-        if load.lacks_cores() {
+        if load.lacks_cores(usual_waiting) {
             needed = needed.min(workers - 1);
         }
-        self.too_few_for = if load.wants_another() { self.too_few_for + 1 } else { 0 };
+        self.too_few_for = if load.wants_another(usual_waiting) { self.too_few_for + 1 } else { 0 };
         self.too_many_for = if needed < workers { self.too_many_for + 1 } else { 0 };
         self.needed = if self.too_many_for > 1 { self.needed.max(needed) } else { needed };
         let wanted = if self.too_few_for >= REVIEWS_TO_GROW {
@@ -165,6 +179,7 @@ mod tests {
         };
         assert_eq!([after_a_second(4, 0.0, LONG_STEP / 2), after_a_second(4, 0.0, LONG_STEP)], [4, 5]);
         assert_eq!([after_a_second(4, 0.2, LONG_STEP / 2), after_a_second(4, 0.2, LONG_STEP)], [3, 4]);
+        assert_eq!([after_a_second(7, 0.1, LONG_STEP / 2), after_a_second(6, 0.055, LONG_STEP)], [6, 6]);
         assert_eq!([after_a_second(1, 0.0, LONG_STEP / 2), after_a_second(2, 0.2, LONG_STEP / 2)], [2, 2]);
     }
 

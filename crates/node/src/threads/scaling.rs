@@ -73,6 +73,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         if now < self.reviewed_at + REVIEW_INTERVAL {
             return;
         }
+        runnel_model::note!("slow", paused.workers.iter_mut().map(|it| it.busy / it.steps.max(1)).max().unwrap().as_micros());
         let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
         let step = paused.workers.iter_mut().map(mean_step).sum::<Duration>() / paused.workers.len() as u32;
         let busy = self.measure(paused, now);
@@ -91,9 +92,11 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             true => rand::random_range(1..=most),
             false => self.policy.review(load, most),
         };
-        let workers = self.start_threads(wanted, paused, now);
+        let wanted = (runnel_model::knob!("w", wanted) as usize).min(most); runnel_model::note!("W", wanted * 1000);
+let workers = self.start_threads(wanted, paused, now);
         if workers > 1 {
             let interval = load.client_interval(self.active_clients);
+let interval = Duration::from_micros(runnel_model::knob!("ci", interval.as_micros()));
             for thread in paused.workers.iter_mut() {
                 paused.shared.network.set_client_interval(&mut thread.poller, interval);
             }
@@ -102,7 +105,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         self.busy_since_balancing.iter_mut().zip(busy).for_each(|(sum, share)| *sum += share);
         if workers != load.workers
             || self.config.shuffles_workers
-            || now >= self.balanced_at + BALANCE_INTERVAL
+            || now >= self.balanced_at + BALANCE_INTERVAL * runnel_model::knob!("bi", 5) as u32 / 5
         {
             self.balance(paused, workers, now);
         }
@@ -208,12 +211,12 @@ fn rearrange(paused: &mut Paused, workers: usize, place: impl FnOnce(&mut [Item]
     let of_shards = shards.iter().map(|it| Item {
         worker: it.worker,
         cost: (it.work + 1) as f64 * BYTES_PER_WORK,
-        is_client: false,
+        is_client: false, is_link: false,
     });
     let of_connections = connections.iter().map(|it| Item {
         worker: it.worker,
         cost: it.cost as f64,
-        is_client: it.is_client,
+        is_client: it.is_client, is_link: !it.is_client && runnel_model::knob!("lk", 1) == 1,
     });
     let mut items = Vec::from_iter(of_shards.chain(of_connections));
     place(&mut items);

@@ -74,8 +74,16 @@ impl WorkerThread {
         let began = Instant::now();
         shared.control_requests.begin_step(self.index);
         self.stand_in_for_heartbeats(began, shared);
+        if runnel_model::knob!("wr", 1) > 0 { self.take_mail(shared); }
         self.read(events, shared);
         self.post_mail(shared);
+        if runnel_model::knob!("wr", 1) > 0 {
+            let mut t = runnel_model::probe::Instant::now();
+let broker = &mut Lent { worker: self.worker.as_mut().expect(LENT), view: shared.broker.view() };
+            self.poller.write_to_clients(&shared.network, broker, || shared.control_requests.is_pause_wanted(self.index));
+runnel_model::lap!("wc0", t);
+ if runnel_model::knob!("ml", 0) > 0 && began.elapsed().as_micros() > 200 { self.poller.read_nodes_again(&shared.network, broker); post_mail(broker.worker, shared); }
+        }
         self.take_mail(shared);
         self.advance(shared);
         self.post_mail(shared);
@@ -91,11 +99,11 @@ impl WorkerThread {
 
     /// The least time between two of its steps, if it is one of several.
     pub fn spacing(&self) -> Duration {
-        policy::step_spacing(self.poller.client_interval())
+        Duration::from_micros(runnel_model::knob!("sp", policy::step_spacing(self.poller.client_interval()).as_micros()))
     }
 
     pub fn count_step(&mut self, took: Duration, pace: &Pace) {
-        self.busy += took;
+        self.busy += took; runnel_model::note!("step", took.as_micros());
         self.steps += 1;
         self.wait_share = pace.wait_share();
     }
@@ -114,11 +122,15 @@ impl WorkerThread {
         let broker = &mut Lent { worker: self.worker.as_mut().expect(LENT), view };
         self.poller.clock.tell(broker);
         self.poller.handle_events(events, network, broker);
-        self.poller.read_nodes(network, broker);
+        let mut t = runnel_model::probe::Instant::now();
+self.poller.read_nodes(network, broker);
+runnel_model::lap!("rn", t);
         post_mail(broker.worker, shared);
         self.poller.begin_client_pass(network, broker);
         if has_room(shared) {
             self.poller.read_clients(network, broker, || shared.control_requests.is_pause_wanted(self.index));
+
+runnel_model::lap!("rc", t);
             // Only one worker takes results, so that those of one shard keep their order.
             let count = if self.index == 0 { shared.results.len() } else { 0 };
             for (done, _counted) in shared.results.try_iter().take(count) {
@@ -258,6 +270,7 @@ impl Driver<Worker> for WorkerDriver<'_> {
         let must_stop = || control_requests.is_pause_wanted(self.index);
         let broker = &mut Lent { worker, view: broker.view() };
         self.poller.write_to_clients(network, broker, must_stop);
+ if runnel_model::knob!("ml", 0) > 0 { self.poller.read_nodes_again(network, broker); post_mail(broker.worker, self.shared); }
     }
 
     fn start_job(&mut self, job: Job, ticket: Option<Ticket>) {

@@ -226,7 +226,7 @@ impl Leader {
     /// Call for each entry that is applied. `lap` began just before that.
     pub fn entry_applied(&mut self, index: u64, lap: Lap, cx: &mut Context) {
         if let Some(proposed_at) = self.proposals.applied(index) {
-            lap.record(cx.now - proposed_at, cx.local);
+            lap.record(cx.now - proposed_at, cx.local); let us = (cx.now - proposed_at).as_micros(); runnel_model::note!("rep", us); runnel_model::note!("rep15", if us > 15000 { 1000 } else { 0 });
         }
     }
 

@@ -375,14 +375,15 @@ impl Shard {
 
     /// Whether the replica should be [finished](Shard::finish) in this turn. No client waits for a follower to apply entries, so
     /// on a busy node it lets a few gather: their records can then be fetched from memory side by side.
-    pub fn is_finish_due(&self, cx: ReadContext) -> bool {
+    pub fn is_finish_due(&self, is_step_full: bool, cx: ReadContext) -> bool {
+let halves = runnel_model::knob!("fb", 1) * if is_step_full && runnel_model::knob!("one", 1) == 1 { 3 } else { 2 };
         let may_wait = cx.view.is_busy
             && self.election_timer.has_leader()
             && !self.consensus.leads()
             && self.shard != ShardId::CONTROL
-            && cx.now < self.finished_at + TICK
-            && self.state.pending_entries() < APPLY_BATCH_ENTRIES
-            && self.state.pending_bytes() < APPLY_BATCH_BYTES;
+            && cx.now < self.finished_at + TICK * halves as u32 / 2
+            && self.state.pending_entries() < APPLY_BATCH_ENTRIES * halves as usize / 2
+            && self.state.pending_bytes() < APPLY_BATCH_BYTES * halves / 2;
         !may_wait
     }
 

@@ -49,6 +49,15 @@ impl From<Paused> for Outcome {
 }
 
 impl Outcome {
+    #[inline]
+    fn is_success(self) -> bool {
+        match self {
+            Outcome::Refused(_) => false,
+            Outcome::Appended(receipt) => receipt.is_success(),
+            _ => true,
+        }
+    }
+
     /// Whether the call took effect.
     #[inline]
     pub fn is_effective(self) -> bool {
@@ -185,6 +194,8 @@ struct Session {
     /// The outcomes of calls below this one have been dropped.
     oldest_awaited: u64,
     outcomes: VecDeque<Remembered>,
+    /// At least so many of the last outcomes are successes with consecutive numbers, which spares a look at them.
+    streak: u32,
     dirty: bool,
 }
 
@@ -239,11 +250,12 @@ impl Sessions {
 
     /// Whether a call is known to have succeeded, which may have been earlier in the entry that is being applied.
     fn has_succeeded(&self, id: SessionId, number: u64) -> bool {
-        match self.by_id.get(&id).and_then(|session| session.find(number)).map(|call| call.outcome) {
-            None | Some(Outcome::Refused(_)) => false,
-            Some(Outcome::Appended(receipt)) => receipt.is_success(),
-            Some(_) => true,
-        }
+        self.by_id.get(&id).is_some_and(|session| {
+            let is_found = || session.find(number).is_some_and(|call| call.outcome.is_success());
+            let is_in_streak = session.last.wrapping_sub(number) < session.streak.into();
+            debug_assert!(!is_in_streak || is_found());
+            is_in_streak || is_found()
+        })
     }
 
     /// What the sessions take up.
@@ -312,9 +324,6 @@ impl Sessions {
         for origin in calls {
             let Some(session) = self.by_id.get(&origin.session) else { continue };
             prefetch(session);
-            if let Some(previous) = session.guess(origin.previous) {
-                prefetch(previous);
-            }
             if let (Some(oldest), Some(newest)) = (session.outcomes.front(), session.outcomes.back()) {
                 prefetch(oldest);
                 prefetch(newest);
@@ -337,6 +346,8 @@ impl Sessions {
         while session.outcomes.pop_front_if(is_given_up).is_some() {}
         let (number, fingerprint) = (origin.number as u32, origin.fingerprint);
         session.outcomes.push_back(Remembered { number, fingerprint, outcome });
+        let streak = if origin.number == before + 1 { session.streak + 1 } else { 1 };
+        session.streak = if outcome.is_success() { streak.min(session.outcomes.len() as u32) } else { 0 };
         // The budget counts outcomes and not capacity, so a burst's room is given back as soon as its outcomes go.
         if session.outcomes.capacity() > 4 * session.outcomes.len().max(RESERVED_OUTCOMES as usize) {
             session.outcomes.shrink_to(2 * session.outcomes.len().max(RESERVED_OUTCOMES as usize));

@@ -16,6 +16,7 @@ use runnel_model::config::HEARTBEAT;
 use runnel_model::ids::TopicId;
 use runnel_model::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
 use runnel_proto::id;
+use smallvec::SmallVec;
 
 use super::decoded::{DecodedRecords, Place};
 use crate::prefetch::prefetch;
@@ -236,15 +237,31 @@ impl Table {
         }
     }
 
+    /// As [`Table::warm`], for [`Table::peek`] and [`Table::has_record`] of some names, each in its own table.
+    pub fn warm_names<'a>(names: impl Iterator<Item = (&'a Table, Key<'a>)>) {
+        let hashes: SmallVec<[_; WARM_AT_ONCE]> = names.map(|(table, key)| (table, table.hash(key))).collect();
+        let guess = |&(table, hash): &(&'a Table, u32)| Some((table, &table.slots[table.guess(hash)?.0 as usize]));
+        let slots: SmallVec<[_; WARM_AT_ONCE]> = hashes.iter().filter_map(guess).collect();
+        slots.iter().for_each(|&(_, slot)| prefetch(slot));
+        slots.iter().for_each(|(_, slot)| prefetch(&*slot.bytes));
+        for (table, slot) in slots {
+            slot.place().into_iter().for_each(|place| table.decoded.prefetch(place));
+        }
+    }
+
+    /// The first slot with the hash's tag, which is nearly always the name's.
+    #[inline]
+    fn guess(&self, hash: u32) -> Option<SlotId> {
+        self.by_key.find(spread(hash), |_| true).copied()
+    }
+
     /// Pins names as [`Table::pin`] does, but faster.
     pub fn pin_all(&mut self, keys: &[Key]) -> Vec<SlotId> {
         let mut ids = Vec::with_capacity(keys.len());
         for keys in keys.chunks(WARM_AT_ONCE) {
             let (mut hashes, start) = ([0; WARM_AT_ONCE], ids.len());
             hashes.iter_mut().zip(keys).for_each(|(hash, &key)| *hash = self.hash(key));
-            // The first slot with the hash's tag is nearly always the name's.
-            let guess = |&hash: &u32| self.by_key.find(spread(hash), |_| true).copied().unwrap_or_default();
-            ids.extend(hashes[..keys.len()].iter().map(guess));
+            ids.extend(hashes[..keys.len()].iter().map(|&hash| self.guess(hash).unwrap_or_default()));
             if !self.slots.is_empty() {
                 self.warm(&ids[start..]);
             }

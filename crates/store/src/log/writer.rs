@@ -147,11 +147,15 @@ impl LogWriter {
             if is_beyond_filler || self.was_beyond_filler {
                 write_receipt(&*file, end, self.secret)?;
                 if self.old.has_zeros_in(offset..offset + batch_bytes, self.secret) {
+let mut t = runnel_model::probe::Instant::now();
                     file.sync()?;
+runnel_model::lap!("sync2", t);
                 }
             }
         } else {
-            self.begin_segment(address, bytes)?;
+            let mut t = runnel_model::probe::Instant::now();
+self.begin_segment(address, bytes)?;
+runnel_model::lap!("seg", t);
         }
 
         (self.number, self.end) = (number + 1, Some(end));
@@ -171,11 +175,15 @@ impl LogWriter {
         self.old = std::mem::take(&mut spare.old);
         self.store(&*file, address, batch)?;
         let disk = &*self.parts.disk;
+let mut t = runnel_model::probe::Instant::now();
         spare.rename(disk, segment)?;
+ if runnel_model::knob!("nos", 0) == 1 && self.end.is_some() { self.file = Some(file); return Ok(()); }
         disk.sync_names()?;
-        self.file = Some(file);
+
+runnel_model::lap!("names", t);        self.file = Some(file);
 
         match self.end {
+            Some(end) if runnel_model::knob!("nos", 0) == 2 => { let parts = self.parts.clone(); std::thread::spawn(move || close_segment(&*parts.disk, end)); Ok(()) }
             Some(previous_end) => close_segment(disk, previous_end),
             None => Ok(disk.remove(EMPTY_LOG).and_then(|()| disk.sync_names())?),
         }
@@ -199,7 +207,9 @@ impl LogWriter {
         let written_end = needed_end.next_multiple_of(PAGE_BYTES).min(self.segment_end()).max(needed_end);
         batch.resize(written_end - offset, 0);
         self.secret.fill(&mut batch[length..], segment.at(end as u32));
-        file.write_at(batch, offset as u64)?;
+        let mut t = runnel_model::probe::Instant::now();
+file.write_at(batch, offset as u64)?;
+runnel_model::lap!("pwr", t);
 
         let filled_to = self.filled_to.max(written_end);
         let wanted = self.filler_wanted(length, filled_to - end);
@@ -211,6 +221,8 @@ impl LogWriter {
             file.set_length(self.length as u64)?;
         }
         file.sync()?;
+
+runnel_model::lap!("fsync", t);
         if added > 0 {
             // The filler lies in large pages of the system's cache, and every small write would dirty a whole such page.
             file.uncache_from(written_end as u64);
@@ -276,7 +288,9 @@ pub(super) fn close_segment(disk: &dyn Disk, end: Address) -> Result<(), Error> 
     let (segment, length) = (SegmentId::of(end), offset_of(end).into());
     let name = segment.file_name();
     let file = disk.open(&name).map_err(|error| Error::reading(&name, error))?;
+let mut t = runnel_model::probe::Instant::now();
     file.set_length(length).and_then(|()| file.sync())?;
     if_present(disk.remove(&segment.sums_name()))?;
+runnel_model::lap!("close", t);
     Ok(())
 }
