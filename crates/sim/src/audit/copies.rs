@@ -53,6 +53,8 @@ pub struct Copies {
     bodies: HashSet<Body>,
     /// By channel, the last call that sets or lifts suspensions, after its term and index.
     last_pause: HashMap<Vec<u8>, ((u64, u64), CallKey)>,
+    /// By channel, the term and index of the last append with the effect `wake`.
+    last_wake: HashMap<Vec<u8>, (u64, u64)>,
 }
 
 impl Copies {
@@ -105,6 +107,12 @@ impl Copies {
                 Action::Append(append) => {
                     let append = Append::decode(append).expect("a leader encoded it");
                     append.messages().for_each(|message| self.has_message(message, data));
+                    if let Some(wire::effects::Group::Wake(_)) =
+                        append.effects.and_then(|(_, effects)| effects.group)
+                    {
+                        let last = self.last_wake.entry(append.key.name.to_vec()).or_default();
+                        *last = place.max(*last);
+                    }
                 }
                 Action::Change(
                     key,
@@ -138,6 +146,11 @@ impl Copies {
     pub fn assert_message(&self, message: &wire::Message) {
         let is_durable = self.bodies.contains(&record::body(&message.body, &message.headers));
         assert!(is_durable, "a message was given out that is not durable: {:?}", message.position);
+    }
+
+    /// Whether a `wake` has come after the channel's last suspension.
+    pub fn is_woken(&self, channel: &[u8]) -> bool {
+        self.last_wake.get(channel) >= self.last_pause.get(channel).map(|(place, _)| place)
     }
 
     /// Whether no later call can have lifted or replaced a suspension.

@@ -17,8 +17,15 @@ type Cursor = (Bytes, Bytes);
 pub struct Fences {
     holds: HashMap<(ShardId, Token), Cursor>,
     newest: HashMap<Cursor, Token>,
-    /// The suspends that have been answered, each with its end.
-    suspensions: HashMap<Cursor, Vec<(CallKey, u64)>>,
+    /// The suspends that have been answered.
+    suspensions: HashMap<Cursor, Vec<Suspension>>,
+}
+
+struct Suspension {
+    call: CallKey,
+    until: u64,
+    /// A `wake` may end only such a one.
+    is_by_holder: bool,
 }
 
 fn cursor(call: &Call) -> Cursor {
@@ -41,7 +48,11 @@ impl Fences {
             (Some(call::Kind::Suspend(_)), answer::Kind::Paused(paused)) if !may_vanish => {
                 let is_for_all = call.token == 0 && call.group.is_empty();
                 let cursor = if is_for_all { (call.channel.clone(), Bytes::new()) } else { cursor(call) };
-                self.suspensions.entry(cursor).or_default().push((key, paused.suspended_until));
+                self.suspensions.entry(cursor).or_default().push(Suspension {
+                    call: key,
+                    until: paused.suspended_until,
+                    is_by_holder: call.token != 0,
+                });
             }
             _ => {}
         }
@@ -60,10 +71,10 @@ impl Fences {
         }
         let latest = (EPOCH + now + CLOCK_TOLERANCE).as_millis() as u64;
         let for_all = (cursor.0.clone(), Bytes::new());
-        for &(call, until) in
+        for &Suspension { call, until, is_by_holder } in
             [cursor, &for_all].into_iter().filter_map(|key| self.suspensions.get(key)).flatten()
         {
-            if copies.is_last_pause(&cursor.0, call) {
+            if copies.is_last_pause(&cursor.0, call) && !(is_by_holder && copies.is_woken(&cursor.0)) {
                 coverage.reach("fenced_deliveries_audited");
                 assert!(
                     until <= latest,

@@ -292,12 +292,19 @@ impl Channel {
         })
     }
 
-    /// `lives` counts the shard's births.
-    pub fn append(&mut self, terms: &Terms, now: u64, lives: &mut u64) -> Result<Appended, Code> {
+    /// `lives` counts the shard's births. No workload uses up the headroom of appends that end a pause.
+    pub fn append(
+        &mut self,
+        terms: &Terms,
+        ends_pause: bool,
+        now: u64,
+        lives: &mut u64,
+    ) -> Result<Appended, Code> {
         let verdict = self.verdict(terms)?;
         if matches!(verdict, Verdict::Added | Verdict::Created) {
             let limit = self.topic.max_unread_messages;
-            if limit != 0 && terms.count != 0 && self.unread() + terms.count > limit {
+            let has_headroom = ends_pause && self.topic.history == NEVER;
+            if limit != 0 && !has_headroom && terms.count != 0 && self.unread() + terms.count > limit {
                 return Err(Code::LimitReached);
             }
             if verdict == Verdict::Created {
@@ -323,6 +330,15 @@ impl Channel {
 }
 
 impl Life {
+    /// Takes the messages up to this one out of the history, and says whether there were any.
+    pub fn trim(&mut self, seq: u64) -> bool {
+        let kept = self.steps.partition_point(|step| step.0 < seq);
+        let Some(&(_, time)) = self.steps.get(kept).filter(|_| seq > self.aged) else { return false };
+        (self.aged, self.aged_at) = (seq, time);
+        self.steps.retain(|step| step.0 > seq);
+        true
+    }
+
     /// Begins a new step after a message, and then keeps only the last step of each `width`.
     /// Steps from before `outlived` have gone.
     pub fn split(&mut self, seq: u64, time: u64, width: u64, outlived: u64) {

@@ -6,6 +6,7 @@
 
 mod answers;
 mod channel;
+mod effects;
 mod follows;
 mod log;
 mod replay;

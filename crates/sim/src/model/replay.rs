@@ -14,6 +14,7 @@ use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP};
 use runnel_model::ids::SessionId;
 use runnel_model::message::Stored;
 use runnel_proto::wire::appended::Verdict;
+use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::form::Expiry;
 use runnel_proto::wire::{Cluster, Empty, Held, Paused, Topic, answer};
 use runnel_proto::{Code, Position};
@@ -280,6 +281,7 @@ impl Replay {
                 match self.append(
                     Key { topic, name: channel },
                     &terms,
+                    None,
                     vec![body(message, data)],
                     coverage,
                 )? {
@@ -292,7 +294,8 @@ impl Replay {
             Action::Append(bytes) => {
                 let append = Append::decode(bytes).expect("a leader encoded it");
                 let bodies = append.messages().map(|message| body(message, data)).collect();
-                self.append(append.key, &append.terms, bodies, coverage)
+                let effects = append.effects.map(|(group, effects)| (group.0, session, effects));
+                self.append(append.key, &append.terms, effects, bodies, coverage)
             }
             Action::Change(key, group, token, change) => {
                 let (name, mut channel) = self.load(key, coverage)?;
@@ -327,22 +330,39 @@ impl Replay {
         }
     }
 
+    /// The effects come with their group and the caller's session.
     fn append(
         &mut self,
         key: Key,
         terms: &Terms,
+        effects: Option<(u32, u64, runnel_proto::wire::Effects)>,
         bodies: Vec<(Body, u64)>,
         coverage: &mut Coverage,
     ) -> Outcome {
         let (name, mut channel) = self.load(key, coverage)?;
         let (before, order_bytes) = (channel.life.last, channel.life.order.len());
         let mut lives = self.lives;
-        let appended = channel.append(terms, self.latest, &mut lives)?;
+        let mut cursor = effects.and_then(|(group, ..)| channel.cursors.get(&group).copied());
+        // A group that is unknown is refused below, whatever the limits.
+        let ends_pause =
+            effects.is_some_and(|(.., effects)| cursor.as_mut().is_none_or(|it| it.wake(&effects, self.now)));
+        let appended = channel.append(terms, ends_pause, self.latest, &mut lives)?;
         if self.is_disk_full
             && terms.count == 0
             && (lives != self.lives || channel.life.order.len() > order_bytes)
         {
             return Err(Code::DiskFull);
+        }
+        if let Some((group, session, effects)) = effects
+            && matches!(appended.verdict(), Verdict::Added | Verdict::Created)
+        {
+            let (cursor, token) =
+                (cursor.ok_or(Code::UnknownGroup)?, terms.producer.map_or(0, |it| it.epoch));
+            if let Some(Group::SuspendFor(_)) = effects.group {
+                let is_borrower = |owner| matches!(owner, Owner::Loan(borrower, _) if borrower == session);
+                cursor.fence(token, is_borrower).or(Err(Code::HoldLost))?;
+            }
+            channel.take_effects(group, &effects, (self.now, self.latest), coverage);
         }
         self.lives = lives;
         for (seq, (body, sent_at)) in (before + 1..=channel.life.last).zip(bodies) {
@@ -511,7 +531,7 @@ impl Replay {
     }
 }
 
-fn suspend(cursor: &mut Cursor, until: u64, is_operator: bool, now: u64) -> answer::Kind {
+pub fn suspend(cursor: &mut Cursor, until: u64, is_operator: bool, now: u64) -> answer::Kind {
     if is_operator {
         (cursor.operator_until, cursor.is_for_all) = (until, false);
     }

@@ -5,6 +5,7 @@
 //! required of both once the cluster is well.
 
 mod calm;
+mod effects;
 mod readers;
 mod writers;
 
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use runnel_check::history::Name;
 use runnel_client::protocol::Operation;
-use runnel_client::{Channel, NodeId, TopicChange};
+use runnel_client::{Channel, NodeId, Position, TopicChange};
 use runnel_proto::name::STREAMS;
 
 use crate::agenda::{Agenda, millis};
@@ -38,6 +39,7 @@ enum Action {
     Recorded,
     /// A fault, and a flurry of calls on one channel while two nodes lead its shard.
     Depose,
+    Effect,
 }
 
 #[allow(clippy::large_enum_variant, reason = "the simulator keeps few of these")]
@@ -68,6 +70,8 @@ pub struct Streams {
     actions: Vec<Action>,
     reactions: Vec<Reaction>,
     producers: Vec<Producer>,
+    /// Where an append last found each channel to end.
+    ends: Vec<(Subject, Position)>,
     errands: Vec<(Ticket, Errand)>,
     readers: u64,
     most_readers: u64,
@@ -112,6 +116,7 @@ impl Streams {
             actions,
             reactions: Reaction::draw(&mut chance),
             producers: Vec::new(),
+            ends: Vec::new(),
             errands: Vec::new(),
             readers: 0,
             most_readers: chance.scaled(2..40),
@@ -181,6 +186,7 @@ impl Streams {
     fn act_on(&mut self, subject: Subject, action: Action, world: &mut World) {
         match action {
             Action::Depose => self.depose(subject, world),
+            Action::Effect => self.append_with_effects(subject, world),
             Action::Create => self.create(subject, world),
             Action::Append => self.append(subject, 1, false, world),
             Action::Batch => {

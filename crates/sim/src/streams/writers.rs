@@ -25,7 +25,7 @@ pub struct Writing {
 }
 
 impl Streams {
-    fn messages(&mut self, count: u64, world: &mut World) -> Vec<wire::Send> {
+    pub(super) fn messages(&mut self, count: u64, world: &mut World) -> Vec<wire::Send> {
         (0..count).map(|_| world.new_message(self.chance.scaled(1..self.longest_body) as usize)).collect()
     }
 
@@ -113,6 +113,10 @@ impl Streams {
         let end = appended
             .filter(|it| matches!(it.verdict(), Verdict::Added | Verdict::Created))
             .and_then(|it| it.end);
+        if let Some(end) = end {
+            self.ends.retain(|(subject, _)| *subject != writing.subject);
+            self.ends.push((writing.subject.clone(), end));
+        }
         if end.is_some() || producer.is_none() && !matches!(outcome, Err(Failure::Unknown(_))) {
             for (back, message) in (0..).zip(messages.iter().rev()) {
                 let position = end.map(|end| Position::new(end.life, end.seq - back));
