@@ -32,3 +32,7 @@ It is a protocol, so it has two ends, and each got an adapter. Both use the same
 AG-UI cannot take text back, but a takeover must. `respond` sends `MESSAGES_SNAPSHOT` and then the answer again. AG-UI's client keeps reasoning that a snapshot leaves out, so the snapshot lists it as empty.
 
 An AG-UI agent runs its own tools, so they cannot be made steps from outside. Only a run that ends in an interrupt is stored.
+
+## What it costs
+
+For an answer of 20,000 tokens, one process with the SDK and the stand-in took 95 and 70 µs of CPU for a token without Runnel, and 73 and 83 µs with the adapter and a watcher. On that busy machine the difference is noise.

@@ -32,3 +32,11 @@ An unreachable handler postpones the turn and counts as no failure, or an outage
 `--authorize` needs a 204, because the example's own handler, like many, answers every path.
 
 `--history` is 100 by default. [The libraries](1761-conversations-of-any-length.md) give all of it only because their handlers have always had that.
+
+## Results
+
+With 30 answers of 150 tokens at 50 a second, each with one reader, the command took 47 and 49 µs of CPU for a token. One answer of 100,000 tokens at full speed took 3 µs each.
+That was a development build on two cores of a busy machine, and leaves out the handler's own CPU.
+
+In one run of about 50 s, 30 conversations made 1,019 approved refunds through two of these servers and the example's handler. One broker was killed, and then a second for 14 s.
+One server was frozen for 7 s and later drained, and the other was killed. Every answer was right, and no refund ran twice.
