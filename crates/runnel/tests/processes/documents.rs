@@ -87,6 +87,10 @@ async fn the_commands_for_a_cluster_on_this_machine_succeed() {
         for command in
             commands().into_iter().filter(|command| RUN.iter().any(|start| command.starts_with(start)))
         {
+            // This cluster has no bucket. The tests of cold history set one.
+            if command.contains("--bucket") {
+                continue;
+            }
             // The documents' own position would be in a life that this channel never had.
             let position = run(&mut runnel("send chat-1 waiting")).await.ok();
             let mut command = command.replace("7-42", position.trim());
@@ -113,7 +117,10 @@ async fn the_requests_with_curl_succeed() {
     isolated(async |_| {
         let folder = tempfile::tempdir().unwrap();
         let _dev = dev(folder.path());
-        let is_request = |block: &String| block.contains("curl ") && !block.contains(".example");
+        // Port 7500 is that of `runnel turns serve`, which needs a handler and has its own tests.
+        let is_request = |block: &String| {
+            block.contains("curl ") && !block.contains(".example") && !block.contains(":7500/")
+        };
         let script: String = blocks("sh").into_iter().filter(is_request).collect();
         let printed = run(Command::new("bash").args(["-euc", &format!("{PRELUDE}\n{script}")])).await.ok();
         for promised in [r#"[{"text": "Hel"},{"text": "lo"}]"#, r#""unread":0"#, r#""body_base64":"/w==""#] {
