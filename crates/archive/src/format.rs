@@ -21,6 +21,7 @@
 //!
 //! Each backup writes all of its blocks, and refers to earlier backups' extents where it can.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -219,6 +220,17 @@ impl Manifest {
         self.shards.iter().map(figure).sum()
     }
 
+    /// How much of the archive's files it uses.
+    pub fn bytes(&self) -> u64 {
+        let mut used = BTreeMap::<&str, u64>::new();
+        for file in self.shards.iter().flat_map(|shard| &shard.files) {
+            // Both halves of a split shard count the whole of a pack of cold history.
+            let bytes = used.entry(&file.name).or_default();
+            *bytes = file.bytes.min(*bytes + file.used_bytes);
+        }
+        used.values().sum()
+    }
+
     /// Whether it has every shard, and every message that those hold.
     pub fn is_complete(&self) -> bool {
         self.missing_shards().is_empty() && self.total(|shard| shard.damaged_messages) == 0
@@ -240,11 +252,6 @@ impl ShardManifest {
     pub fn follows(&self, earlier: &ShardManifest) -> bool {
         !self.blocks.is_empty() && self.last_life >= earlier.last_life && self.time >= earlier.time
     }
-
-    /// The size of its blobs.
-    pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.used_bytes).sum()
-    }
 }
 
 impl Channel {
@@ -258,5 +265,17 @@ impl Plan {
     /// The new cluster's id, as operators write it.
     pub fn name(&self) -> String {
         format!("{:016x}", self.cluster.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_two_shards_use_counts_for_no_more_than_its_size() {
+        let file = |name: &str, used_bytes| File { name: name.into(), bytes: 100, used_bytes };
+        let shard = ShardManifest { files: vec![file("whole", 100), file("part", 20)], ..Default::default() };
+        assert_eq!(Manifest { shards: vec![shard; 2], ..Manifest::default() }.bytes(), 140);
     }
 }

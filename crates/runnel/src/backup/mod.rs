@@ -65,7 +65,7 @@ fn to_json(name: &str, manifest: &Manifest) -> Value {
         "taken_at": manifest.taken_at,
         "channels": manifest.total(|shard| shard.channels),
         "messages": manifest.total(|shard| shard.messages),
-        "bytes": manifest.total(|shard| shard.bytes()),
+        "bytes": manifest.bytes(),
         "state": if manifest.is_complete() { "complete" } else { "incomplete" },
     })
 }
@@ -78,7 +78,7 @@ fn contents(manifest: &Manifest) -> String {
         manifest.total(|shard| shard.channels),
         manifest.total(|shard| shard.messages),
         manifest.shards.len(),
-        ByteSize(manifest.total(|shard| shard.bytes())),
+        ByteSize(manifest.bytes()),
     )
 }
 
