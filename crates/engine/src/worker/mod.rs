@@ -381,7 +381,7 @@ impl Worker {
             }
             replica.tick(&mut cx, tick.retained);
         });
-        let mut recent = Vec::from_iter(shards.iter_mut().map(|replica| &mut replica.state.recent));
+        let mut recent = Vec::from_iter(shards.iter_mut().map(|it| (&mut it.state.recent, &it.state.table)));
         Recent::trim(&mut recent, tick.recent_bytes, now.saturating_sub(view.config.recent_age), now);
         shards.iter().filter_map(|replica| replica.gives_up_at(cx.read())).filter(|&at| at > now).min()
     }

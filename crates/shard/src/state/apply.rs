@@ -134,9 +134,7 @@ impl State {
         if self.summary.verdicts.len() != verdicts {
             self.unsaved_parts.verdicts_changed(&self.summary.verdicts);
         }
-        if self.placed.len() != placed {
-            self.recent.keep(entry.header.index, entry.address, &entry.data);
-        }
+        let has_messages = self.placed.len() != placed;
         self.summary.advance_to(entry.header.index, entry.header.term);
         if let Some(Membership::Split(split)) = membership {
             self.split(split);
@@ -148,6 +146,9 @@ impl State {
         observer.counters().cheap_calls += (entry.slots.len() - newly_unsaved) as u64;
         observer.counters().bulk += self.table.take_bulk();
         observer.counters().evictions += self.table.sweep(entry.slots.len());
+        if has_messages {
+            self.recent.keep(entry, self.summary.time);
+        }
         Some(membership)
     }
 

@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use runnel_model::channel::{Key, Record};
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::config::HEARTBEAT;
-use runnel_model::ids::TopicId;
+use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, Records, Unread, unread_key_bytes};
 use runnel_proto::id;
 use smallvec::SmallVec;
@@ -539,6 +539,18 @@ impl Table {
     /// Whether a slot's record has an unread message, or had one at the last checkpoint.
     pub fn may_have_unread(&self, id: SlotId) -> bool {
         self.slots[id.0 as usize].flags & (UNREAD | LISTED) != 0
+    }
+
+    /// Gives false only if a slot's channel has groups, and all have committed what was sent by `time`. It is only a guess for a
+    /// slot that is not pinned, since that may be another channel's by now.
+    pub(super) fn awaits_message_from(&self, id: SlotId, time: LogTime) -> bool {
+        let is_known = |slot: &&Slot| !slot.bytes.is_empty() && slot.flags & LOADING == 0;
+        let Some(slot) = self.slots.get(id.0 as usize).filter(is_known) else { return true };
+        slot.flags & (HELD | UNREAD | LISTED) != HELD && {
+            let mut record = Record::default();
+            self.read(id, &mut record);
+            record.cursors.is_empty() || record.backlog.since().is_some_and(|since| since <= time)
+        }
     }
 
     /// The slots whose records have a fencing token and [may have unread messages](Self::may_have_unread).
