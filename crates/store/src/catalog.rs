@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::thread::Scope;
 
 use bytes::Bytes;
 use prost::Message;
@@ -27,7 +28,11 @@ use crate::repair::decode_tombstone;
 use crate::scrub::ScrubPlace;
 use crate::segments::SegmentId;
 use crate::unread::UnreadLives;
-use crate::{runs, summaries};
+use crate::{parallel, runs, summaries};
+
+/// A start looks up the sessions on one thread for each so many, which take about 10 ms.
+const SESSIONS_PER_THREAD: usize = 3_000;
+const MAX_SESSION_THREADS: usize = 4;
 
 /// What is true of the node as a whole.
 #[derive(Clone, PartialEq, Message)]
@@ -212,6 +217,23 @@ fn may_list(summary: &Summary, group: GroupId, name: &[u8]) -> bool {
     let mut topics = summary.topics.iter().map(|eras| eras.topic());
     let topic = topics.find(|topic| topic.groups.iter().any(|it| it.id == group.0));
     topic.is_some_and(|topic| summary.owns(Key { topic: TopicId(topic.id), name }))
+}
+
+/// Gives the call that waits for [`saved`] of every space, in their order.
+pub fn begin_loading_spaces<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    view: &'scope View,
+) -> impl FnOnce() -> Result<Vec<Saved>, Error> {
+    let summaries = &view.catalog.summaries;
+    let sessions: usize = summaries.values().map(|summary| summary.sessions.len()).sum();
+    let threads = (sessions / SESSIONS_PER_THREAD).min(MAX_SESSION_THREADS);
+    let share = summaries.len().div_ceil(threads.max(1)).max(1);
+    let load = move |first| -> Vec<_> {
+        summaries.iter().skip(first).take(share).map(|(&space, summary)| saved(view, space, summary)).collect()
+    };
+    let firsts = (0..summaries.len()).step_by(share);
+    let shares = Vec::from_iter(firsts.map(|first| parallel::begin(scope, threads > 0, move || load(first))));
+    || shares.into_iter().flat_map(|finish| finish()).collect()
 }
 
 /// A space's summary with its sessions. Nearly every checkpoint has a version of each, and a scan

@@ -24,6 +24,7 @@ mod listing;
 mod log;
 pub mod memory;
 mod options;
+mod parallel;
 mod parts;
 mod read;
 mod read_ahead;

@@ -79,9 +79,12 @@ impl Store {
         }
         let catalog = catalog.unwrap_or_default();
         let view = View { catalog: Arc::new(catalog.clone()), index: snapshot.clone() };
-        let spaces = catalog.summaries.iter().map(|(&space, summary)| catalog::saved(&view, space, summary));
-        let spaces = spaces.collect::<Result<_, _>>()?;
-        let replay = log::recover(&disk, &catalog, secret)?;
+        let (spaces, replay) = std::thread::scope(|scope| {
+            let spaces = catalog::begin_loading_spaces(scope, &view);
+            let replay = log::check(&disk, &catalog, secret);
+            Ok::<_, Error>((spaces()?, replay?))
+        })?;
+        let replay = log::recover(&disk, replay, secret)?;
 
         let scrubber = Scrubber::new(catalog.standing.scrub);
         let counters = Arc::new(Counters::default());

@@ -177,6 +177,11 @@ impl Node {
         Ok(broker)
     }
 
+    /// The size of the entries that its replicas have yet to apply. After a start, that is what the log replays.
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.workers.shards().map(|replica| replica.state.pending_bytes()).sum()
+    }
+
     /// Names all founding replicas in one note, before any of them writes its own. Those notes may fall into different
     /// batches, and a start that finds one replica founds no others, so a crash between them would lose votes.
     pub(super) fn note_founders(&mut self, log: &mut impl Log) {

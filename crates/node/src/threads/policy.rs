@@ -141,6 +141,13 @@ pub fn most_workers(cores: usize) -> usize {
     cores - cores / 4
 }
 
+/// How many workers should apply the entries that a start has found, if that is more than one. By its load alone, the node
+/// would get them only when the replay is over. Two would gain nothing, since the second has only clients.
+pub fn workers_for_replay(bytes: u64) -> Option<usize> {
+    const BYTES_PER_WORKER: u64 = 8 << 20;
+    Some((bytes / BYTES_PER_WORKER).min(4) as usize).filter(|&workers| workers > 2)
+}
+
 impl Policy {
     /// How many workers there should be from now on.
     pub fn review(&mut self, load: Load, most: usize) -> usize {

@@ -43,6 +43,7 @@ pub struct Scaling<'scope, 'env> {
     cores: usize,
     cores_due_at: Instant,
     complaints: Complaints,
+    has_served: bool,
 }
 
 impl<'scope, 'env> Scaling<'scope, 'env> {
@@ -63,6 +64,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             cores: 1,
             cores_due_at: Instant::now(),
             complaints: Complaints::default(),
+            has_served: false,
         }
     }
 
@@ -72,7 +74,8 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
 
     /// Fits the workers to the load, if that is due. Call it before the node's step.
     pub fn review(&mut self, paused: &mut Paused, now: Instant) {
-        if now < self.reviewed_at + REVIEW_INTERVAL {
+        let for_replay = self.take_workers_for_replay(paused);
+        if now < self.reviewed_at + REVIEW_INTERVAL && for_replay.is_none() {
             return;
         }
         let mean_step = |thread: &mut WorkerThread| thread.busy / std::mem::take(&mut thread.steps).max(1);
@@ -81,7 +84,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let waiting =
             paused.workers.iter_mut().map(|thread| thread.wait_share).sum::<f64>() / busy.len() as f64;
         let mut load = Load { workers: busy.len(), busy: busy.iter().sum(), waiting, step, idle: 1.0 };
-        if load.is_light() && !self.config.shuffles_workers {
+        if load.is_light() && for_replay.is_none() && !self.config.shuffles_workers {
             self.policy = Policy::default();
             return;
         }
@@ -91,6 +94,7 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
         let most = self.most_workers(now).min(paused.shared.broker.max_workers());
         let wanted = match self.config.shuffles_workers {
             true => rand::random_range(1..=most),
+            false if let Some(workers) = for_replay => workers.min(most),
             false => self.policy.review(load, most),
         };
         let workers = self.start_threads(wanted, paused, now);
@@ -109,6 +113,13 @@ impl<'scope, 'env> Scaling<'scope, 'env> {
             self.balance(paused, workers, now);
         }
         self.end_threads(workers, paused);
+    }
+
+    /// Gives a number at most once: when the node begins to serve, and is about to replay much of its log.
+    fn take_workers_for_replay(&mut self, paused: &Paused) -> Option<usize> {
+        let broker = &paused.shared.broker;
+        let begins_to_serve = broker.view().health.serving && !std::mem::replace(&mut self.has_served, true);
+        begins_to_serve.then(|| policy::workers_for_replay(broker.unapplied_bytes()))?
     }
 
     fn balance(&mut self, paused: &mut Paused, workers: usize, now: Instant) {

@@ -19,13 +19,14 @@ use super::{EMPTY_LOG, OldSectors};
 use crate::catalog::Catalog;
 use crate::disk::{Disk, SECTOR_BYTES};
 use crate::error::{Error, is_bad_sector};
+use crate::parallel;
 use crate::segments::{SUMS_ENDING, SegmentId, offset_of};
 use crate::spares::{is_recycled_spare, is_spare};
 
 /// With this much free, a start does not need the room that spares take.
 const AMPLE_BYTES: u64 = 1 << 30;
 /// So many segments are read at once. Most of that time goes to faults of fresh pages.
-const PARALLEL_READS: usize = 4;
+const PARALLEL_READS: usize = 8;
 /// A smaller file is not worth a thread.
 const THREAD_BYTES: u64 = 1 << 20;
 
@@ -74,7 +75,7 @@ fn read_file(disk: &dyn Disk, name: &str, length: u64, secret: Secret) -> Result
 /// A segment's file as a start finds it.
 struct Found {
     segment: SegmentId,
-    bytes: Vec<u8>,
+    bytes: Bytes,
     old: OldSectors,
     secret: Secret,
 }
@@ -88,7 +89,7 @@ impl Found {
         secret: Secret,
     ) -> Result<Vec<Found>, Error> {
         let read = |(segment, length): (SegmentId, u64)| {
-            let bytes = read_file(disk, &segment.file_name(), length, secret)?;
+            let bytes = read_file(disk, &segment.file_name(), length, secret)?.into();
             let old = match sums.get_key_value(&segment.sums_name()) {
                 Some((name, &length)) => OldSectors(read_file(disk, name, length, secret)?),
                 None => OldSectors::default(),
@@ -96,15 +97,8 @@ impl Found {
             Ok(Found { segment, bytes, old, secret })
         };
         std::thread::scope(|scope| {
-            let spawn = |file| std::thread::Builder::new().spawn_scoped(scope, move || read(file)).ok();
-            let threads = Vec::from_iter(
-                segments.iter().map(|&file| (file.1 >= THREAD_BYTES).then_some(file).and_then(spawn)),
-            );
-            let results = threads.into_iter().zip(segments).map(|(thread, &file)| match thread {
-                Some(thread) => thread.join().expect("reading a file does not panic"),
-                None => read(file),
-            });
-            results.collect()
+            let begin = |&file: &(_, u64)| parallel::begin(scope, file.1 >= THREAD_BYTES, move || read(file));
+            Vec::from_iter(segments.iter().map(begin)).into_iter().map(|finish| finish()).collect()
         })
     }
 
@@ -180,11 +174,15 @@ impl Replay {
                 return Err(damaged(offset));
             }
             let Some(appends) = header.appends(&bytes[offset..]) else { break };
-            let appends = frame::decode_appends(header.address, &Bytes::copy_from_slice(appends));
+            let appends = frame::decode_appends(header.address, &bytes.slice_ref(appends));
             let unreadable =
                 |_| Error::Unreadable(format!("the batch at {offset} of {}", segment.file_name()));
             let wanted = appends.map_err(unreadable)?.into_iter().filter(|(at, _)| *at >= from);
-            self.log.extend(wanted.map(|(_, logged)| logged));
+            // Entries share the file's memory, and go within seconds. Parts of a note may stay for good.
+            self.log.extend(wanted.map(|(_, logged)| match logged {
+                Logged::Note(note) => Logged::Note(Bytes::copy_from_slice(&note)),
+                entry => entry,
+            }));
             (self.mark, self.number, last) = (header.mark, header.number, Some(header));
             self.needs_receipt |= header.old_sectors.is_some();
             offset += frame::batch_bytes(header.length as usize);
@@ -295,10 +293,9 @@ pub fn check(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Repla
     Ok(replay)
 }
 
-/// Prepares the node's log for use at a start, and returns what must be replayed. It verifies the log with [`check`],
+/// Prepares the node's log for use at a start, and returns what must be replayed. It takes the result of [`check`],
 /// syncs the log's end, and removes what a crash left over.
-pub fn recover(disk: &dyn Disk, catalog: &Catalog, secret: Secret) -> Result<Replay, Error> {
-    let mut replay = check(disk, catalog, secret)?;
+pub fn recover(disk: &dyn Disk, mut replay: Replay, secret: Secret) -> Result<Replay, Error> {
     // The last batch may be only in the system's cache. If its sync failed, the system may even
     // have given up on it, so it is written anew.
     if let Some((address, bytes)) = replay.last_batch.take() {
