@@ -21,6 +21,11 @@ id! {
     Address(u64)
 }
 
+impl Address {
+    /// The addresses from here on are not in the log, but of messages that the store has copied.
+    pub const FIRST_KEPT: Address = Address(1 << 63);
+}
+
 /// Where some bytes lie on this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Location {

@@ -229,7 +229,12 @@ pub fn begin_loading_spaces<'scope>(
     let threads = (sessions / SESSIONS_PER_THREAD).min(MAX_SESSION_THREADS);
     let share = summaries.len().div_ceil(threads.max(1)).max(1);
     let load = move |first| -> Vec<_> {
-        summaries.iter().skip(first).take(share).map(|(&space, summary)| saved(view, space, summary)).collect()
+        summaries
+            .iter()
+            .skip(first)
+            .take(share)
+            .map(|(&space, summary)| saved(view, space, summary))
+            .collect()
     };
     let firsts = (0..summaries.len()).step_by(share);
     let shares = Vec::from_iter(firsts.map(|first| parallel::begin(scope, threads > 0, move || load(first))));

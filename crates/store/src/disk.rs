@@ -62,7 +62,7 @@ pub trait File: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
-    /// Lets the system drop the file from its page cache, from `offset` to the end.
+    /// Lets the system drop the file from its page cache, from `offset` to the end. It begins to write what is dirty there.
     fn uncache_from(&self, _offset: u64) {}
     /// False if the system says that a read at `offset` would have to wait for the device.
     fn is_cached(&self, _offset: u64) -> bool {

@@ -3,59 +3,81 @@
 //! Their bytes are synced first. Then one commit says where each lies and how long the segment now
 //! is, so a crash leaves at most some bytes that nothing refers to. Each run begins a new one.
 
+use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use runnel_model::channel::encode_run;
-use runnel_model::message::Location;
+use runnel_model::message::{Address, Location};
 use runnel_proto::Position;
 
 use crate::catalog::Catalog;
 use crate::contents::{Item, Label, Packer};
 use crate::disk::File;
 use crate::error::Error;
-use crate::keys::{IndexKey, Writes};
+use crate::keys::Writes;
 use crate::parts::Parts;
-use crate::segments::SegmentId;
+use crate::runs;
+use crate::segments::{SegmentId, offset_of};
 
-/// A sync of the log may have to wait for this much to be written.
+/// A haul goes to the disk in pieces of this size,
 const PIECE_BYTES: usize = 1 << 20;
+/// with a sync after so many. A sync of the log may have to wait for those to be written.
+const PIECES_PER_SYNC: usize = 4;
 
 /// Messages on their way to a kept segment.
 #[derive(Debug, Default)]
 pub struct Haul {
-    bytes: Vec<u8>,
-    /// With their lengths.
-    messages: Vec<(Label, Position, u32)>,
+    messages: Vec<(Label, Position, Bytes)>,
+    bytes: usize,
 }
 
 impl Haul {
-    pub fn with_room(bytes: usize) -> Haul {
-        Haul { bytes: Vec::with_capacity(bytes), messages: Vec::new() }
+    pub fn push(&mut self, label: Label, position: Position, message: &[u8]) {
+        self.push_shared(label, position, Bytes::copy_from_slice(message));
     }
 
-    pub fn push(&mut self, label: Label, position: Position, message: &[u8]) {
-        self.bytes.extend_from_slice(message);
-        self.messages.push((label, position, message.len() as u32));
+    /// Saves a copy, but keeps all of the memory that `message` is a part of.
+    pub fn push_shared(&mut self, label: Label, position: Position, message: Bytes) {
+        self.bytes += message.len();
+        self.messages.push((label, position, message));
     }
 
     /// Adds another haul's messages in the order of their positions, so that a channel's can be read together.
-    pub fn append(&mut self, other: Haul) {
-        let mut rest = &other.bytes[..];
-        let mut messages = Vec::from_iter(other.messages.iter().map(|(label, position, length)| {
-            (label, position, rest.split_off(..*length as usize).expect("the lengths add up"))
-        }));
-        messages.sort_by_key(|&(label, position, _)| (label.space, position));
-        self.bytes.reserve(other.bytes.len());
-        messages.into_iter().for_each(|(label, position, message)| self.push(*label, *position, message));
+    pub fn append(&mut self, mut other: Haul) {
+        other.messages.sort_by_cached_key(|&(label, position, _)| (label.space, position));
+        self.messages.append(&mut other.messages);
+        self.bytes += other.bytes;
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes
     }
 
     pub fn count(&self) -> usize {
         self.messages.len()
+    }
+
+    /// Makes the messages durable, end to end.
+    fn write(&self, file: &dyn File, mut offset: u64, piece_bytes: usize) -> io::Result<()> {
+        let (mut messages, mut piece) = (self.messages.iter(), Vec::new());
+        for number in 1.. {
+            while piece.len() < piece_bytes
+                && let Some((.., message)) = messages.next()
+            {
+                piece.extend_from_slice(message);
+            }
+            file.write_at(&piece, offset)?;
+            if messages.len() == 0 {
+                break;
+            } else if number % PIECES_PER_SYNC == 0 {
+                file.sync()?;
+            } else {
+                file.uncache_from(offset);
+            }
+            offset += piece.drain(..).len() as u64;
+        }
+        file.sync()
     }
 }
 
@@ -87,19 +109,66 @@ impl Kept {
         drop(self.committing.lock());
     }
 
-    /// Stores a haul, and commits it together with some other changes.
+    /// Stores a haul with a moved entry for each message, and commits it together with some other changes.
     pub fn commit(
         &self,
+        parts: &Parts,
+        haul: Haul,
+        writes: Writes,
+        change: impl Fn(&mut Catalog),
+    ) -> Result<(), Error> {
+        // This may be the commit that makes the room for which another is waiting.
+        if haul.messages.is_empty() {
+            return parts.ledger.commit(writes, change);
+        }
+        let locate = |placed: &[(Label, Item)], writes: &mut Writes| {
+            let catalog = parts.ledger.view().catalog;
+            for &(label, item) in placed {
+                runs::write_moved(catalog.home(label.space, item.position.life), item, writes);
+            }
+        };
+        self.commit_located_by(locate, parts, haul, writes, change)
+    }
+
+    /// Leaves it to `locate` to say in the index where the messages lie. All earlier hauls have been committed when that is called.
+    pub fn commit_located_by(
+        &self,
+        locate: impl FnOnce(&[(Label, Item)], &mut Writes),
         parts: &Parts,
         haul: Haul,
         mut writes: Writes,
         change: impl Fn(&mut Catalog),
     ) -> Result<(), Error> {
-        if haul.messages.is_empty() {
-            return parts.ledger.commit(writes, change);
-        }
         let mut writing = self.writing.lock();
-        let Writing { open, segments_begun } = &mut *writing;
+        let placed = writing.store(parts, haul)?;
+        let _committing = self.committing.lock();
+        drop(writing);
+
+        let mut packer = Packer::default();
+        placed.iter().for_each(|&(label, item)| packer.add(label, item, &mut writes));
+        packer.finish(&mut writes);
+        locate(&placed, &mut writes);
+        let end = placed.last().map(|(_, it)| Address(it.location.address.0 + u64::from(it.location.length)));
+        if let Some(end) = end {
+            parts.segments.extend_to(end);
+        }
+        parts.ledger.commit(writes, |catalog| {
+            if let Some(end) = end {
+                catalog.standing.kept_segments = SegmentId::of(end).next().0 - SegmentId::FIRST_KEPT.0;
+                catalog.segments.insert(SegmentId::of(end), offset_of(end));
+            }
+            change(catalog);
+        })
+    }
+}
+
+impl Writing {
+    /// Makes a haul durable, and says where its messages lie.
+    fn store(&mut self, parts: &Parts, haul: Haul) -> Result<Vec<(Label, Item)>, Error> {
+        if haul.messages.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Writing { open, segments_begun } = self;
         let Open { segment, file, length } = match open {
             // The bad sector of a damaged segment may be its last, which the next message would share.
             Some(open)
@@ -112,29 +181,13 @@ impl Kept {
         };
 
         // Only a restore has larger chunks, and no log waits for its syncs.
-        let piece_bytes = PIECE_BYTES.max(parts.options.chunk_bytes);
-        for (at, piece) in haul.bytes.chunks(piece_bytes).enumerate() {
-            file.write_at(piece, u64::from(*length) + (at * piece_bytes) as u64)?;
-            file.sync()?;
-        }
-        let (mut packer, catalog) = (Packer::default(), parts.ledger.view().catalog);
-        for (label, position, bytes) in haul.messages {
-            let location = Location { address: segment.at(*length), length: bytes };
-            let home = catalog.home(label.space, position.life);
-            writes.put_with(IndexKey::Moved(home, position), |out| encode_run(out, &[location]));
-            packer.add(label, Item { position, location }, &mut writes);
-            *length += bytes;
-        }
-        packer.finish(&mut writes);
-
-        let (segment, length, _committing) = (*segment, *length, self.committing.lock());
-        drop(writing);
-        parts.segments.extend_to(segment.at(length));
-        parts.ledger.commit(writes, |catalog| {
-            catalog.standing.kept_segments = segment.next().0 - SegmentId::FIRST_KEPT.0;
-            catalog.segments.insert(segment, length);
-            change(catalog);
-        })
+        haul.write(&**file, (*length).into(), PIECE_BYTES.max(parts.options.chunk_bytes))?;
+        let place = |(label, position, message): (Label, Position, Bytes)| {
+            let location = Location { address: segment.at(*length), length: message.len() as u32 };
+            *length += location.length;
+            (label, Item { position, location })
+        };
+        Ok(haul.messages.into_iter().map(place).collect())
     }
 }
 

@@ -60,10 +60,8 @@ impl Span {
 #[derive(Default)]
 pub struct ReadAhead {
     unread: VecDeque<Span>,
-    /// The one that was read last, with the number of its places that have yet to be taken.
-    present: Span,
-    /// `None` if it could not be read.
-    bytes: Option<Vec<u8>>,
+    /// The one that was read last.
+    present: SpanBytes,
     /// How many spans the latest batch had, and how many of them are unread.
     batch_spans: usize,
     unread_of_batch: usize,
@@ -80,43 +78,76 @@ impl ReadAhead {
 
     /// Whether the next place has been read already. A job that paused now would have to read it again.
     pub fn has_next_at_hand(&self) -> bool {
-        self.present.places > 0 && self.bytes.is_some()
+        self.present.span.places > 0 && self.present.bytes.is_some()
     }
 
     /// The unchecked bytes at `place`, which must be the next that was planned. `now` is by any monotonic clock.
     pub fn take(&mut self, parts: &Parts, place: Location, now: Duration) -> Option<Vec<u8>> {
-        if self.present.places == 0 {
-            self.read_span(parts, now);
+        if self.present.span.places == 0 {
+            self.present = self.next_read(now).expect("each place is planned first").run(parts);
         }
-        self.present.places -= 1;
-        if self.present.location == place {
+        self.present.take(place)
+    }
+
+    /// Gives the next span to a caller that reads it by itself, in place of [taking](ReadAhead::take) its places.
+    pub fn next_read(&mut self, now: Duration) -> Option<SpanRead> {
+        let mut ahead = Vec::new();
+        if self.unread_of_batch == 0 {
+            self.batch_spans =
+                next_batch(self.batch_spans, now.saturating_sub(self.batch_began)).min(self.unread.len());
+            (self.unread_of_batch, self.batch_began) = (self.batch_spans, now);
+            if self.batch_spans > 1 {
+                ahead.extend(self.unread.range(..self.batch_spans).map(|span| span.location));
+            }
+        }
+        let span = self.unread.pop_front()?;
+        self.unread_of_batch -= 1;
+        // Otherwise the device would be idle while the caller works through a large span.
+        let ends_large = self.unread_of_batch == 0 && u64::from(span.location.length) > MAX_GAP_BYTES;
+        let next = self.unread.front().filter(|_| ends_large).map(|next| next.location);
+        Some(SpanRead { span, ahead, next })
+    }
+}
+
+/// A span that is due to be read, with what to tell the system of before and after that.
+pub struct SpanRead {
+    pub span: Span,
+    ahead: Vec<Location>,
+    next: Option<Location>,
+}
+
+/// A span that has been read.
+#[derive(Default)]
+pub struct SpanBytes {
+    /// With the number of its places that have yet to be taken.
+    span: Span,
+    /// `None` if it could not be read.
+    bytes: Option<Vec<u8>>,
+}
+
+impl SpanRead {
+    pub fn run(self, parts: &Parts) -> SpanBytes {
+        self.ahead.into_iter().for_each(|location| parts.segments.prefetch(location));
+        parts.counters.segment_reads.add(self.span.places);
+        parts.counters.span_reads.add(1);
+        let bytes = parts.segments.read_quietly(self.span.location);
+        if let Some(next) = self.next {
+            parts.segments.prefetch(next);
+        }
+        SpanBytes { span: self.span, bytes }
+    }
+}
+
+impl SpanBytes {
+    /// The unchecked bytes at the next of its places.
+    pub fn take(&mut self, place: Location) -> Option<Vec<u8>> {
+        self.span.places -= 1;
+        if self.span.location == place {
             return self.bytes.take();
         }
         // A copy, because a message that waits for a slow client must not keep a whole span in memory.
-        let start = (place.address.0 - self.present.location.address.0) as usize;
+        let start = (place.address.0 - self.span.location.address.0) as usize;
         Some(self.bytes.as_ref()?[start..][..place.length as usize].to_vec())
-    }
-
-    fn read_span(&mut self, parts: &Parts, now: Duration) {
-        if self.unread_of_batch == 0 {
-            self.batch_spans = next_batch(self.batch_spans, now - self.batch_began).min(self.unread.len());
-            (self.unread_of_batch, self.batch_began) = (self.batch_spans, now);
-            if self.batch_spans > 1 {
-                self.unread.range(..self.batch_spans).for_each(|span| parts.segments.prefetch(span.location));
-            }
-        }
-        self.present = self.unread.pop_front().expect("each place is planned first");
-        self.unread_of_batch -= 1;
-        parts.counters.segment_reads.add(self.present.places);
-        parts.counters.span_reads.add(1);
-        self.bytes = parts.segments.read_quietly(self.present.location);
-        // Otherwise the device would be idle while the caller works through a large span.
-        if self.unread_of_batch == 0
-            && u64::from(self.present.location.length) > MAX_GAP_BYTES
-            && let Some(next) = self.unread.front()
-        {
-            parts.segments.prefetch(next.location);
-        }
     }
 }
 

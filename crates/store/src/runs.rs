@@ -8,14 +8,15 @@
 //! run  0 | (address - previous address | change of length)*
 //! ```
 //!
-//! Moved entries, and the runs of format 5, are [encoded as in a record](runnel_model::channel::encode_run). No address is 0.
+//! Moved entries, and the runs of format 5, are [encoded as in a record](encode_run). No address is 0.
 
-use runnel_model::channel::{RUN_LENGTH, Run, decode_run};
+use runnel_model::channel::{RUN_LENGTH, Run, decode_run, encode_run};
 use runnel_model::codec::{Malformed, Put, Reader};
 use runnel_model::ids::SpaceId;
 use runnel_model::message::{Address, Location};
 use runnel_proto::Position;
 
+use crate::contents::Item;
 use crate::error::Error;
 use crate::index::Snapshot;
 use crate::keys::{IndexKey, Writes};
@@ -56,6 +57,11 @@ pub fn write(home_of: impl Fn(u64) -> SpaceId, runs: &[(Position, Run)], writes:
             }
         });
     }
+}
+
+/// Adds a moved entry.
+pub fn write_moved(home: SpaceId, Item { position, location }: Item, writes: &mut Writes) {
+    writes.put_with(IndexKey::Moved(home, position), |out| encode_run(out, &[location]));
 }
 
 /// The locations in a run or a moved entry.

@@ -27,9 +27,9 @@ id! {
 }
 
 impl SegmentId {
-    pub const FIRST_KEPT: SegmentId = SegmentId(1 << 31);
+    pub const FIRST_KEPT: SegmentId = SegmentId::of(Address::FIRST_KEPT);
 
-    pub fn of(address: Address) -> SegmentId {
+    pub const fn of(address: Address) -> SegmentId {
         SegmentId((address.0 >> 32) as u32)
     }
 

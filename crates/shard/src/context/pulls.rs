@@ -1,7 +1,8 @@
 //! Decides which of a node's shards may begin to pull a copy from another node.
 //!
 //! A sender reads its log once for all shards that are pulled together. But those also become whole together, and an
-//! interruption loses them all. So a large rebuild goes in waves, each from as few senders as possible. Journal 1663 has the figures.
+//! interruption loses them all. So a large rebuild goes in waves, each from as few senders as possible. A wave takes one
+//! reading of its senders' logs however few shards it has, so it has all that its main sender can give. Journal 1842 has the figures.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::collections::BTreeMap;
 use runnel_proto::NodeId;
 
 const MAX_PULLS: usize = 64;
-/// Beyond this many, pulls begin only while all of them together are small.
+/// Beyond this many, pulls begin only while all of them together are small, or from the sender that has most of them.
 const WAVE_PULLS: usize = 16;
 /// This much takes a few seconds to pull again.
 const SMALL_BYTES: u64 = 1 << 30;
@@ -36,6 +37,7 @@ pub struct Pulls {
     expected_bytes: u64,
     /// Of the senders for which a shard is waiting, the one with the most pulls.
     next_sender: Option<NodeId>,
+    next_sender_has_most: bool,
 }
 
 impl Pulls {
@@ -54,6 +56,8 @@ impl Pulls {
             }
         }
         pulls.next_sender = awaited.into_iter().max_by_key(|&node| (by_sender.get(&node), Reverse(node)));
+        let from_next_sender = pulls.next_sender.and_then(|node| by_sender.get(&node));
+        pulls.next_sender_has_most = from_next_sender.is_some_and(|&count| 2 * count > pulls.under_way);
         pulls
     }
 
@@ -62,7 +66,8 @@ impl Pulls {
         let expected_bytes = bytes.saturating_add(self.expected_bytes);
         let are_small =
             self.under_way < MAX_PULLS && expected_bytes.saturating_add(self.received_bytes) <= SMALL_BYTES;
-        let joins_wave = self.under_way < WAVE_PULLS && self.next_sender.is_none_or(|next| next == from);
+        let most = if self.next_sender_has_most { MAX_PULLS } else { WAVE_PULLS };
+        let joins_wave = self.under_way < most && self.next_sender.is_none_or(|next| next == from);
         let may_begin = (self.under_way == 0 || are_small || joins_wave) && expected_bytes < room;
         if may_begin {
             self.under_way += 1;
@@ -99,7 +104,8 @@ mod tests {
 
     #[test]
     fn a_large_rebuild_goes_in_waves_that_each_scan_few_logs() {
-        assert_eq!(waves(60, 2, 10 << 30), [[16, 0], [14, 2], [0, 16], [0, 12]]);
+        assert_eq!(waves(60, 2, 10 << 30), [[30, 0], [0, 30]]);
+        assert_eq!(waves(24, 4, 10 << 30), [[6, 6, 4, 0], [0, 0, 2, 6]]);
     }
 
     #[test]

@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use runnel_model::channel::{Cursor, Record};
 use runnel_model::ids::{ConnectionId, LogTime};
+use runnel_model::message::Address;
 use runnel_model::storage;
 use runnel_model::storage::{Job, JobId, Missing, Read};
 use runnel_proto::limits::{PAGE_BYTES, window_cost};
@@ -226,7 +227,7 @@ pub fn start_read(
 
 pub fn push_read(id: JobId, read: storage::Read, cx: &mut LeaderContext) {
     // The followers may have committed a message that this node has not written yet.
-    let newest = read.known.iter().map(|(_, location)| location.address).max();
+    let newest = read.known.iter().map(|(_, it)| it.address).filter(|&it| it < Address::FIRST_KEPT).max();
     cx.local.jobs.push_after(newest.unwrap_or_default(), Job::Read(id, read));
 }
 

@@ -108,7 +108,8 @@ impl Recent {
             recent.drop_while(|_, entry| entry.applied_at < oldest);
         }
         while all.iter().map(|(recent, _)| recent.unsifted_bytes).sum::<usize>() > limit / UNSIFTED_DIVISOR
-            && let Some(tick) = all.iter().filter_map(|(it, _)| Some(it.unsifted.front()?.entry.applied_at)).min()
+            && let Some(tick) =
+                all.iter().filter_map(|(it, _)| Some(it.unsifted.front()?.entry.applied_at)).min()
             && now >= tick + SIFTING_AGE
         {
             all.iter_mut().for_each(|(recent, table)| recent.sift_through(tick, table));
@@ -127,7 +128,9 @@ impl Recent {
     }
 
     fn sift_through(&mut self, tick: Instant, table: &Table) {
-        while let Some(Unsifted { entry, time, slots }) = self.unsifted.pop_front_if(|it| it.entry.applied_at <= tick) {
+        while let Some(Unsifted { entry, time, slots }) =
+            self.unsifted.pop_front_if(|it| it.entry.applied_at <= tick)
+        {
             self.unsifted_bytes -= entry.cost();
             if slots.iter().any(|&slot| table.awaits_message_from(slot, time)) {
                 self.awaited.push_back(entry);
@@ -232,7 +235,8 @@ mod tests {
     fn keep(recent: &mut Recent, index: u64) {
         let header = EntryHeader { index, ..EntryHeader::default() };
         let (address, data) = (Address(100 * index), vec![index as u8; 10].into());
-        recent.keep(Pending { header, address, data, commands: Vec::new(), slots: [SlotId(0)][..].into() }, 0);
+        recent
+            .keep(Pending { header, address, data, commands: Vec::new(), slots: [SlotId(0)][..].into() }, 0);
     }
 
     fn trim(all: &mut [&mut Recent], limit: usize, oldest: Instant, now: Instant) {
@@ -284,7 +288,13 @@ mod tests {
         state.table.loaded(key, &[]).unwrap();
         trim(&mut [&mut state.recent], limit, Instant::ZERO, Instant::ZERO);
         let mut message = Vec::new();
-        Stored::encode(&mut message, key.topic, key.name, 0, &wire::Send { body: vec![0; 900].into(), ..Default::default() });
+        Stored::encode(
+            &mut message,
+            key.topic,
+            key.name,
+            0,
+            &wire::Send { body: vec![0; 900].into(), ..Default::default() },
+        );
         let commit = Action::Change(key, GroupId(1), Token(1), Change::Commit(Position::new(1, committed)));
         let attach = Action::Change(key, GroupId(1), Token(0), Change::Attach);
         let actions = [attach].into_iter().chain([Action::Send(&message); 100]).chain([commit]);
@@ -296,7 +306,12 @@ mod tests {
             state.append(EntryHeader { index, ..EntryHeader::default() }, Address(index << 20), data.into());
             state.apply_next(index, &mut Counters::default()).unwrap();
         }
-        Recent::trim(&mut [(&mut state.recent, &state.table)], limit, Instant::ZERO, Instant::from_millis(500));
+        Recent::trim(
+            &mut [(&mut state.recent, &state.table)],
+            limit,
+            Instant::ZERO,
+            Instant::from_millis(500),
+        );
         (1..=100).filter(|&seq| state.recent_messages(&state.record(slot), seq, 1, 1).is_some()).count()
     }
 
@@ -305,9 +320,16 @@ mod tests {
         let group = || vec![wire::Group { id: 1, name: "g".into() }];
         assert_eq!(kept_after_commit(group(), 0, 1 << 20), 100);
         assert_eq!(kept_after_commit(group(), 100, 1 << 20), 0);
-        assert!((10..60).contains(&kept_after_commit(group(), 90, 1 << 20)), "a backlog's age is approximate");
+        assert!(
+            (10..60).contains(&kept_after_commit(group(), 90, 1 << 20)),
+            "a backlog's age is approximate"
+        );
         assert_eq!(kept_after_commit(group(), 100, 128 << 20), 100, "a quiet one keeps everything");
-        assert_eq!(kept_after_commit(Vec::new(), 100, 1 << 20), 100, "without groups, nobody says what has been read");
+        assert_eq!(
+            kept_after_commit(Vec::new(), 100, 1 << 20),
+            100,
+            "without groups, nobody says what has been read"
+        );
     }
 
     #[test]

@@ -80,7 +80,8 @@ impl Checklist {
 
     /// Gives false if the message has a tick already, or is listed under another key.
     pub fn tick(&mut self, line: Line, key: Key) -> bool {
-        let is_due = line.key_hash == hash(key) && !self.is_ticked(line);
+        // An empty list may have replaced the one that the line is from.
+        let is_due = self.unticked() > 0 && line.key_hash == hash(key) && !self.is_ticked(line);
         if is_due {
             self.ticks[(line.tick / u64::BITS) as usize] |= 1 << (line.tick % u64::BITS);
             self.ticked += 1;

@@ -247,7 +247,7 @@ impl Source {
                         if let Some(Found { position, is_unread, message }) = rider.take() {
                             chunk.push(Item::Scanned { position, is_unread, message: &message.0 });
                             parts.counters.exports_scanned.add(1);
-                        } else if let Some(checklist) = rider.finish() {
+                        } else if let Some(checklist) = scan.finish(rider) {
                             self.stage = Stage::Completing(checklist);
                         } else if !scan.drive(parts, rider, bytes.saturating_sub(before).max(1), due)?
                             && rider.inbox_bytes() == 0

@@ -11,20 +11,22 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
-use runnel_model::channel::{Key, Record};
+use runnel_model::channel::{Key, Record, encode_run};
 use runnel_model::codec::Malformed;
 use runnel_model::ids::{SpaceId, TopicId};
 use runnel_model::message::Stored;
-use runnel_model::storage::{self, Remainder, Saved};
+use runnel_model::storage::{self, Records, Remainder, Saved};
 use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::MAX_NAME_BYTES;
 
 use super::chunk::{Chunk, Item};
+use super::locations::Locations;
 use crate::catalog::{self, Catalog};
-use crate::contents::Label;
+use crate::contents::{self, Label};
 use crate::error::{Error, Fault};
 use crate::kept::{Haul, Kept};
 use crate::keys::{self, IndexKey, Writes};
@@ -36,6 +38,8 @@ const CHUNKS_PER_COMMIT: usize = 4;
 const MAX_CHUNKS_PER_COMMIT: usize = 24;
 /// If no other thread has [made that commit](Imports::commit) when so many times more has come, the next import does.
 const OVERDUE: usize = 2;
+/// The [`Locations`] take up to the size of this many chunks, which by default is enough for 900,000 channels.
+const LOCATIONS_CHUNKS: usize = 96;
 
 /// The imports that are under way.
 #[derive(Default)]
@@ -46,6 +50,7 @@ pub struct Imports {
     /// A commit has failed, so no import can become whole.
     has_failed: AtomicBool,
     committing_bytes: AtomicUsize,
+    locations: Mutex<Locations>,
 }
 
 struct Import {
@@ -59,8 +64,29 @@ struct Import {
     channel: Option<(TopicId, Vec<u8>, Record)>,
     writes: Writes,
     haul: Haul,
+    records: UnstoredRecords,
     /// Those of the present chunk. They go into the index unless this node has their messages.
     tombstones: Vec<Tombstone>,
+}
+
+/// Records that get their tails once their messages have been stored.
+#[derive(Default)]
+struct UnstoredRecords {
+    encoded: Records,
+    newest_messages: Vec<Position>,
+}
+
+impl UnstoredRecords {
+    fn write(&self, space: SpaceId, locations: &mut Locations, writes: &mut Writes) {
+        for ((key, record), &last) in self.encoded.iter().zip(&self.newest_messages) {
+            let tail = locations.take_tail(space, last, writes);
+            // A record's encoding ends with its tail.
+            writes.put_with(IndexKey::Record(space, key), |out| {
+                out.extend_from_slice(record);
+                encode_run(out, &tail);
+            });
+        }
+    }
 }
 
 struct Tombstone {
@@ -95,7 +121,7 @@ impl Imports {
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
         let others = unstored_bytes(&imports) + self.committing_bytes.load(Relaxed);
         let mut unstored = others + import.unstored_bytes() + bytes.len();
-        let Ok(is_last) = import.take(&mut chunk) else { return Ok(Err(Malformed)) };
+        let Ok(is_last) = import.take(&mut chunk, bytes) else { return Ok(Err(Malformed)) };
         for Tombstone { label, name, position, bytes } in take(&mut import.tombstones) {
             match repair::saved_copy(parts, replaces, Key { topic: label.topic, name: &name }, position) {
                 Ok(Ok(own)) => {
@@ -126,7 +152,7 @@ impl Imports {
             return if is_overdue { self.commit(parts, kept) } else { Ok(()) }.map(|()| Ok(None));
         };
         let _committing = self.committing.write();
-        self.commit_with(parts, kept, |catalog| _ = catalog.summaries.insert(space, summary.clone()))?;
+        self.commit_with(parts, kept, Some((space, &summary)))?;
         self.open.lock().remove(&space);
         Ok(Ok(Some(catalog::saved(&parts.ledger.view(), space, &summary)?)))
     }
@@ -140,10 +166,16 @@ impl Imports {
     /// Stores what all imports have gathered.
     pub fn commit(&self, parts: &Parts, kept: &Kept) -> Result<(), Error> {
         let _committing = self.committing.read();
-        self.commit_with(parts, kept, |_| {})
+        self.commit_with(parts, kept, None)
     }
 
-    fn commit_with(&self, parts: &Parts, kept: &Kept, change: impl Fn(&mut Catalog)) -> Result<(), Error> {
+    /// `ending` is a space that this commit makes whole.
+    fn commit_with(
+        &self,
+        parts: &Parts,
+        kept: &Kept,
+        ending: Option<(SpaceId, &Arc<Summary>)>,
+    ) -> Result<(), Error> {
         if self.has_failed.load(Relaxed) {
             return Err(std::io::Error::other("an earlier part of a transfer could not be stored").into());
         }
@@ -154,17 +186,28 @@ impl Imports {
             Vec::from_iter(imports.values().filter_map(|it| Some((it.space, it.summary.as_ref()?.time))));
         let gathered =
             Vec::from_iter(imports.values_mut().map(|it| (take(&mut it.haul), take(&mut it.writes))));
+        let records = Vec::from_iter(imports.values_mut().map(|it| (it.space, take(&mut it.records))));
         drop(imports);
 
-        let mut all_messages = Haul::with_room(gathered.iter().map(|(haul, _)| haul.bytes()).sum());
-        let mut all_writes = Writes::default();
+        let (mut all_messages, mut all_writes) = (Haul::default(), Writes::default());
         for (haul, writes) in gathered {
             all_messages.append(haul);
             all_writes.append(writes);
         }
-        let result = kept.commit(parts, all_messages, all_writes, |catalog| {
+        let locate = |placed: &[(Label, contents::Item)], writes: &mut Writes| {
+            let locations = &mut *self.locations.lock();
+            for own in placed.chunk_by(|one, next| one.0.space == next.0.space) {
+                locations.add(own[0].0.space, own.iter().map(|&(_, item)| item), writes);
+            }
+            records.iter().for_each(|(space, records)| records.write(*space, locations, writes));
+            if let Some((space, _)) = ending {
+                locations.flush(space, writes);
+            }
+            locations.shrink_to(LOCATIONS_CHUNKS * parts.options.chunk_bytes, writes);
+        };
+        let result = kept.commit_located_by(locate, parts, all_messages, all_writes, |catalog| {
             copies.iter().for_each(|&(space, time)| catalog.standing.erasure.note_copy(space, time));
-            change(catalog);
+            catalog.summaries.extend(ending.map(|(space, summary)| (space, summary.clone())));
         });
         self.has_failed.fetch_or(result.is_err(), Relaxed);
         self.committing_bytes.fetch_sub(bytes, Relaxed);
@@ -174,6 +217,7 @@ impl Imports {
     /// Lets go of the imports whose spaces have been given up.
     pub fn expire(&self, catalog: &Catalog) {
         self.open.lock().retain(|&space, _| !catalog.is_retired(space));
+        self.locations.lock().retain(|space| !catalog.is_retired(space));
     }
 }
 
@@ -192,12 +236,23 @@ fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
 
 impl Import {
     fn new(space: SpaceId, transfer: u64) -> Import {
-        let (summary_pieces, summary, channel, writes, haul, tombstones) = Default::default();
-        Import { space, transfer, next_chunk: 0, summary_pieces, summary, channel, writes, haul, tombstones }
+        let (summary_pieces, summary, channel, writes, haul, records, tombstones) = Default::default();
+        Import {
+            space,
+            transfer,
+            next_chunk: 0,
+            summary_pieces,
+            summary,
+            channel,
+            writes,
+            haul,
+            records,
+            tombstones,
+        }
     }
 
     fn unstored_bytes(&self) -> usize {
-        self.haul.bytes() + self.writes.bytes()
+        self.haul.bytes() + self.writes.bytes() + self.records.encoded.bytes()
     }
 
     /// Takes one of the items that come before all others.
@@ -217,8 +272,8 @@ impl Import {
         Ok(())
     }
 
-    /// Gathers a chunk's items, and says whether it was the last.
-    fn take(&mut self, chunk: &mut Chunk) -> Result<bool, Malformed> {
+    /// Gathers a chunk's items, and says whether it was the last. The chunk lies in `owner`.
+    fn take(&mut self, chunk: &mut Chunk, owner: &Bytes) -> Result<bool, Malformed> {
         self.next_chunk += 1;
         while let Some(item) = chunk.next_item()? {
             match item {
@@ -233,7 +288,8 @@ impl Import {
                     if key.name.len() > MAX_NAME_BYTES || record.tail().next().is_some() {
                         return Err(Malformed);
                     }
-                    self.writes.put_or_remove(IndexKey::Record(self.space, key), bytes);
+                    self.records.encoded.push(key, bytes);
+                    self.records.newest_messages.push(record.position(record.last));
                     for group in record.unread_groups() {
                         self.writes
                             .put_or_remove(IndexKey::Unread(self.space, group, key.name), keys::LISTED);
@@ -241,9 +297,9 @@ impl Import {
                     let settled = self.summary.as_ref().ok_or(Malformed)?.record(key.topic, bytes)?;
                     self.channel = Some((key.topic, key.name.to_vec(), settled));
                 }
-                Item::Message(seq, bytes) => self.take_message(seq, bytes)?,
+                Item::Message(seq, bytes) => self.take_message(seq, owner.slice_ref(bytes))?,
                 Item::Scanned { position, is_unread, message } => {
-                    self.take_scanned(position, is_unread, message)?
+                    self.take_scanned(position, is_unread, owner.slice_ref(message))?
                 }
                 Item::End => return Ok(true),
             }
@@ -252,20 +308,20 @@ impl Import {
     }
 
     /// Its record has yet to come. If that does not hold it, it is garbage. If it has another name, a read finds damage.
-    fn take_scanned(&mut self, position: Position, unread: bool, bytes: &[u8]) -> Result<(), Malformed> {
-        let (stored, summary) = (Stored::verify(bytes)?, self.summary.as_ref().ok_or(Malformed)?);
+    fn take_scanned(&mut self, position: Position, unread: bool, bytes: Bytes) -> Result<(), Malformed> {
+        let (stored, summary) = (Stored::verify(&bytes)?, self.summary.as_ref().ok_or(Malformed)?);
         if stored.is_tombstone() || stored.channel.len() > MAX_NAME_BYTES {
             return Err(Malformed);
         }
         let label =
             Label { space: self.space, topic: stored.topic, unread, earliest: 0, latest: summary.time };
-        self.haul.push(label, position, bytes);
+        self.haul.push_shared(label, position, bytes);
         Ok(())
     }
 
-    fn take_message(&mut self, seq: u64, bytes: &[u8]) -> Result<(), Malformed> {
+    fn take_message(&mut self, seq: u64, bytes: Bytes) -> Result<(), Malformed> {
         let (topic, name, record) = self.channel.as_ref().ok_or(Malformed)?;
-        let (stored, position) = (Stored::verify(bytes)?, record.position(seq));
+        let (stored, position) = (Stored::verify(&bytes)?, record.position(seq));
         if (stored.topic, stored.channel) != (*topic, name) || !record.keeps_locally(position) {
             return Err(Malformed);
         }
@@ -274,7 +330,7 @@ impl Import {
         if stored.is_tombstone() {
             self.tombstones.push(Tombstone { label, name: name.clone(), position, bytes: bytes.to_vec() });
         } else {
-            self.haul.push(label, position, bytes);
+            self.haul.push_shared(label, position, bytes);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod chunk;
 mod export;
 mod import;
 mod load;
+mod locations;
 mod scan;
 
 pub use export::Exports;

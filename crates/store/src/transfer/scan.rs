@@ -6,6 +6,7 @@
 //! 2. Whichever export has an empty inbox drives the scan. It picks the next segment that it has yet to visit, and takes along
 //!    all others that have yet to.
 //! 3. The segment's contents say where their messages lie. Those are read, ticked off, and put into their inboxes.
+//!    Each driver takes the next span and reads it by itself, so the scan uses as many threads as the exports have.
 //! 4. A full inbox halts the scan, so that the riders stay together. A rider that leaves it full is left behind, and
 //!    visits what it has missed later.
 //!
@@ -16,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use runnel_model::ids::SpaceId;
 use runnel_proto::Position;
 
@@ -26,7 +27,7 @@ use crate::contents::{self, EncodedPiece, Item};
 use crate::error::Error;
 use crate::parts::Parts;
 use crate::read::Verified;
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{ReadAhead, SpanRead};
 use crate::segments::SegmentId;
 
 /// A rider is left behind once it has halted the scan for this long.
@@ -38,8 +39,10 @@ const HALT_CHUNKS: usize = 32;
 #[derive(Default)]
 pub struct Scan {
     riders: Mutex<Vec<Weak<Rider>>>,
-    /// Held by the export that drives, and taken before any other lock of this module.
+    /// Taken before any other lock of this module.
     progress: Mutex<Progress>,
+    /// Shared by the drivers that have a [`Portion`].
+    reading: RwLock<()>,
 }
 
 /// One export's part in the scan.
@@ -51,7 +54,7 @@ pub struct Rider {
 #[derive(Default)]
 struct RiderState {
     checklist: Checklist,
-    /// A segment stays here until the visit has ended.
+    /// A segment stays here until all of its portions have been handed out.
     unvisited: BTreeSet<SegmentId>,
     inbox: VecDeque<Found>,
     inbox_bytes: usize,
@@ -89,10 +92,17 @@ struct Halt {
     short_chunks: usize,
 }
 
+/// One span of a visit, with the messages that are wanted there.
+struct Portion {
+    read: SpanRead,
+    wanted: Vec<(Item, Line, usize)>,
+    riders: Vec<Option<Arc<Rider>>>,
+}
+
 /// What one step of a visit came to.
-#[derive(PartialEq, Eq)]
 enum Step {
-    Made,
+    Listed,
+    Read(Portion),
     Halted,
     Ended,
 }
@@ -103,12 +113,6 @@ impl Rider {
         let state = &mut *self.state.lock();
         state.is_left_behind = false;
         state.inbox.pop_front().inspect(|found| state.inbox_bytes -= found.message.0.len())
-    }
-
-    /// Gives the checklist back, if every message that the scan will find has been taken.
-    pub fn finish(&self) -> Option<Checklist> {
-        let state = &mut *self.state.lock();
-        (state.has_arrived() && state.inbox.is_empty()).then(|| std::mem::take(&mut state.checklist))
     }
 
     pub fn inbox_bytes(&self) -> usize {
@@ -141,6 +145,17 @@ impl Scan {
         self.riders().iter().map(|rider| rider.inbox_bytes()).sum()
     }
 
+    /// Gives a rider's checklist back, if every message that the scan will find has been taken.
+    pub fn finish(&self, rider: &Rider) -> Option<Checklist> {
+        if !rider.state.lock().has_arrived() {
+            return None;
+        }
+        // Other drivers may be about to find more.
+        drop(self.reading.write());
+        let state = &mut *rider.state.lock();
+        state.inbox.is_empty().then(|| std::mem::take(&mut state.checklist))
+    }
+
     /// Frees the memory of a visit that no export will finish.
     pub fn abandon(&self) {
         if let Some(mut progress) = self.progress.try_lock() {
@@ -150,7 +165,7 @@ impl Scan {
 
     /// Goes on until the driver's inbox has `bytes`, or will get no more. Gives false if the scan halts or `due` passes first.
     pub fn drive(&self, parts: &Parts, driver: &Rider, bytes: usize, due: Duration) -> Result<bool, Error> {
-        let progress = &mut *self.progress.lock();
+        let mut progress = self.progress.lock();
         let mut now = (parts.options.clock)();
         loop {
             let state = driver.state.lock();
@@ -166,7 +181,14 @@ impl Scan {
             let segment = progress.segment;
             let visit = progress.visit.get_or_insert_with(|| self.begin_visit(parts, segment));
             match visit.step(parts, now) {
-                Ok(Step::Made) => {}
+                Ok(Step::Listed) => {}
+                Ok(Step::Read(portion)) => {
+                    let reading = self.reading.read();
+                    MutexGuard::unlocked(&mut progress, || {
+                        portion.deliver(parts);
+                        drop(reading);
+                    });
+                }
                 Ok(Step::Halted) => return Ok(false),
                 ended => {
                     for rider in progress.visit.take().into_iter().flat_map(|visit| visit.riders).flatten() {
@@ -198,9 +220,9 @@ impl Scan {
 }
 
 impl Visit {
-    /// Lists one piece of the contents, or reads one message.
+    /// Lists one piece of the contents, or hands out one portion.
     fn step(&mut self, parts: &Parts, now: Duration) -> Result<Step, Error> {
-        let Some(pieces) = &mut self.pieces else { return Ok(self.read(parts, now)) };
+        let Some(pieces) = &mut self.pieces else { return Ok(self.hand_out(parts, now)) };
         if let Some(piece) = pieces.next().transpose()? {
             self.list(&piece, &parts.ledger.view().catalog)?;
         } else {
@@ -208,7 +230,7 @@ impl Visit {
             self.wanted.make_contiguous().sort_by_key(|(item, ..)| item.location.address);
             self.wanted.iter().for_each(|(item, ..)| self.read_ahead.plan(item.location));
         }
-        Ok(Step::Made)
+        Ok(Step::Listed)
     }
 
     fn list(&mut self, piece: &EncodedPiece, catalog: &Catalog) -> Result<(), Error> {
@@ -227,41 +249,46 @@ impl Visit {
         Ok(())
     }
 
-    fn read(&mut self, parts: &Parts, now: Duration) -> Step {
-        let Some(&(Item { position, location }, line, place)) = self.wanted.front() else {
-            return Step::Ended;
-        };
-        if self.halts_for(place, parts, now) {
+    fn hand_out(&mut self, parts: &Parts, now: Duration) -> Step {
+        if !self.wanted.is_empty() && self.halts(parts, now) {
             return Step::Halted;
         }
-        self.wanted.pop_front();
-        let message = self.read_ahead.take(parts, location, now).and_then(Verified::intact);
-        if let (Some(message), Some(rider)) = (message, &self.riders[place]) {
-            let state = &mut *rider.state.lock();
-            if state.checklist.tick(line, message.key()) {
-                state.inbox_bytes += message.0.len();
-                state.inbox.push_back(Found { position, is_unread: line.is_unread, message });
-            }
-        }
-        Step::Made
+        let Some(read) = self.read_ahead.next_read(now) else { return Step::Ended };
+        let wanted = self.wanted.drain(..read.span.places).collect();
+        Step::Read(Portion { read, wanted, riders: self.riders.clone() })
     }
 
-    /// Whether to wait for room in a rider's inbox. If that has been in vain for too long, the rider is left behind.
-    fn halts_for(&mut self, place: usize, parts: &Parts, now: Duration) -> bool {
-        let Some(mut state) = self.riders[place].as_ref().map(|rider| rider.state.lock()) else {
-            return false;
-        };
-        if state.inbox_bytes >= parts.options.chunk_bytes {
+    /// Whether to wait for room in the riders' inboxes. If that has been in vain for too long, those with full ones are left behind.
+    fn halts(&mut self, parts: &Parts, now: Duration) -> bool {
+        let is_full = |rider: &Rider| rider.inbox_bytes() >= parts.options.chunk_bytes;
+        if self.riders.iter().flatten().any(|rider| is_full(rider)) {
             let halt = self.halt.get_or_insert(Halt { since: now, short_chunks: 0 });
             halt.short_chunks += 1;
             if now < halt.since + HALT_TIME && halt.short_chunks <= HALT_CHUNKS * (self.riders.len() - 1) {
                 return true;
             }
-            state.is_left_behind = true;
-            drop(state);
-            self.riders[place] = None;
+            for rider in self.riders.iter_mut().filter_map(|it| it.take_if(|rider| is_full(rider))) {
+                rider.state.lock().is_left_behind = true;
+            }
         }
         self.halt = None;
         false
+    }
+}
+
+impl Portion {
+    fn deliver(self, parts: &Parts) {
+        let mut span = self.read.run(parts);
+        for (Item { position, location }, line, place) in self.wanted {
+            if let (Some(message), Some(rider)) =
+                (span.take(location).and_then(Verified::intact), &self.riders[place])
+            {
+                let state = &mut *rider.state.lock();
+                if state.checklist.tick(line, message.key()) {
+                    state.inbox_bytes += message.0.len();
+                    state.inbox.push_back(Found { position, is_unread: line.is_unread, message });
+                }
+            }
+        }
     }
 }

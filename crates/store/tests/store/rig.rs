@@ -108,6 +108,15 @@ impl Shard {
         }
     }
 
+    /// The same for a copy in another store, whose record has a tail of its own.
+    pub fn read_copy(&self, store: &Store, space: SpaceId, name: &str) -> Read {
+        let mut names = Records::default();
+        names.push(Key { topic: TOPIC, name: name.as_bytes() }, &[]);
+        let Ok(Done::Loaded(_, loaded)) = run(store, Job::Load(space, names)) else { panic!("not loaded") };
+        let stored = self.summary.record(TOPIC, loaded.iter().next().unwrap().1).unwrap();
+        Read { known: stored.tail().collect(), ..self.read(space, name) }
+    }
+
     /// Requires a space to have every record and every held message, and says how many of those.
     pub fn check(&self, store: &Store, space: SpaceId) -> Result<usize, Error> {
         let (mut names, mut count) = (Records::default(), 0);

@@ -80,6 +80,17 @@ fn a_copy_holds_the_same_and_can_be_copied_again() {
 }
 
 #[test]
+fn interleaved_conversations_are_copied_without_a_key_for_each_message() {
+    let mut rig = Rig::on(&Drive::new(0));
+    (0..50 * 21).for_each(|at| _ = rig.send(&format!("chat-{}", at % 50), 100));
+    rig.checkpoint().unwrap();
+    let store = Drive::new(0).open(TINY).unwrap().store;
+    import_all(&store, SPACE, &export_all(&rig.store)).unwrap();
+    assert_eq!(rig.shard.check(&store, SPACE).unwrap(), 50 * 21);
+    assert_eq!(["index_runs", "index_moves"].map(|name| counter(&store, name)), [50 * 2, 0]);
+}
+
+#[test]
 fn a_summary_of_any_size_goes_in_chunks_of_the_usual_size() {
     let mut rig = source(0);
     let Summary { topics, time, .. } = &mut rig.shard.summary;
@@ -248,8 +259,7 @@ fn a_damaged_or_unreadable_message_goes_as_a_tombstone_from_copy_to_copy_and_is_
             let store = Drive::new(seed).open(TINY).unwrap().store;
             assert_eq!(import_all(&store, SPACE, &chunks).unwrap().missing_messages, 1);
             let outcomes = sent.each_ref().map(|&(first, ..)| {
-                let read =
-                    Read { first, last: first.seq, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
+                let read = Read { first, last: first.seq, ..rig.shard.read_copy(&store, SPACE, "chat") };
                 read_messages(&store, read).unwrap().map(|messages| messages.len())
             });
             assert_eq!(outcomes, [Ok(1), Err(Missing::Lost), Ok(1)]);
@@ -279,7 +289,7 @@ fn a_tombstone_replaces_no_message_that_the_receiver_has_intact() {
         import(&learner.store, COPY, &chunk).unwrap().unwrap();
     }
     for (at, &(first, _)) in sent.iter().enumerate() {
-        let read = Read { first, last: first.seq, known: Vec::new(), ..voter.shard.read(COPY, "chat") };
+        let read = Read { first, last: first.seq, ..voter.shard.read_copy(&learner.store, COPY, "chat") };
         let body = read_messages(&learner.store, read).unwrap().map(|messages| messages[0].body.clone());
         let is_lost = [1, COUNT].contains(&at);
         let expected = if is_lost { Err(Missing::Lost) } else { Ok(voter.shard.bodies[&first].clone()) };
@@ -324,7 +334,7 @@ fn a_read_since_a_time_is_refused_for_a_tombstone_only_if_the_lost_message_may_h
         let store = Drive::new(1).open(TINY).unwrap().store;
         import_all(&store, SPACE, &export_all(&rig.store)).unwrap();
         let count_since = |since| {
-            let read = Read { since, known: Vec::new(), ..rig.shard.read(SPACE, "chat") };
+            let read = Read { since, ..rig.shard.read_copy(&store, SPACE, "chat") };
             read_messages(&store, read).unwrap().map(|messages| messages.len())
         };
         for (at, &(.., time)) in sent.iter().enumerate() {
@@ -458,6 +468,21 @@ fn exports_of_any_pace_share_one_reading_of_the_log_and_the_size_of_four_chunks(
     assert!(reads < 2 * segments, "{reads} reads of {segments} segments");
     assert!(pulled[5].iter().all(|chunk| chunk.len() < ROOMY.chunk_bytes + 700));
     assert!(pulled[5][0].len() < 4 * ROOMY.chunk_bytes / COPIES.len() + 700);
+}
+
+#[test]
+fn exports_that_scan_on_threads_of_their_own_find_every_message_once() {
+    let mut rig = source(0);
+    (0..1_000).for_each(|at| _ = rig.send(["a", "b"][at % 2], 200));
+    rig.checkpoint().unwrap();
+    let (store, mut pulled) = (&*interleaved(&rig), COPIES.map(|_| Vec::new()));
+    std::thread::scope(|scope| {
+        for (space, chunks) in COPIES.into_iter().zip(&mut pulled) {
+            scope.spawn(move || while pull(store, space, chunks) {});
+        }
+    });
+    pulled.iter().for_each(|chunks| assert_whole(&rig, chunks));
+    assert_eq!(counter(store, "exports_scanned") as usize, COPIES.len() * rig.check());
 }
 
 #[test]
