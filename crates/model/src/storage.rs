@@ -515,6 +515,8 @@ pub struct Checkpoint {
     pub unfollowed: Vec<SpaceId>,
     /// Holds until the next checkpoint.
     pub room_wanted: RoomWanted,
+    /// No replica needs the entries from before the previous checkpoint, and the disk has time to write their messages again.
+    pub allows_sorting: bool,
     /// What to erase, and how fast.
     pub erasure: ErasureOrder,
     /// The backup that is under way. The store keeps the first checkpoint that names it, until one does not.

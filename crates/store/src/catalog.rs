@@ -69,6 +69,8 @@ pub struct Catalog {
     /// As of each space's summary. Not stored.
     pub unread: BTreeMap<SpaceId, Arc<UnreadLives>>,
     pub descendants: Descendants,
+    /// The log's segments before this may be sorted by channel at present. Not stored.
+    pub sortable_before: SegmentId,
     /// Rises with each change in this run. Not stored.
     pub version: u64,
 }
@@ -183,7 +185,11 @@ impl Catalog {
             {
                 Verdict::Forget
             }
-            IndexKey::Run(..) | IndexKey::Moved(..) if runs::lies_only_in(value, is_gone) => Verdict::Forget,
+            IndexKey::Run(..) | IndexKey::Moved(..) | IndexKey::MovedRun(..)
+                if runs::lies_only_in(value, is_gone) =>
+            {
+                Verdict::Forget
+            }
             IndexKey::Unread(space, group, name)
                 if !self.heirs(space).any(|it| may_list(it.summary, group, name)) =>
             {

@@ -22,8 +22,16 @@ use crate::unread::UnreadLives;
 
 /// Also records how far the log is durable, so that recovery knows what cannot be a torn tail.
 pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
-    let Checkpoint { replay_from, log_reaches, mut spaces, next_space, mut changes, erasure, .. } =
-        checkpoint;
+    let Checkpoint {
+        replay_from,
+        log_reaches,
+        mut spaces,
+        next_space,
+        mut changes,
+        erasure,
+        allows_sorting,
+        ..
+    } = checkpoint;
     let mut writes = room_for(&changes);
     let earlier = parts.ledger.view().catalog;
     let effects = CheckpointEffects::of(&changes, &spaces, &earlier);
@@ -51,6 +59,8 @@ pub fn store(parts: &Parts, checkpoint: Checkpoint) -> Result<(), Error> {
         assert!(next_space.0 >= catalog.standing.next_space, "space {next_space} has been used before");
         let revived = spaces.iter().find(|&&space| catalog.is_retired(space));
         assert!(revived.is_none(), "{revived:?} was given up by an earlier checkpoint");
+        catalog.sortable_before =
+            if allows_sorting { SegmentId::of(catalog.replay_from()) } else { SegmentId(0) };
         catalog.standing.replay_from = replay_from.min(end).max(catalog.replay_from()).0;
         catalog.standing.spaces = spaces.iter().map(|space| space.0).collect();
         catalog.standing.next_space = next_space.0;

@@ -109,7 +109,7 @@ impl Kept {
         drop(self.committing.lock());
     }
 
-    /// Stores a haul with a moved entry for each message, and commits it together with some other changes.
+    /// Stores a haul with its moved entries, and commits it together with some other changes.
     pub fn commit(
         &self,
         parts: &Parts,
@@ -123,8 +123,10 @@ impl Kept {
         }
         let locate = |placed: &[(Label, Item)], writes: &mut Writes| {
             let catalog = parts.ledger.view().catalog;
-            for &(label, item) in placed {
-                runs::write_moved(catalog.home(label.space, item.position.life), item, writes);
+            let life_of = |(label, item): &(Label, Item)| (label.space, item.position.life);
+            for own in placed.chunk_by(|one, next| life_of(one) == life_of(next)) {
+                let ((space, life), items) = (life_of(&own[0]), Vec::from_iter(own.iter().map(|it| it.1)));
+                runs::write_moved_together(catalog.home(space, life), &items, writes);
             }
         };
         self.commit_located_by(locate, parts, haul, writes, change)

@@ -12,12 +12,13 @@
 //! space | 4 | life | seq        where a message lies since it was moved
 //! space | 8 | group | name      the group has something to read, by the channel's record
 //! space | 9 | life | seq        a tombstone: the message is missing here
+//! space | 10 | life | last seq  where a run's eight messages lie since they were moved together
 //! NODE  | 5                     what the last checkpoint said of the node as a whole
 //! NODE  | 6 | segment           a segment that is needed, and how much of it
 //! NODE  | 7 | address           a piece of a segment's contents, by its first message
 //! ```
 //!
-//! After a split, the kinds from 2 to 9 may lie under [an ancestor](crate::lineage) of the space that they belong to.
+//! After a split, the kinds from 2 to 10 may lie under [an ancestor](crate::lineage) of the space that they belong to.
 
 use std::ops::Range;
 
@@ -43,6 +44,7 @@ const SEGMENT: u8 = 6;
 const CONTENTS: u8 = 7;
 const UNREAD: u8 = 8;
 const TOMBSTONE: u8 = 9;
+const MOVED_RUN: u8 = 10;
 
 const CLUSTER_PART: u8 = 0;
 const VERDICTS_PART: u8 = 1;
@@ -61,6 +63,7 @@ pub enum IndexKey<'a> {
     Record(SpaceId, Key<'a>),
     Run(SpaceId, Position),
     Moved(SpaceId, Position),
+    MovedRun(SpaceId, Position),
     Unread(SpaceId, GroupId, &'a [u8]),
     Tombstone(SpaceId, Position),
     Standing,
@@ -98,6 +101,9 @@ impl<'a> IndexKey<'a> {
             IndexKey::Record(space, key) => put(space, RECORD, &key.topic.0.to_be_bytes(), key.name),
             IndexKey::Run(space, at) => put(space, RUN, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
             IndexKey::Moved(space, at) => put(space, MOVED, &at.life.to_be_bytes(), &at.seq.to_be_bytes()),
+            IndexKey::MovedRun(space, at) => {
+                put(space, MOVED_RUN, &at.life.to_be_bytes(), &at.seq.to_be_bytes())
+            }
             IndexKey::Unread(space, group, name) => put(space, UNREAD, &group.0.to_be_bytes(), name),
             IndexKey::Tombstone(space, at) => {
                 put(space, TOMBSTONE, &at.life.to_be_bytes(), &at.seq.to_be_bytes())
@@ -139,6 +145,7 @@ impl<'a> IndexKey<'a> {
             }
             (false, [RUN]) => IndexKey::Run(space, Position::new(wide(reader)?, wide(reader)?)),
             (false, [MOVED]) => IndexKey::Moved(space, Position::new(wide(reader)?, wide(reader)?)),
+            (false, [MOVED_RUN]) => IndexKey::MovedRun(space, Position::new(wide(reader)?, wide(reader)?)),
             (false, [UNREAD]) => {
                 IndexKey::Unread(space, GroupId(narrow(reader)?), std::mem::take(&mut reader.0))
             }
@@ -160,6 +167,7 @@ impl<'a> IndexKey<'a> {
             | IndexKey::Record(space, _)
             | IndexKey::Run(space, _)
             | IndexKey::Moved(space, _)
+            | IndexKey::MovedRun(space, _)
             | IndexKey::Tombstone(space, _)
             | IndexKey::Unread(space, ..) => Some(space),
             IndexKey::Standing | IndexKey::Segment(_) | IndexKey::Contents(_) => None,
@@ -191,7 +199,7 @@ pub fn spaces_from(space: SpaceId) -> Range<Vec<u8>> {
 
 /// Every key of a space.
 pub fn space(space: SpaceId) -> Range<Vec<u8>> {
-    kinds(space, SUMMARY..TOMBSTONE + 1)
+    kinds(space, SUMMARY..MOVED_RUN + 1)
 }
 
 /// The tombstones of a space whose positions lie after one.
@@ -353,6 +361,7 @@ mod tests {
                 IndexKey::Moved(space, position),
                 IndexKey::Unread(space, GroupId(narrow), &name),
                 IndexKey::Tombstone(space, position),
+                IndexKey::MovedRun(space, position),
                 IndexKey::Standing,
                 IndexKey::Segment(SegmentId(narrow)),
                 IndexKey::Contents(Address(life)),

@@ -9,7 +9,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_model::channel::{Extent, Key, RUN_LENGTH, Record};
+use runnel_model::channel::{Extent, Key, RUN_LENGTH, Record, Run};
 use runnel_model::ids::{LogTime, SpaceId};
 use runnel_model::message::{Location, Stored};
 use runnel_model::storage::{EntryHeader, List, Missing, REPAIR_BATCH, Read, Records};
@@ -24,7 +24,7 @@ use crate::ledger::View;
 use crate::log::{ENTRY_TRAILER_BYTES, strip_entry_trailer};
 use crate::parts::Parts;
 use crate::read_ahead::ReadAhead;
-use crate::runs::{RunReader, run_at};
+use crate::runs::{RunReader, moved_together, run_at};
 use crate::segments::SegmentId;
 use crate::{erasure, repair};
 
@@ -354,13 +354,22 @@ impl<'a> Finder<'a> {
         if !self.plan.locations.is_empty() {
             return Ok(());
         }
-        let mut planned_bytes = 0;
+        let (mut planned_bytes, mut rest_of_run) = (0, Run::new().into_iter());
         for seq in first.seq..=last.min(first.seq + FIRST_PLAN_MESSAGES + self.plan.looked_up - 1) {
             let at = Position::new(first.life, seq);
-            let location = match self.first_written(runs, at)? {
-                Some(location) if parts.segments.has(location) => Some(location),
-                _ => moved_to(runs, self.home(at), at)?.inspect(|_| parts.counters.moved_reads.add(1)),
+            let exists = |location: &Location| parts.segments.has(*location);
+            let mut location = match rest_of_run.next().filter(exists) {
+                None => self.first_written(runs, at)?.filter(exists),
+                moved => moved.inspect(|_| parts.counters.moved_reads.add(1)),
             };
+            if location.is_none() {
+                rest_of_run = moved_together(runs, self.home(at), at)?.into_iter();
+                location = match rest_of_run.next().filter(exists) {
+                    None => run_at(runs, IndexKey::Moved(self.home(at), at))?.pop(),
+                    moved => moved,
+                };
+                parts.counters.moved_reads.add(location.is_some().into());
+            }
             self.plan.locations.push_back(location);
             self.plan.looked_up += 1;
             let Some(location) = location else { break };
@@ -453,7 +462,9 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// Where a message's moved entry says that it lies. Such an entry is a run of one.
+/// Where a message lies since it was last moved, alone or with its run. Each move is to a higher address.
 pub fn moved_to(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Option<Location>, Error> {
-    Ok(run_at(index, IndexKey::Moved(home, at))?.pop())
+    let alone = run_at(index, IndexKey::Moved(home, at))?.pop();
+    let together = moved_together(index, home, at)?.first().copied();
+    Ok(alone.into_iter().chain(together).max_by_key(|location| location.address))
 }

@@ -24,7 +24,7 @@ const MAX_BATCH_GROWTH: usize = 16;
 const MAX_GAP_BYTES: u64 = 16 << 10;
 /// A larger gap is passed over too while one in so many of the span's bytes is wanted.
 const MAX_SPARSENESS: u64 = 4;
-const MAX_SPAN_BYTES: u64 = 1 << 20;
+pub const MAX_SPAN_BYTES: u64 = 1 << 20;
 
 /// Some places of one segment that are read together.
 #[derive(Clone, Copy, Default)]

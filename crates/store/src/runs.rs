@@ -64,6 +64,31 @@ pub fn write_moved(home: SpaceId, Item { position, location }: Item, writes: &mu
     writes.put_with(IndexKey::Moved(home, position), |out| encode_run(out, &[location]));
 }
 
+/// Adds the moved entries for some messages of one life. A whole run among them takes only one.
+pub fn write_moved_together(home: SpaceId, mut items: &[Item], writes: &mut Writes) {
+    while let Some(&first) = items.first() {
+        let is_run =
+            |run: &&[Item]| run.iter().zip(first.position.seq..).all(|(it, seq)| it.position.seq == seq);
+        let run =
+            items.get(..RUN_LENGTH as usize).filter(|_| first.position.seq % RUN_LENGTH == 1).filter(is_run);
+        match run {
+            Some(run @ [.., last]) => writes.put_with(IndexKey::MovedRun(home, last.position), |out| {
+                encode_run(out, &Run::from_iter(run.iter().map(|item| item.location)))
+            }),
+            _ => write_moved(home, first, writes),
+        }
+        items = &items[run.map_or(1, <[Item]>::len)..];
+    }
+}
+
+/// The locations of a message and of the rest of its run, if they have ever been moved together.
+pub fn moved_together(index: &dyn Snapshot, home: SpaceId, at: Position) -> Result<Run, Error> {
+    let last = Position::new(at.life, at.seq.next_multiple_of(RUN_LENGTH));
+    let mut run = run_at(index, IndexKey::MovedRun(home, last))?;
+    run.drain(..run.len().saturating_sub((last.seq - at.seq) as usize + 1));
+    Ok(run)
+}
+
 /// The locations in a run or a moved entry.
 fn decode(bytes: &[u8]) -> Result<Run, Malformed> {
     let Some(bytes) = bytes.strip_prefix(&[0]) else { return decode_run(bytes) };

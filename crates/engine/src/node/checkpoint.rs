@@ -4,6 +4,8 @@
 //! One is started by the log's growth, so replay is bounded however long the node has run. The node
 //! writes a note at the beginning and another at the end. In between, each worker collects its shards' changes.
 
+use std::time::Duration;
+
 use runnel_model::config::{CALL_BYTES, CHEAP_CALL_BYTES};
 use runnel_model::counters::Counters;
 use runnel_model::message::Address;
@@ -16,6 +18,9 @@ use super::Node;
 use super::tally::Tally;
 use crate::driver::{Distrusted, Driver};
 use crate::worker::{CheckpointPlan, Collected, Worker};
+
+/// A node whose checkpoints come closer together than this needs its disk for the log, and sorts no history.
+const SORTING_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 enum Phase {
@@ -39,6 +44,8 @@ struct Beginning {
 pub struct Checkpoints {
     phase: Phase,
     last: Beginning,
+    /// Between the beginnings of the last two.
+    interval: Duration,
     /// By how many parts in a hundred the next one comes early. A shard's replicas see the same traffic,
     /// and without this would all burden their disks at the same moment.
     early: u32,
@@ -149,6 +156,7 @@ impl Node {
         self.workers.quotas_mut().room.count_work(work);
         let stale = self.checkpoints.last.address;
         let work = replay_work(&self.tally, &self.workers.local().counters);
+        self.checkpoints.interval = self.now.since(self.checkpoints.last.at);
         self.checkpoints.last = Beginning { at: self.now, address: replay_from, work };
         let to_carry: u64 = self.workers.shards().map(|replica| replica.bytes_before(stale)).sum();
         self.checkpoints.is_log_pinned = to_carry > self.workers.quotas().room.for_carrying();
@@ -181,6 +189,8 @@ impl Node {
         let unfollowed = self.workers.shards().filter(|replica| !replica.is_feeding(self.now));
         checkpoint.unfollowed = unfollowed.map(|replica| replica.state.space).collect();
         checkpoint.room_wanted = self.room_keeper.wanted;
+        checkpoint.allows_sorting = self.checkpoints.interval >= SORTING_INTERVAL
+            && self.workers.shards().all(Shard::is_checkpoint_everywhere);
         checkpoint.erasure = self.erasure.order;
         checkpoint.backup = self.backup_to_keep();
         checkpoint.next_space = self.workers.quotas().next_space();

@@ -211,6 +211,11 @@ impl Shard {
         cx.quotas.room.size_of(self.state.space) < replaced
     }
 
+    /// Whether every member is known to have the entries that this replica's last checkpoint reflects.
+    pub fn is_checkpoint_everywhere(&self) -> bool {
+        self.everywhere >= self.state.saved_index()
+    }
+
     /// The last entry that every member is known to have, and the address of the next, if this replica has applied
     /// that one and another member is short of room. A restart must not forget the entries from there on, because a
     /// member that lacked even one of them would need a transfer.

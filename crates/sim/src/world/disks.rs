@@ -60,7 +60,8 @@ impl World {
         self.store_counter(id, "held_index_bytes")
     }
 
-    pub(crate) fn store_counter(&self, id: NodeId, wanted: &str) -> Option<u64> {
+    /// One of the counters of a running node's store.
+    pub fn store_counter(&self, id: NodeId, wanted: &str) -> Option<u64> {
         let counters = self.process(id)?.storage.store.counters();
         counters.into_iter().find(|(name, _)| *name == wanted).map(|(_, count)| count)
     }

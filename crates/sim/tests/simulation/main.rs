@@ -37,6 +37,7 @@ mod seeds;
 mod skips;
 mod slow_disks;
 mod slow_links;
+mod sorting;
 mod splits;
 mod streams;
 mod surges;

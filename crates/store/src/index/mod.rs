@@ -89,7 +89,7 @@ pub trait Snapshot: Send + Sync {
     fn merge_bytes(&self) -> u64;
     /// Whether compaction may be put off for some seconds, without the index becoming crowded.
     fn has_slack(&self) -> bool {
-        false
+        !self.is_crowded()
     }
     /// Whether compaction is so far behind that ingestion must wait for it.
     fn is_crowded(&self) -> bool;

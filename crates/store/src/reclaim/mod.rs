@@ -10,6 +10,7 @@ mod assess;
 mod gauge;
 mod lives;
 mod sizes;
+mod sorting;
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,7 @@ pub use self::assess::{cost, is_survivor};
 pub use self::gauge::Gauge;
 use self::lives::Lives;
 use self::sizes::Sizes;
+use self::sorting::Sorting;
 use crate::catalog::Catalog;
 use crate::contents::{self, Piece};
 use crate::error::{Error, Fault};
@@ -54,6 +56,7 @@ pub struct Reclaimer {
     has_had_spaces: bool,
     agenda: Agenda,
     lives: Lives,
+    sorting: Sorting,
     /// How many messages had been repaired when `evacuating` was last filled.
     repairs: u64,
     /// The damaged segments that are emptied at their next look, however much of them is held.
@@ -103,9 +106,35 @@ impl Reclaimer {
             }
         }
         if emptied.is_empty() {
-            return Ok(self.agenda.has_work() || is_measuring);
+            // A transfer's scan would miss what is moved meanwhile.
+            let may_sort = !self.pressure.is_short && backed_up.is_none() && exports.is_empty();
+            return Ok(self.agenda.has_work() || is_measuring || may_sort && self.sort(parts, kept, done)?);
         }
         self.remove(parts, kept, &emptied, haul).map(|()| true)
+    }
+
+    /// Looks at one window of the log, and [sorts](sorting) it if that pays. Says whether there was one.
+    fn sort(&mut self, parts: &Parts, kept: &Kept, done: &mut Vec<Done>) -> Result<bool, Error> {
+        let view = parts.ledger.view();
+        if !view.index.has_slack() {
+            return Ok(false);
+        }
+        let Some(window) = self.sorting.next_window(&view)? else { return Ok(false) };
+        let (mut emptied, mut survivors, mut sorted) = (Vec::new(), Haul::default(), Haul::default());
+        for segment in window {
+            self.evacuating.insert(segment);
+            if let Some(haul) = self.consider(parts, kept, segment, survivors.bytes(), done)? {
+                self.sizes.invalidate(segment);
+                emptied.push(segment);
+                survivors.append(haul);
+            }
+        }
+        if !emptied.is_empty() {
+            sorted.append(survivors);
+            self.remove(parts, kept, &emptied, sorted)?;
+            parts.counters.segments_sorted.add(emptied.len());
+        }
+        Ok(true)
     }
 
     /// Empties a segment now, however much of it is held, and says whether that was possible.

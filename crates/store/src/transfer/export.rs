@@ -145,6 +145,11 @@ impl Exports {
         open.iter().filter(|open| is_followed(&open.id.0)).map(|open| open.replay_from).min()
     }
 
+    /// Whether no export is under way or has been lately.
+    pub fn is_empty(&self) -> bool {
+        self.table.lock().open.is_empty()
+    }
+
     /// See [`runnel_model::storage::Checkpoint::unfollowed`].
     pub fn set_unfollowed(&self, spaces: Vec<SpaceId>) {
         self.table.lock().unfollowed = spaces;

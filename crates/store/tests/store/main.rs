@@ -10,5 +10,6 @@ mod reclaim;
 mod repair;
 mod rescue;
 mod rig;
+mod sorting;
 mod summaries;
 mod transfer;

@@ -170,6 +170,7 @@ pub struct Rig {
     pub last_entry: (EntryHeader, Location),
     /// Goes with every checkpoint.
     pub erasure: ErasureOrder,
+    pub allows_sorting: bool,
     changed: BTreeSet<String>,
     changes: Changes,
     synced: Address,
@@ -189,6 +190,7 @@ impl Rig {
             answered,
             last_entry,
             erasure,
+            allows_sorting: false,
             changed,
             changes,
             synced,
@@ -329,6 +331,7 @@ impl Rig {
             next_space: SpaceId(10),
             changes: vec![changes],
             erasure: self.erasure,
+            allows_sorting: self.allows_sorting,
             ..Checkpoint::default()
         };
         run(&self.store, Job::Checkpoint(checkpoint))?;
