@@ -356,7 +356,7 @@ impl Channel {
     /// Adds a message of the checkpoint of `time` to a chunk if it is still held, or its tombstone if it is missing here.
     /// Says whether the export can go on.
     fn send(
-        &self,
+        &mut self,
         parts: &Parts,
         space: SpaceId,
         view: &View,
@@ -373,8 +373,13 @@ impl Channel {
             return Ok(true);
         }
         let latest = read::record(&parts.ledger.view(), space, key)?;
-        if latest.is_some_and(|record| !record.keeps_locally(position)) {
-            parts.counters.exports_passed_over.add(1);
+        let has_gone =
+            |seq| latest.as_ref().is_some_and(|record| !record.keeps_locally(Position::new(self.life, seq)));
+        if has_gone(seq) {
+            // It takes a dozen lookups to learn that a message has been reclaimed, and with a short `history` most are.
+            let gone = self.unsent.clone().take_while(|&seq| has_gone(seq)).count();
+            self.unsent.by_ref().take(gone).for_each(drop);
+            parts.counters.exports_passed_over.add(1 + gone);
             return Ok(true);
         }
         // This need not be damage: the space may have been given up, or may itself have come by a

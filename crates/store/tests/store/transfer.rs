@@ -167,6 +167,20 @@ fn the_sender_goes_on_living_and_leaves_out_only_what_it_no_longer_holds() {
 }
 
 #[test]
+fn a_stream_that_has_been_reclaimed_since_the_checkpoint_is_passed_over_at_once() {
+    let mut rig = Rig::on(&Drive::new(0));
+    rig.chatter(1_000).unwrap();
+    assert!(export(&rig.store, 1, 0).is_some());
+    rig.wait(HISTORY + HISTORY / 2);
+    rig.checkpoint().unwrap();
+    tidy(&rig.store).unwrap();
+    let reads = rig.counter("segment_reads");
+    (1..).map_while(|chunk| export(&rig.store, 1, chunk)).for_each(drop);
+    assert!(rig.counter("exports_passed_over") > 900);
+    assert!(rig.counter("segment_reads") - reads < 100);
+}
+
+#[test]
 fn the_entries_after_a_transfer_outlast_their_history_until_it_is_forgotten() {
     let mut rig = source(0);
     rig.checkpoint().unwrap();
