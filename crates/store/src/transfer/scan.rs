@@ -25,6 +25,7 @@ use super::checklist::{Checklist, Line};
 use crate::catalog::Catalog;
 use crate::contents::{self, EncodedPiece, Item};
 use crate::error::Error;
+use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::Verified;
 use crate::read_ahead::{ReadAhead, SpanRead};
@@ -209,9 +210,12 @@ impl Scan {
             let state = rider.state.lock();
             !state.is_left_behind && state.unvisited.contains(&segment)
         };
+        let View { catalog, index } = parts.ledger.view();
+        let pieces =
+            catalog.segments.contains_key(&segment).then(|| contents::encoded_pieces(&*index, segment.at(0)));
         Visit {
             riders: self.riders().into_iter().filter(comes_along).map(Some).collect(),
-            pieces: Some(Box::new(contents::encoded_pieces(&*parts.ledger.view().index, segment.at(0)))),
+            pieces: Some(Box::new(pieces.into_iter().flatten())),
             wanted: VecDeque::new(),
             read_ahead: ReadAhead::default(),
             halt: None,
