@@ -354,7 +354,7 @@ impl<'a> Finder<'a> {
         if !self.plan.locations.is_empty() {
             return Ok(());
         }
-        let (mut planned_bytes, mut rest_of_run) = (0, Run::new().into_iter());
+        let (mut planned_bytes, mut asked_through, mut rest_of_run) = (0, 0, Run::new().into_iter());
         for seq in first.seq..=last.min(first.seq + FIRST_PLAN_MESSAGES + self.plan.looked_up - 1) {
             let at = Position::new(first.life, seq);
             let exists = |location: &Location| parts.segments.has(*location);
@@ -363,11 +363,14 @@ impl<'a> Finder<'a> {
                 moved => moved.inspect(|_| parts.counters.moved_reads.add(1)),
             };
             if location.is_none() {
-                rest_of_run = moved_together(runs, self.home(at), at)?.into_iter();
-                location = match rest_of_run.next().filter(exists) {
-                    None => run_at(runs, IndexKey::Moved(self.home(at), at))?.pop(),
-                    moved => moved,
-                };
+                if seq > asked_through {
+                    asked_through = seq.next_multiple_of(RUN_LENGTH);
+                    rest_of_run = moved_together(runs, self.home(at), at)?.into_iter();
+                    location = rest_of_run.next().filter(exists);
+                }
+                if location.is_none() {
+                    location = run_at(runs, IndexKey::Moved(self.home(at), at))?.pop();
+                }
                 parts.counters.moved_reads.add(location.is_some().into());
             }
             self.plan.locations.push_back(location);
