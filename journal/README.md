@@ -103,6 +103,10 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1662](1662-filler-or-receipts.md) A busy log in a new file takes receipts instead of filler.
 - [1663](1663-a-rebuild-in-waves.md) A large rebuild goes in waves, so that an interruption loses only one.
 - [1664](1664-the-restart-of-a-busy-node.md) A start no longer waits for spares to be removed, and reads four segments at once.
+- [1840](1840-only-awaited-messages-stay.md) A busy node keeps a recent message in memory only while some group awaits it.
+- [1841](1841-a-start-is-page-faults.md) A start copies no entries, loads sessions beside the log, and replays on several workers.
+- [1842](1842-a-rebuild-in-two-waves.md) A wave has all of one sender's shards, exports scan side by side, and imports write runs.
+- [1843](1843-sorting-long-histories.md) A history of over two hours is sorted by channel, and a drain stays bound by random reads.
 - [1390](1390-migrating-format-2.md) Format 2 is migrated by a small reader inside the store, and real old folders are test fixtures.
 - [1460](1460-erasing-in-place.md) Erasure zeroes dead bytes where they lie, and counts lives to know when nothing has died.
 - [1461](1461-background-work-at-a-terabyte.md) Reclaiming judges messages without reading them, and old segments get only spot checks.
