@@ -60,4 +60,15 @@ The worker sees only the result. A scan of 77M records takes a node 26 minutes a
 
 ## Figures
 
-The cost to live traffic has not been measured on a quiet machine.
+**Neither the cost to live traffic nor the time of a replay has been measured on a quiet machine.** `scripts/cold-speed` does both. It has run only with a development build on three crowded cores,
+against SeaweedFS on loopback, so these are counts and not speeds:
+
+| Run | Messages sent | Moved by its end | Result |
+|---|---|---|---|
+| `tokens` at scale 0.005, `cold_after` 2 s | 175,804 | 101,947 | No violation, and no failure of the bucket |
+| `dense` at scale 0.02, `cold_after` 1 s | 70,615 | 46,751 | The same |
+| `replay`: 20 conversations of 77 KB to 10 MB | 160,750 | All | Each read the same from the bucket as from the disk |
+
+Without a bucket, `Record` has its old size. A record that has extras takes 8 bytes more while it is decoded, writing a record takes one more branch, and a node has one more thread, which sleeps.
+
+1,510 seeds from 16 families passed with a bucket. They moved 142,672 messages, had 21,912 reads there and 2,823 failures, and pruned 6,987 packs. None of them has small disks, lasting faults or a salvage.
