@@ -281,3 +281,4 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1681](1681-when-shards-split.md) Leaders judge when a shard is outgrown, and a split stalls its channels for 140 to 270 ms.
 - [1780](1780-the-check-of-splits-and-backups.md) An independent check crossed splits with every other feature and fault, and found a shard that stopped for good.
 - [1960](1960-cold-history.md) Read messages move to a bucket. Nodes never delete there, and no two clusters share a pack.
+- [1990](1990-an-agent-from-the-docs-and-the-changed-tests.md) An agent built from the docs alone came through deploys and kills, and one changed test was refused.
