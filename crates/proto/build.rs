@@ -10,6 +10,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".runnel.v1.Call.kind.append")
         .boxed(".runnel.v1.Call.lease_condition")
         .boxed(".runnel.v1.Answer.kind.followed")
+        .boxed(".runnel.v1.Event.kind.cluster_diff")
         .boxed(".runnel.v1.ChannelInfo.form")
         .compile_fds(files)?;
     Ok(())

@@ -200,7 +200,7 @@ impl<'a> Gathered<'a> {
 /// A shard may have logged a change of topics that the description lacks.
 pub fn adopt_newer_topics(cluster: &mut Cluster, summary: &Summary) {
     if summary.topics_version > cluster.topics_version {
-        cluster.topics = summary.topics.iter().map(|eras| eras.topic().clone()).collect();
+        cluster.set_topics(summary.topics.iter().map(|eras| eras.topic().clone()).collect());
         cluster.topics_version = summary.topics_version;
         cluster.version = cluster.version.max(summary.topics_version);
     }

@@ -10,13 +10,13 @@ use raft::eraftpb::{self, EntryType, MessageType};
 use runnel_model::notes::{Reckoning, Witnessed};
 use runnel_model::storage::{Mark, Positioned, Remainder};
 use runnel_model::summary::LogEnd;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, ClusterDiff};
 
 /// One thing said.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Item {
     /// Absent if it is of a later version.
-    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 60, 61, 140, 990")]
+    #[prost(oneof = "Kind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 60, 61, 140, 990, 1880")]
     pub kind: Option<Kind>,
 }
 
@@ -36,6 +36,9 @@ pub enum Kind {
     /// A newer description than the receiver has said that it has.
     #[prost(message, tag = "4")]
     Cluster(Cluster),
+    /// The same, as its difference from that one.
+    #[prost(message, tag = "1880")]
+    ClusterDiff(ClusterDiff),
     /// Asks for a chunk of a shard. Its `data` is empty.
     #[prost(message, tag = "5")]
     Pull(Chunk),

@@ -228,6 +228,7 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         version: generation,
         topics_version: generation,
         topics: before.topics.clone(),
+        topic_index: before.topic_index.clone(),
         // The backup may lack the control group's last entries, and a shard may still have records of what they created.
         last_id: before.last_id.saturating_add(salvage::IDS),
         heal_after: before.heal_after,

@@ -48,6 +48,10 @@ pub enum Command<'a> {
     Topics(&'a [u8]),
     /// In the control group: the first description, or the next if no other change has come between.
     Describe(&'a [u8]),
+    /// The next description as a `ClusterDiff`, if no other change has come between.
+    DescribeDiff(&'a [u8]),
+    /// A `ClusterDiff` of the topics alone. It changes nothing unless it leads from the shard's topics to newer ones.
+    TopicsDiff(&'a [u8]),
     /// Ends a loan, if the group still has it. The record is written in any case, which is all that token 0 does.
     Recall(Key<'a>, GroupId, Token),
     /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
@@ -157,6 +161,8 @@ mod tag {
     pub const CHANGE: u8 = 5;
     pub const ADMIN: u8 = 6;
     pub const DESCRIBE: u8 = 7;
+    pub const DESCRIBE_DIFF: u8 = 88;
+    pub const TOPICS_DIFF: u8 = 89;
     pub const RECALL: u8 = 10;
     pub const SWEPT: u8 = 11;
     pub const FULL: u8 = 12;
@@ -239,6 +245,14 @@ impl<'a> Command<'a> {
             Command::Topics(topics) => {
                 out.push(tag::TOPICS);
                 out.string(topics);
+            }
+            Command::DescribeDiff(diff) => {
+                out.push(tag::DESCRIBE_DIFF);
+                out.string(diff);
+            }
+            Command::TopicsDiff(diff) => {
+                out.push(tag::TOPICS_DIFF);
+                out.string(diff);
             }
             Command::Describe(cluster) => {
                 out.push(tag::DESCRIBE);
@@ -387,6 +401,8 @@ impl<'a> Command<'a> {
             tag::VOID_EARLIER_OFFSETS => return Ok(Command::VoidEarlierOffsets),
             tag::FORGET => return Ok(Command::Forget(SessionId(reader.number()?))),
             tag::TOPICS => return Ok(Command::Topics(reader.string()?)),
+            tag::DESCRIBE_DIFF => return Ok(Command::DescribeDiff(reader.string()?)),
+            tag::TOPICS_DIFF => return Ok(Command::TopicsDiff(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
             tag::RECALL | tag::ABANDON | tag::ABANDON_IN_DOUBT => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
@@ -693,6 +709,8 @@ mod tests {
                 Command::Forget(SessionId(c)),
                 Command::Topics(&bytes),
                 Command::Describe(&bytes),
+                Command::DescribeDiff(&bytes),
+                Command::TopicsDiff(&bytes),
                 Command::Recall(key, GroupId(small), Token(a)),
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Certain),
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Doubtful),

@@ -89,7 +89,7 @@ pub struct Config {
     pub backlog_bytes: u64,
     /// Deliveries to a connection pause while it has this much that the socket has not taken.
     pub connection_bytes: usize,
-    /// A description is only offered to clients, and not sent, if their number times its shards is more than this.
+    /// A description is only offered to clients, and not sent, if their number times its shards and topics is more than this.
     pub described_shards: usize,
     /// A session is forgotten after being away this long.
     pub session_age: Duration,

@@ -5,7 +5,7 @@
 //! afresh, so recovery never needs a note from before that.
 
 use prost::Message;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, ClusterDiff};
 
 use crate::ids::SpaceId;
 use crate::message::Address;
@@ -20,6 +20,9 @@ pub struct Note {
     pub witnessed: Vec<Witnessed>,
     #[prost(message, optional, tag = "3")]
     pub cluster: Option<Cluster>,
+    /// The next description, as its difference from the last one in the log.
+    #[prost(message, optional, tag = "1880")]
+    pub cluster_diff: Option<ClusterDiff>,
     /// The lowest space that has never been used.
     #[prost(uint32, tag = "4")]
     pub next_space: u32,
@@ -158,6 +161,21 @@ pub fn replay_start(logged: &Logged) -> Option<Address> {
 }
 
 impl Note {
+    /// Notes a description, in a log to which this run has written the one of version `noted`, or none if that is 0.
+    pub fn of_description(cluster: &Cluster, noted: u64) -> Note {
+        let cluster_diff = cluster.diff_since(noted);
+        Note { cluster: cluster_diff.is_none().then(|| cluster.clone()), cluster_diff, ..Note::default() }
+    }
+
+    /// Turns the description that the earlier notes gave into this note's, if it has one. Recovery may begin among
+    /// differences whose base is gone. Those are passed over, since a checkpoint's first note follows them.
+    pub fn update_description(&mut self, noted: &mut Option<Cluster>) {
+        if let (Some(noted), Some(diff)) = (noted.as_mut(), &self.cluster_diff) {
+            noted.apply(diff);
+        }
+        *noted = self.cluster.take().or(noted.take());
+    }
+
     pub fn append(self, next_space: SpaceId, log: &mut impl Log) -> Address {
         log.append_note(&Note { next_space: next_space.0, ..self }.encode_to_vec())
     }

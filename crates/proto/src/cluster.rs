@@ -89,9 +89,18 @@ impl Cluster {
 
     /// A shard's range and placement.
     pub fn shard(&self, id: ShardId) -> Option<&Shard> {
-        let is_it = |shard: &&Shard| shard.id == id.0;
-        let place = self.shard_places.get(id.0 as usize).copied().unwrap_or(id.0);
-        self.shards.get(place as usize).filter(is_it).or_else(|| self.shards.iter().find(is_it))
+        self.shards.get(self.place_of_shard(id)?)
+    }
+
+    #[inline]
+    pub(crate) fn place_of_shard(&self, id: ShardId) -> Option<usize> {
+        let is_it = |shard: &Shard| shard.id == id.0;
+        let place = self.shard_places.get(id.0 as usize).copied().unwrap_or(id.0) as usize;
+        if self.shards.get(place).is_some_and(is_it) {
+            Some(place)
+        } else {
+            self.shards.iter().position(is_it)
+        }
     }
 
     /// A member by its id.
@@ -146,11 +155,6 @@ impl Cluster {
     pub fn is_at_rest(&self) -> bool {
         !self.shards.iter().any(|shard| shard.is_moving() || shard.is_pending)
             && self.members.iter().all(|member| member.next_witnesses.is_empty())
-    }
-
-    /// A topic by its name, where empty means the default.
-    pub fn topic(&self, name: &[u8]) -> Option<&Topic> {
-        self.topics.iter().find(|topic| topic.name.as_bytes() == name::or_default(name))
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod cluster;
 pub mod cold;
+mod diff;
 pub mod erasure;
 mod error;
 pub mod frame;
@@ -16,6 +17,7 @@ pub mod limits;
 pub mod name;
 mod position;
 pub mod timing;
+mod topics;
 pub mod varint;
 pub mod versions;
 

@@ -220,7 +220,9 @@ fn judge_record(summary: &Summary, topic: TopicId, value: &[u8]) -> Verdict {
 
 /// Whether a shard has the group of an unread key, and owns its name.
 fn may_list(summary: &Summary, group: GroupId, name: &[u8]) -> bool {
-    let mut topics = summary.topics.iter().map(|eras| eras.topic());
+    // Topics and groups get their ids from one sequence, and most groups were created with their topic.
+    let older = &summary.topics[..summary.topics.partition_point(|eras| eras.topic().id < group.0)];
+    let mut topics = older.last().into_iter().chain(&summary.topics).map(|eras| eras.topic());
     let topic = topics.find(|topic| topic.groups.iter().any(|it| it.id == group.0));
     topic.is_some_and(|topic| summary.owns(Key { topic: TopicId(topic.id), name }))
 }

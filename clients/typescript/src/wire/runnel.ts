@@ -3,7 +3,7 @@
 
 /* eslint-disable */
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
-import { Admin, BackupQuery, BackupStatus, BackupStep, Cluster, Salvage } from "./cluster.js";
+import { Admin, BackupQuery, BackupStatus, BackupStep, Cluster, ClusterDiff, Salvage } from "./cluster.js";
 
 export const Code = {
   UNSPECIFIED: "UNSPECIFIED",
@@ -402,6 +402,7 @@ export interface Event {
     | { $case: "route"; value: Route }
     | { $case: "welcome"; value: Welcome }
     | { $case: "cluster"; value: Cluster }
+    | { $case: "clusterDiff"; value: ClusterDiff }
     | { $case: "pong"; value: Empty }
     | { $case: "status"; value: NodeStatus }
     | { $case: "fatal"; value: Error }
@@ -432,6 +433,7 @@ export interface Hello {
   relayId: bigint;
   hungUpOf: bigint;
   relayedBy: number[];
+  takesDiffs: boolean;
 }
 
 export interface Welcome {
@@ -1746,6 +1748,9 @@ export const Event: MessageFns<Event> = {
       case "cluster":
         Cluster.encode(message.kind.value, writer.uint32(66).fork()).join();
         break;
+      case "clusterDiff":
+        ClusterDiff.encode(message.kind.value, writer.uint32(15042).fork()).join();
+        break;
       case "pong":
         Empty.encode(message.kind.value, writer.uint32(74).fork()).join();
         break;
@@ -1867,6 +1872,14 @@ export const Event: MessageFns<Event> = {
             }
 
             message.kind = { $case: "cluster", value: Cluster.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 1880: {
+            if (tag !== 15042) {
+              break;
+            }
+
+            message.kind = { $case: "clusterDiff", value: ClusterDiff.decode(reader, reader.uint32()) };
             continue;
           }
           case 9: {
@@ -2033,6 +2046,7 @@ function createBaseHello(): Hello {
     relayId: 0n,
     hungUpOf: 0n,
     relayedBy: [],
+    takesDiffs: false,
   };
 }
 
@@ -2083,6 +2097,9 @@ export const Hello: MessageFns<Hello> = {
         writer.uint32(v);
       }
       writer.join();
+    }
+    if (message.takesDiffs !== false) {
+      writer.uint32(15040).bool(message.takesDiffs);
     }
     return writer;
   },
@@ -2189,6 +2206,14 @@ export const Hello: MessageFns<Hello> = {
             }
 
             break;
+          }
+          case 1880: {
+            if (tag !== 15040) {
+              break;
+            }
+
+            message.takesDiffs = reader.bool();
+            continue;
           }
         }
         if ((tag & 7) === 4 || tag === 0) {

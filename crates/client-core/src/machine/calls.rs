@@ -220,7 +220,9 @@ impl Machine {
                 let outcome = Reply::from_wire(answer);
                 self.note_renewal(now, &call);
                 match &outcome {
-                    Ok(Reply::Cluster(cluster)) => self.learn_cluster(now, cluster.clone()),
+                    Ok(Reply::Cluster(cluster)) if !cluster.has_earlier_topics => {
+                        self.learn_cluster(now, cluster.clone())
+                    }
                     _ if call.wire.token != 0 && !call.is_leased => {
                         self.handle_hold_outcome(now, &call, &outcome)
                     }

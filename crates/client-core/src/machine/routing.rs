@@ -73,6 +73,15 @@ impl Machine {
         self.spread_members(now);
     }
 
+    /// A difference builds on what its connection has given, so it applies unless the client is further already.
+    pub(super) fn learn_diff(&mut self, now: Instant, diff: &wire::ClusterDiff) {
+        if let Some(known) = self.cluster.as_ref().filter(|known| known.can_apply(diff)) {
+            let mut cluster = Cluster::clone(known);
+            cluster.apply(diff);
+            self.learn_cluster(now, cluster.into());
+        }
+    }
+
     pub(super) fn learn_route(&mut self, now: Instant, route: Route) {
         let (shard, node) = (ShardId(route.shard), NodeId(route.leader));
         if route.leader == 0 || self.leaders.get(&shard).is_some_and(|known| known.term >= route.term) {

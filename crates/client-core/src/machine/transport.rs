@@ -40,6 +40,7 @@ impl Machine {
                 .or(self.config.cluster_id)
                 .unwrap_or(0),
             cluster_version: self.cluster.as_ref().map_or(0, |cluster| cluster.version),
+            takes_diffs: true,
             access_token: token.0.clone(),
             relay_to: match connection.target {
                 Target::Node(node) if connection.is_relayed => node.0,
@@ -304,6 +305,7 @@ impl Machine {
                 self.connections.get_mut(id).into_iter().for_each(|connection| connection.offered = version);
                 self.take_up_offer();
             }
+            event::Kind::ClusterDiff(diff) => self.learn_diff(now, &diff),
             event::Kind::Cluster(cluster) => self.learn_cluster(now, cluster.into()),
             _ => {}
         }

@@ -4,6 +4,8 @@
 //! leader's `review` of what it hears from the nodes, and by a [`salvage`], which needs no majority. All
 //! of it is a function of its arguments.
 
+#[cfg(test)]
+mod diff_tests;
 mod disks;
 mod members;
 mod review;
@@ -15,6 +17,7 @@ mod topics;
 mod witnesses;
 
 use runnel_proto::cold::{MIN_COLD_AFTER, check_bucket};
+use prost::Message;
 use runnel_proto::erasure::MIN_ERASE_WITHIN;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId, ShardId};
@@ -70,7 +73,7 @@ pub fn check(cluster: &Cluster, admin: &Admin) -> Result<(), Error> {
         Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => {
             topics::check(change)?;
             // Only the log can say whether a topic or a group exists, since this description may be behind.
-            match self::change(cluster, admin) {
+            match topics::Effect::of(admin, cluster, topics::LIMITS) {
                 Err(error) if error.code() == Code::BadRequest => Err(error),
                 _ => Ok(()),
             }
@@ -96,13 +99,34 @@ pub fn adds_state(admin: &Admin) -> bool {
     }
 }
 
+/// A change as the control group's log has it.
+pub fn encode(admin: &Admin) -> Vec<u8> {
+    [admin.encode_to_vec(), topics::LIMITS.encode_to_vec()].concat()
+}
+
+/// Makes a change from the log and gives it, or else leaves the description as it is.
+pub fn apply(cluster: &mut Cluster, logged: &[u8]) -> Result<Admin, Error> {
+    let (Ok(admin), Ok(limits)) = (Admin::decode(logged), topics::Limits::decode(logged)) else {
+        return Err(Code::BadRequest.into());
+    };
+    if concerns_topics(&admin) {
+        let effect = topics::Effect::of(&admin, cluster, limits)?;
+        cluster.begin_version();
+        effect.apply(cluster);
+    } else {
+        *cluster = change(cluster, &admin)?;
+    }
+    Ok(admin)
+}
+
 /// The description that follows from a change.
 pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
-    let mut cluster = Cluster { version: before.version + 1, ..before.clone() };
+    let mut cluster = before.clone();
+    cluster.begin_version();
     match admin.kind.as_ref().ok_or(Code::BadRequest)? {
-        admin::Kind::CreateTopic(change) => topics::create(&mut cluster, change)?,
-        admin::Kind::SetTopic(change) => topics::change(&mut cluster, change)?,
-        admin::Kind::DeleteTopic(name) => topics::delete(&mut cluster, name)?,
+        admin::Kind::CreateTopic(_) | admin::Kind::SetTopic(_) | admin::Kind::DeleteTopic(_) => {
+            topics::Effect::of(admin, before, topics::LIMITS)?.apply(&mut cluster);
+        }
         admin::Kind::DrainNode(node) => members::drain(&mut cluster, NodeId(*node))?,
         admin::Kind::UndrainNode(node) => members::find(&mut cluster, NodeId(*node))?.draining = false,
         admin::Kind::DrainZone(zone) => members::drain_zone(&mut cluster, zone)?,
@@ -137,8 +161,6 @@ pub fn change(before: &Cluster, admin: &Admin) -> Result<Cluster, Error> {
         admin::Kind::Erase(true) => {}
         admin::Kind::Erase(false) => return Err(Error::new(Code::BadRequest, "`erase` must be true")),
     }
-    if cluster.topics != before.topics {
-        cluster.topics_version = cluster.version;
-    }
+    cluster.stamp_placement(before);
     Ok(cluster)
 }

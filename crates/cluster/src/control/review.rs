@@ -49,7 +49,8 @@ impl News {
 
 /// The next description, if anything is to change.
 pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
-    let mut cluster = Cluster { version: before.version + 1, ..before.clone() };
+    let mut cluster = before.clone();
+    cluster.begin_version();
     news.applicants.iter().for_each(|(address, zone)| members::admit(&mut cluster, address, zone));
     for member in &mut cluster.members {
         let Sighting { is_serving, is_overdue, witnessed_version, .. } = news.of(member);
@@ -70,8 +71,8 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
         start_moves(&mut cluster, news);
     }
     change_witnesses(&mut cluster, before.last_node, news);
-    cluster.version -= 1;
-    (cluster != *before).then(|| Cluster { version: before.version + 1, ..cluster })
+    cluster.stamp_placement(before);
+    ((&cluster.members, &cluster.shards) != (&before.members, &before.shards)).then_some(cluster)
 }
 
 /// Whether a member has been drained of its replicas, and has a witness that is being drained too. While it is silent,

@@ -156,6 +156,7 @@ pub fn describe(before: &Cluster, salvage: &Salvage, now: LogTime, epoch: u64) -
         last_id: before.last_id.saturating_add(IDS),
         ..before.clone()
     };
+    cluster.forget_diffs_before(version);
     cluster.members.retain(|member| !salvage.lost.contains(&member.id));
     if salvage.sources.iter().any(|source| cluster.member(NodeId(source.node)).is_none())
         || !salvage.sources.iter().any(|source| source.shard == 0)

@@ -2,7 +2,7 @@ use runnel_proto::wire::admin::Kind;
 
 use super::*;
 
-fn founded(zones: &[&str]) -> Cluster {
+pub(super) fn founded(zones: &[&str]) -> Cluster {
     let founder = |(at, zone): (usize, &&str)| Member {
         address: format!("node:{at}"),
         zone: zone.to_string(),
@@ -17,7 +17,7 @@ fn administer(cluster: &mut Cluster, kind: Kind) -> Result<(), Code> {
 }
 
 /// What the leader hears if all but the `dead` do at once what the description asks of them.
-fn news(cluster: &Cluster, dead: &[u32]) -> News {
+pub(super) fn news(cluster: &Cluster, dead: &[u32]) -> News {
     let sighting = |member: &Member| {
         let (is_overdue, witnessed_version) = (dead.contains(&member.id), member.witnesses_version);
         (

@@ -2,16 +2,28 @@
 
 use runnel_proto::limits::MAX_MESSAGE_BYTES;
 use runnel_proto::name::{self, DEFAULT, STREAMS};
-use runnel_proto::wire::{Cluster, Group, Topic, TopicChange};
+use runnel_proto::wire::{Admin, Cluster, Group, Topic, TopicChange, admin};
 use runnel_proto::{Code, Error, NEVER};
 
 /// Every shard and every client has all topics' settings, so a topic is not as cheap as a channel.
-const MAX_TOPICS: usize = 256;
+const MAX_TOPICS: u64 = 10_000;
 /// Every record has a cursor for each group.
 const MAX_GROUPS: usize = 32;
-/// The description travels as one entry and as one frame.
-const MAX_TOPICS_BYTES: usize = 512 << 10;
+/// The whole description still travels at times, as one entry and as one frame.
+const MAX_TOPICS_BYTES: u64 = 1_536 << 10;
 const HOUR: u64 = 3_600_000;
+
+/// The limits by which a logged call is judged. They follow the call in its entry, so that raising them cannot turn
+/// a refusal into a success when a log is replayed. The defaults are those of format 5, whose entries have none.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Limits {
+    #[prost(uint64, optional, tag = "1880", default = "256")]
+    topics: Option<u64>,
+    #[prost(uint64, optional, tag = "1881", default = "524288")]
+    bytes: Option<u64>,
+}
+
+pub const LIMITS: Limits = Limits { topics: Some(MAX_TOPICS), bytes: Some(MAX_TOPICS_BYTES) };
 
 /// What is wrong with a change whatever the cluster's state.
 pub fn check(change: &TopicChange) -> Result<(), Error> {
@@ -46,37 +58,55 @@ pub fn check_deletion(name: &str) -> Result<(), Error> {
 
 /// Adds the two topics that exist from the start.
 pub fn found(cluster: &mut Cluster) {
-    let default = TopicChange { name: DEFAULT.into(), ..TopicChange::default() };
-    create(cluster, &default).expect("the defaults are valid");
-    cluster.topics.push(Topic { idle: NEVER, history: NEVER, ..new_topic(STREAMS, &mut cluster.last_id) });
+    let mut default = new_topic(DEFAULT, &mut cluster.last_id);
+    add_group(&mut default, DEFAULT, &mut cluster.last_id);
+    let streams = Topic { idle: NEVER, history: NEVER, ..new_topic(STREAMS, &mut cluster.last_id) };
+    cluster.set_topics(vec![default, streams]);
 }
 
-pub fn create(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Error> {
-    if find(cluster, &change.name).is_ok() {
-        return Err(Code::TopicExists.into());
+/// What an operator's call does to the topics. It is worked out apart from the description, which is too large to
+/// copy for each of thousands of calls.
+pub enum Effect {
+    Put { topic: Box<Topic>, last_id: u32 },
+    Delete(u32),
+}
+
+impl Effect {
+    pub fn of(admin: &Admin, cluster: &Cluster, limits: Limits) -> Result<Effect, Error> {
+        let mut last_id = cluster.last_id;
+        let (mut topic, change) = match &admin.kind {
+            Some(admin::Kind::CreateTopic(change)) if find(cluster, &change.name).is_ok() => {
+                return Err(Code::TopicExists.into());
+            }
+            Some(admin::Kind::CreateTopic(change)) => {
+                let mut topic = new_topic(&change.name, &mut last_id);
+                if change.add_groups.is_empty() {
+                    add_group(&mut topic, DEFAULT, &mut last_id);
+                }
+                (topic, change)
+            }
+            Some(admin::Kind::SetTopic(change)) => (find(cluster, &change.name)?.clone(), change),
+            Some(admin::Kind::DeleteTopic(name)) => return Ok(Effect::Delete(find(cluster, name)?.id)),
+            _ => return Err(Code::BadRequest.into()),
+        };
+        set(&mut topic, change, &mut last_id)?;
+        check_size(cluster, &topic, limits)?;
+        Ok(Effect::Put { topic: topic.into(), last_id })
     }
-    let mut topic = new_topic(&change.name, &mut cluster.last_id);
-    if change.add_groups.is_empty() {
-        add_group(&mut topic, DEFAULT, &mut cluster.last_id);
+
+    pub fn apply(self, cluster: &mut Cluster) {
+        match self {
+            Effect::Put { topic, last_id } => {
+                cluster.last_id = last_id;
+                cluster.change_topic(*topic);
+            }
+            Effect::Delete(id) => cluster.delete_topic(id),
+        }
     }
-    set(&mut topic, change, &mut cluster.last_id)?;
-    cluster.topics.push(topic);
-    Ok(check_size(cluster)?)
 }
 
-pub fn change(cluster: &mut Cluster, change: &TopicChange) -> Result<(), Error> {
-    let at = find(cluster, &change.name)?;
-    set(&mut cluster.topics[at], change, &mut cluster.last_id)?;
-    Ok(check_size(cluster)?)
-}
-
-pub fn delete(cluster: &mut Cluster, name: &str) -> Result<(), Code> {
-    cluster.topics.remove(find(cluster, name)?);
-    Ok(())
-}
-
-fn find(cluster: &Cluster, name: &str) -> Result<usize, Code> {
-    cluster.topics.iter().position(|topic| topic.name == name).ok_or(Code::UnknownTopic)
+fn find<'a>(cluster: &'a Cluster, name: &str) -> Result<&'a Topic, Code> {
+    cluster.topic(name.as_bytes()).filter(|topic| topic.name == name).ok_or(Code::UnknownTopic)
 }
 
 /// For a change that the log has refused for a limit. An outcome keeps only its code, so this names all three.
@@ -89,13 +119,12 @@ pub fn limit_reached() -> Error {
     Error::new(Code::LimitReached, why)
 }
 
-fn check_size(cluster: &Cluster) -> Result<(), Code> {
-    let bytes: usize = cluster.topics.iter().map(prost::Message::encoded_len).sum();
-    if cluster.topics.len() > MAX_TOPICS || bytes > MAX_TOPICS_BYTES {
-        Err(Code::LimitReached)
-    } else {
-        Ok(())
-    }
+/// Whether a new or changed topic fits beside the others.
+fn check_size(cluster: &Cluster, topic: &Topic, limits: Limits) -> Result<(), Code> {
+    let before = cluster.topic_with_id(topic.id);
+    let count = cluster.topics.len() + usize::from(before.is_none());
+    let bytes = cluster.topics_bytes() + topic.settings_bytes() - before.map_or(0, Topic::settings_bytes);
+    if count as u64 > limits.topics() || bytes > limits.bytes() { Err(Code::LimitReached) } else { Ok(()) }
 }
 
 fn new_topic(name: &str, last_id: &mut u32) -> Topic {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use runnel_model::notes::{Identity, Note};
 use runnel_model::storage::Log;
 use runnel_model::time::Instant;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, ClusterDiff};
 use runnel_proto::{NodeId, ShardId};
 
 use super::Node;
@@ -21,10 +21,10 @@ impl Node {
             return;
         }
         self.ticks.is_quiet = false;
-        let cluster = self.view.cluster.clone();
-        let before = std::mem::replace(&mut self.followed, cluster.clone());
+        let before = std::mem::replace(&mut self.followed, self.view.cluster.clone());
+        let cluster = &self.followed;
         // Each step of each move is a new description, and every client has a connection to every node.
-        if concerns_clients(&before, &cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
+        if concerns_clients(&before, cluster) || cluster.is_at_rest() && before.shards != cluster.shards {
             // An offer waits for the next output of the worker that has it.
             for worker in self.workers.iter_mut() {
                 let (_, mut cx) = worker.split(&self.view, self.now);
@@ -32,22 +32,23 @@ impl Node {
                 connections.into_iter().for_each(|id| cx.announce_to(id));
             }
         }
-        for shard in cluster.shards.iter().filter(|shard| shard.moved_version > before.version) {
-            self.with_leader(ShardId(shard.id), |mut leading| leading.began_to_move());
+        let moved = cluster.shards.iter().filter(|shard| shard.moved_version > before.version);
+        for shard in Vec::from_iter(moved.map(|shard| ShardId(shard.id))) {
+            self.with_leader(shard, |mut leading| leading.began_to_move());
         }
-        if cluster.topics_version != before.topics_version {
+        if self.followed.topics_version != before.topics_version {
             self.with_leaders(|mut leading| leading.topics_changed());
         }
-        self.joiners.forget_members(&cluster);
-        self.witnessing.follow(&cluster, self.view.node);
-        let member = cluster.member(self.view.node);
+        self.joiners.forget_members(&self.followed);
+        self.witnessing.follow(&self.followed, self.view.node);
+        let member = self.followed.member(self.view.node);
         // The former witnesses were never told of their relief, and would vouch for any copy of these replicas.
         let was_emptied = member.is_some_and(|member| member.emptied_version > self.noted_version);
         let is_dead = was_emptied || member.is_some_and(|member| member.dead);
         if was_emptied {
             self.delete_all_replicas(log);
         }
-        let address = Note { cluster: Some(cluster), ..Note::default() }
+        let address = Note::of_description(&self.followed, before.version)
             .append(self.workers.quotas().next_space(), log);
         self.describing.push_back((address, self.followed.version));
         self.follow_salvages(log);
@@ -60,6 +61,16 @@ impl Node {
             self.make_replicas();
         }
         self.spread_cluster();
+    }
+
+    /// Takes a peer's newer description, unless this node has it already or lacks what it builds on. In the second
+    /// case, the peer sends a longer difference after this node's next heartbeat.
+    pub(super) fn diff_arrived(&mut self, diff: &ClusterDiff) {
+        if self.view.cluster.can_apply(diff) {
+            let mut cluster = self.view.cluster.clone();
+            cluster.apply(diff);
+            self.description_arrived(&cluster);
+        }
     }
 
     /// Makes an empty replica of each shard that should be here, which its leader will then admit.
@@ -137,5 +148,7 @@ fn concerns_clients(before: &Cluster, after: &Cluster) -> bool {
     let ids = |cluster: &Cluster| cluster.members.iter().map(|member| member.id).collect::<Vec<_>>();
     let ranges =
         |cluster: &Cluster| Vec::from_iter(cluster.shards.iter().map(|it| (it.first_hash, it.is_pending)));
-    before.topics != after.topics || ranges(before) != ranges(after) || ids(before) != ids(after)
+    before.topics_version != after.topics_version
+        || ranges(before) != ranges(after)
+        || ids(before) != ids(after)
 }

@@ -49,6 +49,7 @@ impl Node {
             Some(Kind::Heartbeat(heartbeat)) => self.heartbeat_arrived(from, heartbeat),
             Some(Kind::Time(time)) => self.time_arrived(from, &time),
             Some(Kind::Cluster(cluster)) => self.description_arrived(&cluster),
+            Some(Kind::ClusterDiff(diff)) => self.diff_arrived(&diff),
             _ if !self.view.health.serving => {}
             Some(Kind::Alive(_)) if !self.heeds(from) => {}
             Some(Kind::Alive(_)) => _ = self.workers.local_mut().replicated_at.insert(from, self.now),
@@ -357,7 +358,8 @@ impl Node {
             let is_behind = is_there && peer.cluster_version < self.view.cluster.version;
             if is_behind && peer.cluster_sent_at.is_none_or(|at| now >= at + 3 * HEARTBEAT) {
                 peer.cluster_sent_at = Some(now);
-                self.send(node, Kind::Cluster(self.view.cluster.clone()));
+                let diff = self.view.cluster.diff_since(peer.cluster_version).map(Kind::ClusterDiff);
+                self.send(node, diff.unwrap_or_else(|| Kind::Cluster(self.view.cluster.clone())));
             }
             self.send(node, Kind::Heartbeat(heartbeat));
             if let Some(echo) = time_echo {

@@ -48,7 +48,7 @@ impl Node {
         let mut view = NodeView::new(start.node, start.config, start.cluster);
         let (mut identities, mut marks) = (BTreeMap::new(), BTreeMap::new());
         let (mut replays, mut replayed_bytes) = (BTreeMap::<SpaceId, Replay>::new(), 0);
-        let (mut has_served, mut noted_version, mut entrusted) = (false, 0, Vec::new());
+        let (mut has_served, mut noted, mut entrusted) = (false, None, Vec::new());
         let mut saved_clock = None;
         let mut excuse = Excuse::default();
         for logged in recovered.log {
@@ -58,8 +58,9 @@ impl Node {
                     replays.entry(header.space).or_default().push(header, address, data);
                 }
                 Logged::Note(bytes) => {
-                    let note = Note::decode(bytes)
+                    let mut note = Note::decode(bytes)
                         .map_err(|_| StartError::Unreadable("a note in the log".into()))?;
+                    note.update_description(&mut noted);
                     // A founder that is still waiting may delete one replica before it has noted any.
                     has_served |=
                         note.has_served || note.replicas.iter().any(|identity| identity.replica != 0);
@@ -75,14 +76,12 @@ impl Node {
                     }
                     saved_clock = note.clock.or(saved_clock);
                     excuse = note.excuse.map_or(excuse, Excuse::from_note);
-                    if let Some(cluster) = &note.cluster {
-                        view.adopt(cluster);
-                        noted_version = cluster.version;
-                    }
                     worker.quotas.recover_next_space(SpaceId(note.next_space));
                 }
             }
         }
+        let noted = noted.unwrap_or_default();
+        view.adopt(&noted);
         view.clock = Clock::restore(saved_clock, start.boot, start.now);
         let mut saved: BTreeMap<SpaceId, _> =
             recovered.spaces.into_iter().map(|saved| (saved.space, saved)).collect();
@@ -148,7 +147,7 @@ impl Node {
             must_drop_replicas: false,
             must_tend_splits: true,
             followed: Cluster::default(),
-            noted_version,
+            noted_version: noted.version,
             disk: start.disk,
             sends_at_tick: 0,
             room_keeper: Default::default(),

@@ -1,5 +1,6 @@
 //! The node's dealings with clients as connections: greetings, status, and finding each request's shard.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use runnel_proto::grants::Grants;
 use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
-    Cluster, Empty, Hello, NodeStatus, PoolCensus, ReplicaStatus, Request, TopicCensus, Welcome, event,
+    Cluster, Empty, Hello, NodeStatus, PoolCensus, ReplicaStatus, Request, Topic, TopicCensus, Welcome, event,
     node_status, request,
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
@@ -24,7 +25,9 @@ use super::{Node, guard};
 use crate::worker::{Worker, shard_of_request};
 
 /// The most that a status says of the unread topics of single shards, so that it fits in a frame.
-const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 2;
+const MAX_UNREAD_TOPICS_BYTES: usize = MAX_FRAME_BYTES / 3;
+/// With more topics than this, a node's status leaves out those of which it has nothing to tell.
+const MAX_TOPICS_IN_FULL: usize = 256;
 /// Of a status or a renewal, in a connection's questions.
 const HEAVY_QUESTION: u32 = 10;
 /// A connection with holds is probed this long before it would be closed for its silence.
@@ -292,6 +295,8 @@ impl Node {
             let relays = hello.relayed_by.iter().take(MAX_HOPS as usize).map(|&node| NodeId(node));
             connection.relays = relays.filter(|&node| node != self.view.node).collect();
             connection.shared.raise_cluster_version(hello.cluster_version.max(cluster.version));
+            // A client that is ahead of a single node whose disk has gone back has a description of another history.
+            connection.shared.set_takes_diffs(hello.takes_diffs && hello.cluster_version <= cluster.version);
             if hello.relay_id != 0 {
                 connection.relay_id = hello.relay_id;
                 self.workers.local_mut().clients.by_relay_id.insert(hello.relay_id, id);
@@ -445,13 +450,13 @@ impl Node {
             pools: self.pool_census(),
             is_ready: self.is_ready(),
             http_address: self.view.config.http_address.clone(),
-            topics: self.view.cluster.topics.iter().map(|topic| self.stats(topic, self.led())).collect(),
+            topics: self.led_topics(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }
     }
 
     fn pool_census(&self) -> Vec<PoolCensus> {
-        let mut census = std::collections::BTreeMap::new();
+        let mut census = BTreeMap::new();
         for leader in self.workers.shards().filter_map(Shard::leader) {
             leader.pools().add_to(&mut census);
         }
@@ -462,9 +467,32 @@ impl Node {
         named.collect()
     }
 
+    /// What the shards that this node leads hold of each topic.
+    fn led_topics(&self) -> Vec<TopicCensus> {
+        let (topics, mut census) = (&self.view.cluster.topics, self.census(self.led()));
+        if topics.len() <= MAX_TOPICS_IN_FULL {
+            topics.iter().for_each(|topic| _ = census.entry(topic.id).or_insert_with(|| empty_census(topic)));
+        }
+        census.into_values().collect()
+    }
+
+    /// What some replicas hold, by topic. It leaves out the topics of which they hold nothing.
+    fn census<'a>(&self, replicas: impl Iterator<Item = &'a Shard>) -> BTreeMap<u32, TopicCensus> {
+        let mut census = BTreeMap::new();
+        for summary in replicas.map(|replica| &replica.state.summary) {
+            let now = self.time_to_count_at(summary);
+            for eras in summary.topics.iter().filter(|eras| eras.stats.may_have_names(now)) {
+                if let Some(topic) = self.view.cluster.topic_with_id(eras.topic().id) {
+                    eras.stats.add_to(census.entry(topic.id).or_insert_with(|| empty_census(topic)), now);
+                }
+            }
+        }
+        census
+    }
+
     fn replica_status(&self, replica: &Shard, leaders: usize) -> ReplicaStatus {
-        let topics = self.view.cluster.topics.iter().filter(|_| replica.leader().is_some());
-        let topics = topics.map(|topic| self.stats(topic, [replica].into_iter()));
+        let topics =
+            replica.leader().into_iter().flat_map(|_| self.census([replica].into_iter()).into_values());
         ReplicaStatus {
             unread_topics: within_share(topics.filter(|topic| topic.unread_channels > 0).collect(), leaders),
             service: replica.service(self.read_context(replica)).into(),
@@ -582,6 +610,10 @@ fn why_unrepaired(shards: &[ShardId]) -> String {
          start the nodes that are down",
         shards.join(", ")
     )
+}
+
+fn empty_census(topic: &Topic) -> TopicCensus {
+    TopicCensus { topic: topic.name.clone(), ..TopicCensus::default() }
 }
 
 /// One shard's unread topics, on a node that leads so many. If they do not all fit, those that have waited longest.

@@ -57,7 +57,7 @@ impl Node {
         self.pause_followers();
     }
 
-    /// Takes a description from a peer. Each is written to the log whole, and every change of a topic and every step of a
+    /// Takes a description from a peer. Each is written to the log, and every change of a topic and every step of a
     /// move makes one. So a node without headroom skips most of them, and its peers send the newest again.
     pub(super) fn description_arrived(&mut self, cluster: &Cluster) {
         if cluster.epoch != self.view.cluster.epoch {

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use runnel_cluster::peer::Usage;
 use runnel_model::config::SLOW_HEARTBEAT;
-use runnel_model::ids::TopicId;
+use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::stats::Full;
+use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Topic, TopicCensus};
 use runnel_proto::{NodeId, ShardId};
@@ -92,11 +93,15 @@ impl Node {
     pub(super) fn stats<'a>(&self, topic: &Topic, replicas: impl Iterator<Item = &'a Shard>) -> TopicCensus {
         let mut sum = TopicCensus { topic: topic.name.clone(), ..TopicCensus::default() };
         for summary in replicas.map(|replica| &replica.state.summary) {
-            // A quiet shard's log is behind the time.
-            let now = summary.time.max(self.view.clock.earliest(self.now));
+            let now = self.time_to_count_at(summary);
             summary.eras(TopicId(topic.id)).into_iter().for_each(|eras| eras.stats.add_to(&mut sum, now));
         }
         sum
+    }
+
+    /// A quiet shard's log is behind the time.
+    pub(super) fn time_to_count_at(&self, summary: &Summary) -> LogTime {
+        summary.time.max(self.view.clock.earliest(self.now))
     }
 
     pub(super) fn led(&self) -> impl Iterator<Item = &Shard> {

@@ -21,6 +21,7 @@ pub fn shard_of_message(kind: &Kind) -> Option<ShardId> {
         | Kind::Heartbeat(_)
         | Kind::Time(_)
         | Kind::Cluster(_)
+        | Kind::ClusterDiff(_)
         | Kind::Join(_)
         | Kind::QuotaReport(_)
         | Kind::QuotaTotals(_) => None,
@@ -72,6 +73,7 @@ impl Worker {
             | Kind::Heartbeat(_)
             | Kind::Time(_)
             | Kind::Cluster(_)
+            | Kind::ClusterDiff(_)
             | Kind::Join(_)
             | Kind::QuotaReport(_)
             | Kind::QuotaTotals(_) => {

@@ -301,6 +301,16 @@ impl Stats {
         self.ending.count_from(now) + self.unread.count()
     }
 
+    /// Whether [`Stats::channels`] counts any, or may be incomplete.
+    pub fn may_have_names(&self, now: LogTime) -> bool {
+        self.channels(now) != 0 || self.recount != 0
+    }
+
+    /// Whether any channel has something unread, or has yet to be counted.
+    pub fn may_have_unread(&self) -> bool {
+        self.unread.count() != 0 || self.recount != 0
+    }
+
     /// Counted as stored, with names and headers.
     pub fn unread_bytes(&self) -> u64 {
         self.unread_bytes

@@ -236,7 +236,7 @@ async fn the_refusal_of_one_topic_or_group_too_many_names_that_limit() {
     let groups =
         TopicChange { add_groups: (0..32).map(|it| format!("group{it}")).collect(), ..topic("default") };
     assert!(client.set_topic(groups).await.unwrap_err().error().message.contains("32 groups"));
-    let creations = Vec::from_iter((0..256).map(|it| client.create_topic(topic(&format!("tenant{it}")))));
+    let creations = Vec::from_iter((0..10_000).map(|it| client.create_topic(topic(&format!("tenant{it}")))));
     let refusals = futures_util::future::join_all(creations).await.into_iter().filter_map(Result::err);
-    assert_eq!(refusals.filter(|refusal| refusal.error().message.contains("256 topics")).count(), 2);
+    assert_eq!(refusals.filter(|refusal| refusal.error().message.contains("10000 topics")).count(), 2);
 }

@@ -5,7 +5,7 @@
 //! whatever counts against them is here.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use runnel_model::time::Instant;
 
@@ -33,6 +33,7 @@ pub struct SharedConnection {
     pub unreachable_at: SharedInstant,
     pub(super) backlog: Backlog,
     cluster_version: AtomicU64,
+    takes_diffs: AtomicBool,
     questions: Shared<Questions>,
 }
 
@@ -49,9 +50,18 @@ impl SharedConnection {
         self.cluster_version.load(Relaxed)
     }
 
-    /// Notes that the client has this version of the description, and says whether that is news.
-    pub fn raise_cluster_version(&self, version: u64) -> bool {
-        self.cluster_version.fetch_max(version, Relaxed) < version
+    /// Notes that the client has this version of the description, and gives the newest that it had before.
+    pub fn raise_cluster_version(&self, version: u64) -> u64 {
+        self.cluster_version.fetch_max(version, Relaxed)
+    }
+
+    /// Whether the client may be sent differences in place of whole descriptions.
+    pub fn takes_diffs(&self) -> bool {
+        self.takes_diffs.load(Relaxed)
+    }
+
+    pub fn set_takes_diffs(&self, takes_diffs: bool) {
+        self.takes_diffs.store(takes_diffs, Relaxed);
     }
 
     /// Counts a costly question, unless those of this second have already cost `most`. Says whether it has.

@@ -101,7 +101,9 @@ impl Context<'_> {
     /// only offered, and the client asks one node.
     pub fn announce_to(&mut self, id: ConnectionId) {
         let (cluster, connections) = (&self.view.cluster, &mut self.local.clients.all);
-        if connections.len() * cluster.shards.len() <= self.view.config.described_shards {
+        if connections.len() * (cluster.shards.len() + cluster.topics.len())
+            <= self.view.config.described_shards
+        {
             self.describe_to(id);
         } else if let Some(connection) = connections.get_mut(&id)
             && connection.client.is_some()
@@ -116,9 +118,15 @@ impl Context<'_> {
         let cluster = &self.view.cluster;
         if let Some(connection) = self.local.clients.all.get(&id)
             && connection.client.is_some()
-            && connection.shared.raise_cluster_version(cluster.version)
+            && let known = connection.shared.raise_cluster_version(cluster.version)
+            && known < cluster.version
         {
-            self.local.clients.send(id, event::Kind::Cluster(cluster.clone()));
+            let diff = connection.shared.takes_diffs().then(|| cluster.diff_since(known)).flatten();
+            let event = match diff {
+                Some(diff) => event::Kind::ClusterDiff(diff.into()),
+                None => event::Kind::Cluster(cluster.clone()),
+            };
+            self.local.clients.send(id, event);
         }
     }
 

@@ -222,7 +222,7 @@ impl Leading<'_> {
                 }
                 check_room_for_eras(admin, &self.cx)?;
                 let for_topics = self.parts.topics.check_room_for_topics(admin, &mut self.cx)?;
-                self.log(reply_to, call, Action::Admin(&admin.encode_to_vec()))?;
+                self.log(reply_to, call, Action::Admin(&control::encode(admin)))?;
                 if let Some(cost) = for_topics {
                     self.parts.topics.charge(cost, self.cx.now);
                 }

@@ -4,15 +4,16 @@
 //! old. So the change must wait for the shard, in three steps:
 //!
 //! 1. The control group commits a description with a new `topics_version`, and heartbeats spread it.
-//! 2. Each shard's leader copies the topics into its own log. Once they are applied and its fence has passed, its heartbeats
+//! 2. Each shard's leader copies the changed topics into its own log. Once they are applied and its fence has passed, its heartbeats
 //!    tell the control group. Every later leader of that shard finds them in the log.
-//! 3. When all shards have said so, the control group copies the topics into its own log too. They are now **confirmed**.
+//! 3. When all shards have said so, the control group logs them in the same way. They are now **confirmed**.
 //!
 //! A call that changes topics is answered only when the topics that it met are confirmed. That goes for a refusal too,
 //! since "the topic exists" is how a retry learns that the first try took effect. `describe` shows the confirmed topics.
 //!
-//! Step 2 writes all topics once for each shard, which can be more than a disk has free. So a node's leaders take turns,
-//! at a pace that its room allows. A shard goes ahead of its turn only for a call that needs the new settings.
+//! Step 2 writes a change once for each shard, and all topics for a shard that has missed many deletions. That can be
+//! more than a disk has free, so a node's leaders take turns, at a pace that its room allows. A shard goes ahead of its
+//! turn only for a call that needs the new settings.
 
 use prost::Message;
 use runnel_model::command::Command;
@@ -20,16 +21,42 @@ use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::ids::{Map, TopicId};
 use runnel_model::stats::Full;
 use runnel_model::time::Instant;
-use runnel_proto::wire::{Admin, Call, Cluster, admin};
+use runnel_proto::wire::{Admin, Call, Cluster, Topic, admin};
 use runnel_proto::{Code, Error, ShardId};
 
 use super::context::LeaderContext;
 use super::rate_limit::TopicsRateLimit;
 use crate::context::{NodeEvent, NodeView};
 
-/// What [`Command::Topics`] carries of a description.
-fn topics_of(cluster: &Cluster) -> Cluster {
-    Cluster { version: cluster.topics_version, topics: cluster.topics.clone(), ..Cluster::default() }
+/// What any change of a topic takes of a shard's log and index, beside the topic's settings.
+const CHANGE_BYTES: u64 = 256;
+
+/// What brings a log's topics up to those of a description.
+struct Update {
+    version: u64,
+    encoded: Vec<u8>,
+    is_diff: bool,
+}
+
+impl Update {
+    /// `applied` is the version of the topics that the log has applied. The update also suits any later one.
+    fn new(cluster: &Cluster, applied: u64) -> Update {
+        let (version, diff) = (cluster.topics_version, cluster.topics_diff_since(applied));
+        let encoded = match &diff {
+            Some(diff) => diff.encode_to_vec(),
+            None => Cluster { version, topics: cluster.topics.clone(), ..Cluster::default() }.encode_to_vec(),
+        };
+        Update { version, encoded, is_diff: diff.is_some() }
+    }
+
+    /// What it takes of a shard's room.
+    fn bytes(&self) -> u64 {
+        CHANGE_BYTES + self.encoded.len() as u64
+    }
+
+    fn command(&self) -> Command<'_> {
+        if self.is_diff { Command::TopicsDiff(&self.encoded) } else { Command::Topics(&self.encoded) }
+    }
 }
 
 /// What a change of topics takes of the room of the fullest shard.
@@ -46,7 +73,7 @@ pub struct Topics {
     /// What it has last said of each topic's limits.
     full: Map<TopicId, Full>,
     /// In the control group: the topics that it will log next, once every shard has them.
-    unconfirmed: Option<Cluster>,
+    unconfirmed: Option<Update>,
     has_described: bool,
     rate_limit: TopicsRateLimit,
 }
@@ -85,8 +112,9 @@ impl Topics {
     #[cold]
     fn has_room_for_topics(&mut self, cx: &mut LeaderContext) -> bool {
         let version = self.logged_topics_version(cx);
-        let (room, cluster) = (&mut cx.quotas.room, &cx.view.cluster);
-        let bytes = || cluster.topics.iter().map(|topic| topic.encoded_len() as u64).sum();
+        let (room, cluster, applied) =
+            (&mut cx.quotas.room, &cx.view.cluster, cx.state.summary.topics_version);
+        let bytes = || Update::new(cluster, applied).bytes();
         room.allows_topics(cx.shard, version, bytes, cx.now)
     }
 
@@ -102,9 +130,9 @@ impl Topics {
 
     #[cold]
     fn log_newest_topics(&mut self, cx: &mut LeaderContext) {
-        let topics = topics_of(&cx.view.cluster);
-        cx.quotas.room.count_topics(cx.shard, topics.encoded_len() as u64, cx.now);
-        self.log_topics(&topics, cx);
+        let update = Update::new(&cx.view.cluster, cx.state.summary.topics_version);
+        cx.quotas.room.count_topics(cx.shard, update.bytes(), cx.now);
+        self.log_topics(&update, cx);
     }
 
     /// Tells the control group's leader that every shard has the topics of `version`, or later ones.
@@ -114,7 +142,7 @@ impl Topics {
             return;
         };
         // Waiting always for the newest topics would confirm nothing while changes keep coming.
-        self.unconfirmed.get_or_insert_with(|| topics_of(cluster));
+        self.unconfirmed.get_or_insert_with(|| Update::new(cluster, cx.state.summary.topics_version));
         if let Some(topics) = self.unconfirmed.take_if(|topics| topics.version <= version) {
             self.log_topics(&topics, cx);
         }
@@ -125,8 +153,8 @@ impl Topics {
         self.proposed_version.max(cx.state.summary.topics_version)
     }
 
-    /// Refuses a change of topics if some shard has too little room to log them all again. While any is short of room,
-    /// it gives their size and that shard's allowance, for [`Self::charge`].
+    /// Refuses a change of topics if some shard has too little room to log it. While any is short of room, it gives the
+    /// size of that and that shard's allowance, for [`Self::charge`].
     pub fn check_room_for_topics(
         &mut self,
         call: &Admin,
@@ -136,26 +164,28 @@ impl Topics {
         let heard = peers.all.values().filter(|peer| peer.heard_within(cx.now, 3 * SLOW_HEARTBEAT));
         let short = heard.map(|peer| &peer.health).chain([health]).filter(|it| it.is_full_and_needed);
         let Some(last) = short.map(|it| it.last_allowance).min() else { return Ok(None) };
-        let (added, is_deletion) = match &call.kind {
+        let (settings_bytes, is_deletion) = match &call.kind {
             Some(admin::Kind::CreateTopic(change) | admin::Kind::SetTopic(change)) => {
-                (change.encoded_len(), false)
+                let before = cluster.topic(change.name.as_bytes()).map_or(0, Topic::settings_bytes);
+                (before + change.encoded_len() as u64, false)
             }
             // Deletions of topics that do not exist must not keep a real one waiting.
             Some(admin::Kind::DeleteTopic(name)) if cluster.topic(name.as_bytes()).is_some() => (0, true),
             _ => return Ok(None),
         };
-        let bytes = (topics_of(cluster).encoded_len() + added) as u64;
+        let bytes = CHANGE_BYTES + settings_bytes;
         match self.rate_limit.allows(bytes, is_deletion, last, cx.now) {
             true => Ok(Some(Cost { bytes, allowance: last })),
             false => Err(cx.refuse_without_headroom()),
         }
     }
 
-    fn log_topics(&mut self, topics: &Cluster, cx: &mut LeaderContext) {
-        cx.proposals.push(Command::Topics(&topics.encode_to_vec()), cx.now);
-        self.proposed_version = topics.version;
+    fn log_topics(&mut self, update: &Update, cx: &mut LeaderContext) {
+        cx.proposals.push(update.command(), cx.now);
+        self.proposed_version = update.version;
         cx.note_activity();
     }
+
     /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
     pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool, cx: &mut LeaderContext) {
         let takes_sends = cx.term.is_announced() && cx.shard != ShardId::CONTROL;
@@ -169,7 +199,12 @@ impl Topics {
 
     /// Proposes the control group's next description.
     pub fn describe(&mut self, cluster: &Cluster, cx: &mut LeaderContext) {
-        cx.proposals.push(Command::Describe(&cluster.encode_to_vec()), cx.now);
+        // A difference that spans one version applies only to the description that it was worked out from.
+        let applied = cx.state.summary.cluster.as_ref().filter(|it| it.version + 1 == cluster.version);
+        match applied.and_then(|applied| cluster.diff_since(applied.version)) {
+            Some(diff) => cx.proposals.push(Command::DescribeDiff(&diff.encode_to_vec()), cx.now),
+            None => cx.proposals.push(Command::Describe(&cluster.encode_to_vec()), cx.now),
+        };
         self.has_described = true;
     }
 
@@ -195,8 +230,8 @@ pub fn confirmed_description(cx: &LeaderContext) -> Cluster {
     if (1..cluster.topics_version).contains(&summary.topics_version) {
         // A client keeps the description with the highest version, which must be one that has the change.
         cluster.version = cluster.topics_version - 1;
-        cluster.topics = summary.topics.iter().map(|eras| eras.topic().clone()).collect();
-        cluster.topics_version = summary.topics_version;
+        cluster.set_topics(summary.topics.iter().map(|eras| eras.topic().clone()).collect());
+        (cluster.topics_version, cluster.has_earlier_topics) = (summary.topics_version, true);
     }
     cluster
 }

@@ -10,11 +10,11 @@ use runnel_model::codec::Reader;
 use runnel_model::cold::{ColdExtent, LastPack};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use runnel_model::counters::Counters;
-use runnel_model::ids::{GroupId, LogTime, Map, ReplicaId, SessionId, TopicId};
+use runnel_model::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
 use runnel_model::stats::Entry;
 use runnel_model::storage::EntryHeader;
 use runnel_model::summary::{Doubt, Verdict};
-use runnel_proto::wire::{Admin, Cluster, Group, Paused, admin};
+use runnel_proto::wire::{Cluster, ClusterDiff, Paused, admin};
 use runnel_proto::{Code, Token};
 
 use super::table::{Keep, WARM_AT_ONCE};
@@ -240,10 +240,21 @@ impl State {
                     self.sessions.forget(session);
                 }
                 Command::Topics(bytes) => {
-                    let removed = self.change_topics(Cluster::decode(bytes).expect("a leader encoded it"));
+                    let removed = self.replace_topics(Cluster::decode(bytes).expect("a leader encoded it"));
                     // The next checkpoint writes those that have changed, which may be all.
                     self.dirty_bytes += bytes.len() as u64;
                     observer.groups_removed(self, &removed);
+                }
+                Command::TopicsDiff(bytes) => {
+                    let removed = self.amend_topics(ClusterDiff::decode(bytes).expect("a leader encoded it"));
+                    self.unsaved_parts.topics_changed(bytes.len());
+                    observer.groups_removed(self, &removed);
+                }
+                Command::DescribeDiff(bytes) => {
+                    let diff = ClusterDiff::decode(bytes).expect("a leader encoded it");
+                    if let Some(cluster) = &mut self.summary.cluster {
+                        cluster.apply(&diff);
+                    }
                 }
                 Command::Describe(bytes) => {
                     let next = Cluster::decode(bytes).expect("a leader encoded it");
@@ -671,57 +682,9 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    /// Gives the groups that are no more, those of deleted topics included.
-    fn change_topics(&mut self, cluster: Cluster) -> Vec<GroupId> {
-        if cluster.version <= self.summary.topics_version {
-            return Vec::new();
-        }
-        let kept: Vec<u32> =
-            cluster.topics.iter().flat_map(|topic| &topic.groups).map(|group| group.id).collect();
-        let removed = self.summary.groups().filter(|group| !kept.contains(&group.0)).collect();
-        let now = self.summary.time;
-        let mut known: Map<u32, Eras> =
-            self.summary.topics.drain(..).map(|eras| (eras.topic().id, eras)).collect();
-        let topics = cluster.topics.into_iter().map(|topic| match known.remove(&topic.id) {
-            Some(mut eras) => {
-                let era = eras.number();
-                if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
-                    eras.stats.forget_holds();
-                }
-                let divides_stamps = eras.would_divide_stamps(topic.history);
-                let is_listed = |group: &&Group| {
-                    eras.topic().groups.contains(group) && eras.stats.lists(GroupId(group.id))
-                };
-                let new_groups = topic.groups.iter().filter(|it| !is_listed(it)).map(|it| it.id).collect();
-                eras.change(&topic, now);
-                if divides_stamps && self.summary.lives != 0 {
-                    eras.periods_changed_in = eras.number();
-                }
-                // A shard that has never had a channel can still have names that are suspended or leased.
-                let has_names = eras.stats.channels(now) != 0 || eras.stats.recount != 0;
-                if self.summary.lives == 0 && !has_names {
-                    eras.forget_before(eras.number());
-                } else if eras.number() != era {
-                    eras.stats.reset(cluster.version, new_groups);
-                }
-                eras
-            }
-            None => Eras::new(topic, now),
-        });
-        self.summary.topics = topics.collect();
-        // Only the deleted topics are left in `known`. A verdict would keep one of their channels' names on the disks.
-        self.summary.verdicts.retain(|verdict| !known.contains_key(&verdict.topic));
-        self.summary.topics_version = cluster.version;
-        let groups = |slot| self.summary.group_count(self.table.key(slot).topic);
-        self.dirty_bytes =
-            self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
-        removed
-    }
-
     fn administer(&mut self, admin: &[u8]) -> Result<(), Code> {
         let cluster = self.summary.cluster.as_mut().ok_or(Code::WrongShard)?;
-        let admin = Admin::decode(admin).map_err(|_| Code::BadRequest)?;
-        *cluster = control::change(cluster, &admin).map_err(|error| error.code())?;
+        let admin = control::apply(cluster, admin).map_err(|error| error.code())?;
         if matches!(admin.kind, Some(admin::Kind::Erase(_))) {
             cluster.erase_before = self.latest.saturating_add(ERASURE_MARGIN);
         }

@@ -14,6 +14,7 @@ mod redating;
 mod runs;
 mod sessions;
 mod table;
+mod topics;
 mod unsaved;
 
 use std::collections::VecDeque;
@@ -21,7 +22,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use prost::Message;
 use runnel_proto::Position;
-use runnel_proto::wire::Cluster;
+use runnel_proto::wire::{Cluster, ClusterDiff};
 use smallvec::SmallVec;
 
 pub use apply::{Applied, Observer, Subject};
@@ -174,8 +175,18 @@ impl State {
                 continue;
             }
             for command in command::decode_entry(data).1 {
-                if let Ok(Command::Describe(bytes)) = command {
-                    most_members = most_members.max(Cluster::decode(bytes).ok().map(|it| it.members.len()));
+                match command {
+                    Ok(Command::Describe(bytes)) => {
+                        most_members =
+                            most_members.max(Cluster::decode(bytes).ok().map(|it| it.members.len()));
+                    }
+                    Ok(Command::DescribeDiff(bytes)) => {
+                        let changed = ClusterDiff::decode(bytes).ok().and_then(|diff| diff.changed);
+                        if changed.is_some_and(|it| it.members.iter().any(|it| it.id != replica.node().0)) {
+                            return false;
+                        }
+                    }
+                    _ => {}
                 }
             }
         }

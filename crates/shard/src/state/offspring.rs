@@ -54,7 +54,7 @@ impl State {
         // No description has this version, so a recount for new settings is never taken for this one.
         let (recount, now) = (u64::MAX - u64::from(child.0), lower.time);
         for (eras, upper_eras) in lower.topics.iter_mut().zip(&mut upper.topics) {
-            let has_names = eras.stats.channels(now) != 0 || eras.stats.recount != 0;
+            let has_names = eras.stats.may_have_names(now);
             if has_names {
                 eras.begin_era(eras.topic().clone(), now);
                 upper_eras.begin_era(eras.topic().clone(), now);

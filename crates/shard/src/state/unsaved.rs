@@ -25,6 +25,11 @@ impl UnsavedParts {
         }
     }
 
+    /// Some topics have changed, whose settings have so many bytes.
+    pub fn topics_changed(&mut self, bytes: usize) {
+        self.bytes += bytes as u64;
+    }
+
     pub fn verdicts_changed(&mut self, verdicts: &[Verdict]) {
         if !std::mem::replace(&mut self.has_verdicts, true) {
             self.bytes += verdicts.iter().map(|verdict| verdict.encoded_len() as u64).sum::<u64>();

@@ -37,11 +37,19 @@ impl Descriptions {
         Descriptions { is_replicated: is_replicated(founded), ..Descriptions::default() }
     }
 
-    pub fn synced(&mut self, appends: &[Logged]) {
-        for cluster in notes::decode(appends).filter_map(|note| note.cluster) {
-            let first = self.noted.entry(cluster.version).or_insert_with(|| cluster.clone());
-            assert_eq!(*first, cluster, "there are two descriptions of version {}", cluster.version);
-        }
+    /// Gives the descriptions among the appends. One that a difference leads to must equal every other of its version.
+    pub fn synced(&mut self, appends: &[Logged]) -> Vec<Cluster> {
+        let described = notes::decode(appends).filter_map(|mut note| {
+            let mut cluster = note.cluster_diff.as_ref().map(|diff| self.noted[&diff.base_version].clone());
+            note.update_description(&mut cluster);
+            cluster.inspect(|cluster| self.assert_unique(cluster))
+        });
+        described.collect()
+    }
+
+    fn assert_unique(&mut self, cluster: &Cluster) {
+        let first = self.noted.entry(cluster.version).or_insert_with(|| cluster.clone());
+        assert_eq!(first, cluster, "there are two descriptions of version {}", cluster.version);
     }
 
     /// Some versions between the two may have gone unseen.

@@ -112,8 +112,7 @@ impl Audit {
         self.groups.stored(spaces, appends);
         deleted.into_iter().for_each(|(shard, replica)| self.groups.deleted(shard, replica, coverage));
         self.notes.synced(node, appends);
-        self.descriptions.synced(appends);
-        self.witnesses.synced(node, mark, appends);
+        self.witnesses.synced(node, mark, &self.descriptions.synced(appends));
         places
     }
 

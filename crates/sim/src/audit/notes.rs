@@ -42,17 +42,17 @@ pub struct Contents {
 
 impl Contents {
     pub fn of(appends: &[Logged], given: &Cluster) -> Contents {
-        let (mut description, mut replicas) = (given.clone(), BTreeMap::new());
+        let (mut description, mut replicas) = (None, BTreeMap::new());
         let mut excused = Vec::new();
-        for note in decode(appends) {
+        for mut note in decode(appends) {
+            note.update_description(&mut description);
             if let Some(excuse) = note.excuse {
                 excused = if excuse.is_granted { excuse.witnesses } else { Vec::new() };
             }
             replicas.extend(note.replicas.iter().map(|it| (ShardId(it.shard), ReplicaId(it.replica))));
-            description = note.cluster.filter(|it| it.version > description.version).unwrap_or(description);
         }
         Contents {
-            description,
+            description: description.filter(|it| it.version > given.version).unwrap_or_else(|| given.clone()),
             excused,
             replicas: replicas.into_iter().filter(|(_, replica)| replica.0 != 0).collect(),
         }

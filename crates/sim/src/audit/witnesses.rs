@@ -2,11 +2,11 @@
 //! knew of the change. Then an older disk is found out by the old ones, and a newer one asks the new.
 
 use foldhash::HashMap;
-use runnel_model::storage::{Logged, Mark};
+use runnel_model::storage::Mark;
 use runnel_proto::NodeId;
 use runnel_proto::wire::{Cluster, Member};
 
-use super::{Notes, notes};
+use super::Notes;
 use crate::coverage::Coverage;
 
 /// By node and `witnesses_version`, the lowest mark with which its disk has had that.
@@ -14,8 +14,8 @@ use crate::coverage::Coverage;
 pub struct Witnesses(HashMap<(NodeId, u64), Mark>);
 
 impl Witnesses {
-    pub fn synced(&mut self, node: NodeId, mark: Mark, appends: &[Logged]) {
-        for cluster in notes::decode(appends).filter_map(|note| note.cluster) {
+    pub fn synced(&mut self, node: NodeId, mark: Mark, descriptions: &[Cluster]) {
+        for cluster in descriptions {
             if let Some(member) = cluster.member(node) {
                 let lowest = self.0.entry((node, member.witnesses_version)).or_insert(mark);
                 *lowest = mark.min(*lowest);

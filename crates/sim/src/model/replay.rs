@@ -16,7 +16,7 @@ use runnel_model::message::Stored;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::form::Expiry;
-use runnel_proto::wire::{Cluster, Empty, Held, Paused, Topic, answer};
+use runnel_proto::wire::{Cluster, ClusterDiff, Empty, Held, Paused, Topic, answer};
 use runnel_proto::{Code, Position};
 
 use super::channel::{Channel, Cursor, Hold, Owner};
@@ -133,6 +133,9 @@ impl Replay {
         let now = self.latest;
         match command {
             Command::Forget(session) => _ = self.forgotten.entry(session.0).or_insert(self.times.len() - 1),
+            Command::TopicsDiff(bytes) => {
+                self.amend_topics(ClusterDiff::decode(bytes).expect("a leader encoded it"))
+            }
             Command::Topics(bytes) => self.set_topics(Cluster::decode(bytes).expect("a leader encoded it")),
             Command::Recall(key, group, token) => self.amend(key, coverage, |channel| {
                 let is_it = |hold: &mut Hold| hold.token == token.0 && matches!(hold.owner, Owner::Loan(..));
@@ -222,6 +225,19 @@ impl Replay {
             }
             _ => {}
         }
+    }
+
+    fn amend_topics(&mut self, diff: ClusterDiff) {
+        assert!(
+            diff.base_version <= self.topics_version,
+            "a change of topics builds on one that the log lacks"
+        );
+        let mut cluster = diff.changed.expect("a leader made it");
+        let is_mentioned =
+            |id| cluster.topic_with_id(id).is_some() || cluster.removals.iter().any(|it| it.topic == id);
+        let kept = Vec::from_iter(self.topics.values().filter(|topic| !is_mentioned(topic.id)));
+        cluster.topics.extend(kept.into_iter().map(|topic| Topic::clone(topic)));
+        self.set_topics(cluster);
     }
 
     fn set_topics(&mut self, cluster: Cluster) {

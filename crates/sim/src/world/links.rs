@@ -61,7 +61,7 @@ impl World {
             self.digest(&bytes);
             let mut items: Vec<Item> = items(&bytes);
             if self.links.uninformed.contains(&to) {
-                items.retain(|item| !matches!(item.kind, Some(Kind::Cluster(_))));
+                items.retain(|item| !matches!(item.kind, Some(Kind::Cluster(_) | Kind::ClusterDiff(_))));
             }
             for item in &items {
                 tracing::trace!(%to, "sends {item:?}");

@@ -112,7 +112,8 @@ impl World {
         }
         // The note that begins a checkpoint repeats everything.
         for note in decode_notes(appends).filter(|note| !note.has_served) {
-            if note.cluster.is_some_and(|cluster| cluster.shards.iter().any(|shard| shard.is_pending)) {
+            let described = note.cluster.or(note.cluster_diff.and_then(|diff| diff.changed));
+            if described.is_some_and(|cluster| cluster.shards.iter().any(|shard| shard.is_pending)) {
                 self.split_step(node, SplitStep::Described);
             } else if matches!(note.replicas[..], [parent, child] if child.shard != 0 && parent.last_child == child.shard)
             {

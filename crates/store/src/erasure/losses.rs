@@ -49,7 +49,8 @@ impl Losses {
     }
 
     fn before(&self, topic: TopicId) -> TopicState {
-        self.state().topics.iter().copied().find(|it| it.id == topic.0).unwrap_or_default()
+        let topics = &self.state().topics;
+        topics.binary_search_by_key(&topic.0, |it| it.id).map(|at| topics[at]).unwrap_or_default()
     }
 
     /// How many scans have been made, and how many there are.

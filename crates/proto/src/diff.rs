@@ -1,0 +1,141 @@
+//! Differences between descriptions of the cluster, so that a change costs its own size in logs and on links.
+//!
+//! Each member, shard and topic carries the version in which it last changed, and the description lists its latest
+//! removals. So a description alone gives its difference from any recent version, and nobody keeps old ones. A
+//! difference from one version also applies to every later one, since it only repeats some of what those have.
+
+use crate::wire::{Cluster, ClusterDiff, Member, Removal, Shard};
+use crate::{NodeId, ShardId};
+
+/// Whoever has missed more removals than this gets the whole description.
+const MAX_REMOVALS: usize = 256;
+
+impl Cluster {
+    /// Raises the version, for a change that will [stamp](Self::stamp_placement) what it touches.
+    pub fn begin_version(&mut self) {
+        self.diffs_from = self.oldest_base();
+        self.version += 1;
+    }
+
+    /// Stamps the members and shards that differ from those of the version `before`, and notes the removed members.
+    pub fn stamp_placement(&mut self, before: &Cluster) {
+        for member in self.members.iter_mut().filter(|it| before.member(NodeId(it.id)) != Some(it)) {
+            member.changed_version = self.version;
+        }
+        for shard in self.shards.iter_mut().filter(|it| before.shard(ShardId(it.id)) != Some(it)) {
+            shard.changed_version = self.version;
+        }
+        for member in &before.members {
+            if self.member(NodeId(member.id)).is_none() {
+                self.note_removal(Removal { version: self.version, member: member.id, topic: 0 });
+            }
+        }
+    }
+
+    pub(crate) fn note_removal(&mut self, removal: Removal) {
+        self.removals.push(removal);
+        if self.removals.len() > MAX_REMOVALS {
+            self.forget_diffs_before(self.removals[0].version);
+        }
+    }
+
+    /// Has everyone with an older version than this one get the whole description.
+    pub fn forget_diffs_before(&mut self, version: u64) {
+        self.diffs_from = self.diffs_from.max(version);
+        self.removals.retain(|removal| removal.version > self.diffs_from);
+    }
+
+    fn oldest_base(&self) -> u64 {
+        if self.diffs_from == 0 { self.version } else { self.diffs_from }
+    }
+
+    /// What has changed since a version, if the description can still tell.
+    pub fn diff_since(&self, base_version: u64) -> Option<ClusterDiff> {
+        let ClusterDiff { changed, .. } = self.topics_diff_since(base_version)?;
+        let Cluster { topics, removals, .. } = changed?;
+        let changed = Cluster {
+            members: self.members.iter().filter(|it| it.changed_version > base_version).cloned().collect(),
+            shards: self.shards.iter().filter(|it| it.changed_version > base_version).cloned().collect(),
+            topics,
+            removals,
+            ..self.head()
+        };
+        Some(ClusterDiff { base_version, changed: Some(changed) })
+    }
+
+    /// The same for the topics alone. Its version is theirs.
+    pub fn topics_diff_since(&self, base_version: u64) -> Option<ClusterDiff> {
+        if base_version < self.oldest_base() {
+            return None;
+        }
+        let candidates = if self.topics_version > base_version { &self.topics[..] } else { &[] };
+        let changed = Cluster {
+            version: self.topics_version,
+            topics: candidates.iter().filter(|it| it.changed_version > base_version).cloned().collect(),
+            removals: self.removals.iter().filter(|it| it.version > base_version).copied().collect(),
+            ..Cluster::default()
+        };
+        Some(ClusterDiff { base_version, changed: Some(changed) })
+    }
+
+    /// All that every difference has in full.
+    fn head(&self) -> Cluster {
+        Cluster {
+            replaced_ids: self.replaced_ids.clone(),
+            replaced_epochs: self.replaced_epochs.clone(),
+            surviving_disks: self.surviving_disks.clone(),
+            drained_zones: self.drained_zones.clone(),
+            members: Vec::new(),
+            shards: Vec::new(),
+            topics: Vec::new(),
+            removals: Vec::new(),
+            shard_places: Vec::new(),
+            topic_index: None,
+            ..*self
+        }
+    }
+
+    /// Whether a difference leads from this description to a newer one.
+    pub fn can_apply(&self, diff: &ClusterDiff) -> bool {
+        diff.changed.as_ref().is_some_and(|changed| {
+            (changed.id, changed.epoch) == (self.id, self.epoch)
+                && (diff.base_version..changed.version).contains(&self.version)
+        })
+    }
+
+    /// Takes a difference if it [can](Self::can_apply), and says whether it did.
+    pub fn apply(&mut self, diff: &ClusterDiff) -> bool {
+        let Some(changed) = diff.changed.as_ref().filter(|_| self.can_apply(diff)) else { return false };
+        // An earlier release stamped nothing, so this copy may know less of the past than the sender's.
+        let (version, oldest_base) = (self.version, self.oldest_base());
+        let Cluster { members, shards, topics, removals, shard_places, topic_index, .. } =
+            std::mem::take(self);
+        *self = Cluster { members, shards, topics, removals, shard_places, topic_index, ..changed.head() };
+
+        // A name that has been deleted may be a changed topic's.
+        for removal in changed.removals.iter().filter(|removal| removal.version > version) {
+            self.members.retain(|member| member.id != removal.member);
+            self.remove_topic(removal.topic);
+            self.removals.push(*removal);
+        }
+        self.forget_diffs_before(oldest_base);
+        changed.topics.iter().cloned().for_each(|topic| self.put_topic(topic));
+        changed.members.iter().cloned().for_each(|member| self.put_member(member));
+        changed.shards.iter().cloned().for_each(|shard| self.put_shard(shard));
+        true
+    }
+
+    fn put_member(&mut self, member: Member) {
+        match self.members.binary_search_by_key(&member.id, |it| it.id) {
+            Ok(at) => self.members[at] = member,
+            Err(at) => self.members.insert(at, member),
+        }
+    }
+
+    fn put_shard(&mut self, shard: Shard) {
+        match self.place_of_shard(ShardId(shard.id)) {
+            Some(at) => self.shards[at] = shard,
+            None => self.insert_shard(shard),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Applying a change of topics. Each method gives the groups that are no more, those of deleted topics included.
+
+use std::collections::BTreeSet;
+
+use runnel_model::channel::Eras;
+use runnel_model::ids::GroupId;
+use runnel_proto::wire::{Cluster, ClusterDiff, Group, Topic};
+
+use super::State;
+
+impl State {
+    /// Takes all topics of a version.
+    pub(super) fn replace_topics(&mut self, all: Cluster) -> Vec<GroupId> {
+        let known = self.summary.topics.iter().map(|eras| eras.topic().id);
+        let deleted = known.filter(|&id| all.topic_with_id(id).is_none()).collect();
+        self.change_topics(all.version, all.topics, &deleted)
+    }
+
+    /// Takes those that have changed since a version that this shard has reached.
+    pub(super) fn amend_topics(&mut self, diff: ClusterDiff) -> Vec<GroupId> {
+        let has_base = diff.base_version <= self.summary.topics_version;
+        let Some(changed) = diff.changed.filter(|_| has_base) else { return Vec::new() };
+        let deleted = changed.removals.iter().map(|removal| removal.topic).collect();
+        self.change_topics(changed.version, changed.topics, &deleted)
+    }
+
+    fn change_topics(&mut self, version: u64, topics: Vec<Topic>, deleted: &BTreeSet<u32>) -> Vec<GroupId> {
+        let mut removed = Vec::new();
+        if version <= self.summary.topics_version {
+            return removed;
+        }
+        self.summary.topics_version = version;
+        if !deleted.is_empty() {
+            for eras in self.summary.topics.extract_if(.., |eras| deleted.contains(&eras.topic().id)) {
+                removed.extend(eras.topic().groups.iter().map(|group| GroupId(group.id)));
+            }
+            // A verdict would keep one of their channels' names on the disks.
+            self.summary.verdicts.retain(|verdict| !deleted.contains(&verdict.topic));
+        }
+        for topic in topics {
+            match self.summary.topics.binary_search_by_key(&topic.id, |eras| eras.topic().id) {
+                Ok(at) => {
+                    let groups = self.summary.topics[at].topic().groups.iter();
+                    removed.extend(groups.filter(|it| !topic.groups.contains(it)).map(|it| GroupId(it.id)));
+                    self.change_topic(at, &topic);
+                }
+                Err(at) => self.summary.topics.insert(at, Eras::new(topic, self.summary.time)),
+            }
+        }
+        let groups = |slot| self.summary.group_count(self.table.key(slot).topic);
+        self.dirty_bytes =
+            self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
+        removed
+    }
+
+    fn change_topic(&mut self, at: usize, topic: &Topic) {
+        let (now, eras) = (self.summary.time, &mut self.summary.topics[at]);
+        let era = eras.number();
+        if eras.topic().groups.iter().any(|group| !topic.groups.contains(group)) {
+            eras.stats.forget_holds();
+        }
+        let divides_stamps = eras.would_divide_stamps(topic.history);
+        let is_listed =
+            |group: &&Group| eras.topic().groups.contains(group) && eras.stats.lists(GroupId(group.id));
+        let new_groups = topic.groups.iter().filter(|it| !is_listed(it)).map(|it| it.id).collect();
+        eras.change(topic, now);
+        if divides_stamps && self.summary.lives != 0 {
+            eras.periods_changed_in = eras.number();
+        }
+        // A shard that has never had a channel can still have names that are suspended or leased.
+        if self.summary.lives == 0 && !eras.stats.may_have_names(now) {
+            eras.forget_before(eras.number());
+        } else if eras.number() != era {
+            eras.stats.reset(self.summary.topics_version, new_groups);
+        }
+    }
+}
