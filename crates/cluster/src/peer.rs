@@ -258,10 +258,10 @@ pub struct Heartbeat {
     pub moved: Vec<Moved>,
     /// For the control group: what each of the sender's replicas holds of each topic that has a limit.
     #[prost(message, repeated, tag = "20")]
-    pub usage: Vec<Usage>,
+    pub usage: Vec<ShardUsage>,
     /// From or to a seat of the control group: the sums over all shards.
-    #[prost(message, repeated, tag = "21")]
-    pub sums: Vec<Usage>,
+    #[prost(message, optional, tag = "21")]
+    pub sums: Option<UsageSums>,
     /// Where the sender's disk ended when it started. Nobody records this.
     #[prost(message, required, tag = "24")]
     pub at_start: Mark,
@@ -350,18 +350,48 @@ pub struct Usage {
     /// Their unread bytes.
     #[prost(uint64, tag = "3")]
     pub unread_bytes: u64,
-    /// The shard, or 0 in a sum.
-    #[prost(uint32, tag = "4")]
-    pub shard: u32,
-    /// The last entry that the replica has applied. In a sum it is 1 if a count may be old, and else 0 from its seat or 2 at second hand.
-    #[prost(uint64, tag = "5")]
-    pub index: u64,
     /// The part of the unread bytes that borrowers have added.
-    #[prost(uint64, tag = "6")]
+    #[prost(uint64, tag = "4")]
     pub borrowed_bytes: u64,
+}
+
+/// What one replica holds of the topics that have limits.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct ShardUsage {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The last entry that the replica has applied.
+    #[prost(uint64, tag = "2")]
+    pub index: u64,
     /// The replica hears no leader, so it may be behind.
-    #[prost(bool, tag = "7")]
+    #[prost(bool, tag = "3")]
     pub is_leaderless: bool,
+    /// Only those of which it holds anything.
+    #[prost(message, repeated, tag = "4")]
+    pub topics: Vec<Usage>,
+}
+
+/// Sums that have every shard in them.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct UsageSums {
+    /// How old their counts may be.
+    #[prost(enumeration = "Freshness", tag = "1")]
+    pub freshness: i32,
+    /// Only the topics that have reached a limit.
+    #[prost(message, repeated, tag = "2")]
+    pub full: Vec<Usage>,
+}
+
+/// Each telling makes sums less fresh, so nodes cannot keep them fresh between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum Freshness {
+    /// A count may be of any age.
+    Stale = 0,
+    /// The sender has them from a seat that called them fresh.
+    Relayed = 1,
+    /// The sender has a seat, and has just heard of every shard.
+    Fresh = 2,
 }
 
 /// How much room a shard needs.

@@ -106,6 +106,11 @@ impl TopicIndex {
 }
 
 impl Topic {
+    /// Whether it limits what all shards together hold of it.
+    pub fn has_total_limit(&self) -> bool {
+        self.max_channels != 0 || self.max_topic_unread_bytes != 0
+    }
+
     /// The encoded size of its name and settings. Its stamp is left out, since replicas may differ in the stamps of
     /// what changed before their release stamped anything.
     pub fn settings_bytes(&self) -> u64 {

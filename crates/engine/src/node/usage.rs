@@ -1,104 +1,147 @@
 //! The limits that a topic has in the whole cluster, though no send waits for another shard.
 //!
-//! Each node tells the control group's seats what its replicas hold, and the seats tell it the sums. So a
-//! limit may be passed by what is sent in about two seconds. A count stands until a newer one replaces it,
-//! and no limit is lifted on a sum that lacks a shard, so a failure lets nothing more through.
+//! Each node tells the control group's seats what its replicas hold, and the seats tell it the sums of the topics that
+//! are full. So a limit may be passed by what is sent in about two seconds. A shard's counts stand until newer ones
+//! replace them, and no limit is lifted on sums that lack a shard, so a failure lets nothing more through.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use runnel_cluster::peer::Usage;
+use runnel_cluster::peer::{Freshness, ShardUsage, Usage, UsageSums};
 use runnel_model::config::SLOW_HEARTBEAT;
-use runnel_model::ids::{LogTime, TopicId};
+use runnel_model::ids::{LogTime, Map, TopicId};
 use runnel_model::stats::Full;
 use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
-use runnel_proto::wire::{Topic, TopicCensus};
+use runnel_proto::wire::Topic;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::shard::Shard;
 
 use super::Node;
 
-/// For this long a shard's count gives way only to one of a later entry. A salvage may leave no such entry.
+/// For this long a shard's counts give way only to those of a later entry. A salvage may leave no such entry.
 const PREFERRED: Duration = SLOW_HEARTBEAT.saturating_mul(3);
-/// The most counts that a node makes in one heartbeat period, or puts in one heartbeat. That is all 256 topics for 128
-/// replicas. Beyond it the topics take turns, since a node could not keep up, and a heartbeat would outgrow a frame.
+/// The most counts that a node makes in one heartbeat period, or puts in one heartbeat. Beyond it the replicas take
+/// turns, since a node could not keep up, and a heartbeat would outgrow a frame.
 const MAX_COUNTS: usize = 32_768;
-/// The `index` of a sum whose counts its seat has all heard within [`PREFERRED`], of one that a node has from such a
-/// seat, and of any other. Each telling makes a sum less fresh, so nodes cannot keep one fresh between them.
-const FRESH: u64 = 0;
-const RELAYED: u64 = 2;
-const STALE: u64 = 1;
+/// Finding that a replica holds nothing of so many topics takes about as long as one count.
+const EMPTY_TOPICS_PER_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Usages {
-    /// Of this node's replicas, for each topic that has a limit.
-    own: BTreeMap<u32, Vec<Usage>>,
-    /// The last topic that has been counted, and the last that each seat has been told of.
+    /// The places of the topics that have limits, in the description whose `topics_version` is `limited_version`.
+    limited: Vec<usize>,
+    limited_version: u64,
+    /// Of this node's replicas, each with the `limited_version` by which it was counted.
+    own: BTreeMap<u32, (ShardUsage, u64)>,
+    /// The last shard that has been counted, and the last that each seat has been told of.
     last_counted: u32,
     last_told: BTreeMap<NodeId, u32>,
-    /// On a seat: the newest count by topic and shard, and when it came.
-    shards: BTreeMap<u32, BTreeMap<u32, (Usage, Instant)>>,
-    /// The sums that have every shard in them, by topic.
-    sums: BTreeMap<u32, Usage>,
+    /// The part of `own` that this node acts on without waiting for a seat.
+    local: Totals,
+    /// On a seat: the newest counts of each shard.
+    heard: Totals,
+    sums: Option<UsageSums>,
+}
+
+/// The counts of some shards, and their running sums.
+#[derive(Default)]
+struct Totals {
+    /// Each with the time when it came.
+    shards: BTreeMap<u32, (ShardUsage, Instant)>,
+    by_topic: Map<u32, Usage>,
+}
+
+impl Totals {
+    fn hear(&mut self, usage: &ShardUsage, now: Instant) {
+        let replaces = |(known, heard): &(ShardUsage, Instant)| {
+            // The count of a replica that hears no leader stands still, so it must not renew or undo another.
+            let may_replace = usage.index == known.index || now >= *heard + PREFERRED;
+            usage.index > known.index || may_replace && !usage.is_leaderless
+        };
+        if self.shards.get(&usage.shard).is_none_or(replaces) {
+            self.put(usage, now);
+        }
+    }
+
+    fn put(&mut self, usage: &ShardUsage, now: Instant) {
+        let (before, _) = self.shards.insert(usage.shard, (usage.clone(), now)).unwrap_or_default();
+        // Both lists are in the order of the topics, and most counts are as they were.
+        for at in 0..before.topics.len().max(usage.topics.len()) {
+            let (old, new) = (before.topics.get(at), usage.topics.get(at));
+            if old != new {
+                self.adjust(old, u64::wrapping_sub);
+                self.adjust(new, u64::wrapping_add);
+            }
+        }
+    }
+
+    fn retain(&mut self, keeps: impl Fn(u32) -> bool) {
+        for (_, (usage, _)) in Vec::from_iter(self.shards.extract_if(.., |&shard, _| !keeps(shard))) {
+            self.adjust(&usage.topics, u64::wrapping_sub);
+        }
+    }
+
+    fn adjust<'a>(&mut self, counts: impl IntoIterator<Item = &'a Usage>, by: fn(u64, u64) -> u64) {
+        for count in counts {
+            let sum = self.by_topic.entry(count.topic).or_default();
+            *sum = combine(sum, count, by);
+            if is_nothing(sum) {
+                self.by_topic.remove(&count.topic);
+            }
+        }
+    }
 }
 
 impl Usages {
     /// The counts for a seat's next heartbeat.
-    fn to_tell(&self, seat: NodeId) -> Vec<Usage> {
+    fn to_tell(&self, seat: NodeId) -> Vec<ShardUsage> {
         let last = self.last_told.get(&seat).copied().unwrap_or(0);
-        let mut counts = Vec::new();
-        for (_, own) in self.own.range((Excluded(last), Unbounded)).chain(self.own.range(..=last)) {
-            if counts.len() + own.len() > MAX_COUNTS {
-                break;
-            }
-            counts.extend(own);
-        }
-        counts
+        let in_turn = self.own.range((Excluded(last), Unbounded)).chain(self.own.range(..=last));
+        let mut counts = 0;
+        let fits = |usage: &&ShardUsage| {
+            counts += usage.topics.len();
+            counts <= MAX_COUNTS
+        };
+        in_turn.map(|(_, (usage, _))| usage).take_while(fits).cloned().collect()
     }
 
     /// A heartbeat with these counts is being sent.
-    pub(super) fn told(&mut self, seat: NodeId, counts: &[Usage]) {
-        self.last_told.extend(counts.last().map(|last| (seat, last.topic)));
-    }
-
-    fn hear(&mut self, usage: Usage, now: Instant) {
-        let known = self.shards.entry(usage.topic).or_default().entry(usage.shard).or_insert((usage, now));
-        // The count of a replica that hears no leader stands still, so it must not renew or undo another.
-        let may_replace = usage.index == known.0.index || now >= known.1 + PREFERRED;
-        if usage.index > known.0.index || may_replace && !usage.is_leaderless {
-            *known = (usage, now);
-        }
+    pub(super) fn told(&mut self, seat: NodeId, counts: &[ShardUsage]) {
+        self.last_told.extend(counts.last().map(|last| (seat, last.shard)));
     }
 }
 
-fn is_limited(topic: &&Topic) -> bool {
-    topic.max_channels != 0 || topic.max_topic_unread_bytes != 0
+fn combine(sum: &Usage, other: &Usage, by: fn(u64, u64) -> u64) -> Usage {
+    Usage {
+        topic: other.topic,
+        channels: by(sum.channels, other.channels),
+        unread_bytes: by(sum.unread_bytes, other.unread_bytes),
+        borrowed_bytes: by(sum.borrowed_bytes, other.borrowed_bytes),
+    }
 }
 
-fn sum<'a>(topic: u32, usages: impl Iterator<Item = &'a Usage>) -> Usage {
-    usages.filter(|usage| usage.topic == topic).fold(Usage { topic, ..Usage::default() }, |sum, usage| {
-        Usage {
-            channels: sum.channels.saturating_add(usage.channels),
-            unread_bytes: sum.unread_bytes.saturating_add(usage.unread_bytes),
-            borrowed_bytes: sum.borrowed_bytes.saturating_add(usage.borrowed_bytes),
-            ..sum
-        }
-    })
+fn is_nothing(usage: &Usage) -> bool {
+    *usage == Usage { topic: usage.topic, ..Usage::default() }
+}
+
+/// The most that any of some sums says of each topic.
+fn most<'a>(sums: impl IntoIterator<Item = &'a Usage>) -> Vec<Usage> {
+    let mut most = BTreeMap::<u32, Usage>::new();
+    for sum in sums {
+        let known = most.entry(sum.topic).or_default();
+        *known = combine(known, sum, u64::max);
+    }
+    most.into_values().collect()
+}
+
+fn limits_reached(topic: &Topic, sum: &Usage) -> Option<Full> {
+    Some(Full::at(topic, sum.channels, sum.unread_bytes, sum.borrowed_bytes))
+        .filter(|&it| it != Full::default())
 }
 
 impl Node {
-    /// What some replicas hold of a topic.
-    pub(super) fn stats<'a>(&self, topic: &Topic, replicas: impl Iterator<Item = &'a Shard>) -> TopicCensus {
-        let mut sum = TopicCensus { topic: topic.name.clone(), ..TopicCensus::default() };
-        for summary in replicas.map(|replica| &replica.state.summary) {
-            let now = self.time_to_count_at(summary);
-            summary.eras(TopicId(topic.id)).into_iter().for_each(|eras| eras.stats.add_to(&mut sum, now));
-        }
-        sum
-    }
-
     /// A quiet shard's log is behind the time.
     pub(super) fn time_to_count_at(&self, summary: &Summary) -> LogTime {
         summary.time.max(self.view.clock.earliest(self.now))
@@ -113,132 +156,140 @@ impl Node {
     }
 
     /// For a heartbeat to `node`: this one's counts if that has a seat, and the sums if either has.
-    pub(super) fn usage_for(&self, node: NodeId) -> (Vec<Usage>, Vec<Usage>) {
+    pub(super) fn usage_for(&self, node: NodeId) -> (Vec<ShardUsage>, Option<UsageSums>) {
         let counts = if self.has_seat(node) { self.usages.to_tell(node) } else { Vec::new() };
         let tells_sums = self.has_seat(node) || self.has_seat(self.view.node);
-        let sums = self.usages.sums.values().filter(|_| tells_sums);
-        (counts, sums.copied().collect())
+        (counts, self.usages.sums.as_ref().filter(|_| tells_sums).cloned())
     }
 
-    fn limited_topics(&self) -> BTreeSet<u32> {
-        self.view.cluster.topics.iter().filter(is_limited).map(|topic| topic.id).collect()
-    }
-
-    pub(super) fn usage_arrived(&mut self, usages: &[Usage]) {
-        if usages.is_empty() {
-            return;
-        }
-        let (topics, shards) = (self.limited_topics(), 1..self.view.cluster.shards.len() as u32);
-        for &usage in usages.iter().filter(|it| shards.contains(&it.shard) && topics.contains(&it.topic)) {
-            self.usages.hear(usage, self.now);
+    pub(super) fn usage_arrived(&mut self, usages: &[ShardUsage]) {
+        let shards = 1..self.view.cluster.shards.len() as u32;
+        if self.has_seat(self.view.node) {
+            for usage in usages.iter().filter(|usage| shards.contains(&usage.shard)) {
+                self.usages.heard.hear(usage, self.now);
+            }
         }
     }
 
     /// Has the leaders refuse what their topics have no room for, or take it again.
     pub(super) fn tick_usage(&mut self) {
-        let (limited, has_seat) = (self.limited_topics(), self.has_seat(self.view.node));
-        self.usages.shards.retain(|topic, _| has_seat && limited.contains(topic));
-        self.usages.sums.retain(|topic, _| limited.contains(topic));
-        self.usages.own.retain(|topic, _| limited.contains(topic));
-        let mut due = Vec::from_iter(self.view.cluster.topics.iter().filter(is_limited));
-        let count = MAX_COUNTS / self.workers.shards().count().max(1);
-        if due.len() > count {
-            due.sort_by_key(|topic| (topic.id <= self.usages.last_counted, topic.id));
-            due.truncate(count);
+        let (cluster, usages) = (&self.view.cluster, &mut self.usages);
+        if std::mem::replace(&mut usages.limited_version, cluster.topics_version) != cluster.topics_version {
+            usages.limited =
+                (0..cluster.topics.len()).filter(|&at| cluster.topics[at].has_total_limit()).collect();
         }
-        let led = BTreeSet::from_iter(self.led().map(|replica| replica.shard.0));
-        for topic in &Vec::from_iter(due.into_iter().cloned()) {
-            let counts = self.own_usage(topic);
-            if has_seat {
-                let shards = 1..self.view.cluster.shards.len() as u32;
-                for &usage in counts.iter().filter(|usage| shards.contains(&usage.shard)) {
-                    self.usages.hear(usage, self.now);
-                }
-            }
-            let whole = self.best_sum(topic.id, has_seat);
-            // A follower may be cut off from its leader, and must not outweigh the newer count that is in the sum.
-            let counts_here = |usage: &&Usage| whole.is_none() || led.contains(&usage.shard);
-            let own = sum(topic.id, counts.iter().filter(counts_here));
-            self.usages.own.insert(topic.id, counts);
-            self.usages.last_counted = topic.id;
-            self.usages.sums.entry(topic.id).and_modify(|last| last.index = STALE);
-            self.usages.sums.extend(whole.map(|sum| (topic.id, sum)));
-            let whole = self.usages.sums.get(&topic.id);
-            let all = most(own, whole.unwrap_or(&own));
-            let (full, is_sure) =
-                (Full::at(topic, all.channels, all.unread_bytes, all.borrowed_bytes), whole.is_some());
-            self.set_full(topic.id, full, is_sure);
+        if usages.limited.is_empty() {
+            *usages = Usages { limited_version: cluster.topics_version, ..Usages::default() };
+        } else {
+            self.count_replicas();
+            self.update_sums();
         }
-        // What a topic reached before its limits were removed must not count against later ones.
-        let topics = self.led().flat_map(|replica| &replica.state.summary.topics);
-        let full = topics.filter(|eras| eras.stats.full != Full::default()).map(|eras| eras.topic().id);
-        for topic in full.filter(|&id| !limited.contains(&id)).collect::<BTreeSet<_>>() {
-            self.set_full(topic, Full::default(), true);
+        let local = self.full_topics(&self.usages.local);
+        let sums = most(local.iter().chain(self.usages.sums.iter().flat_map(|sums| &sums.full)));
+        let reached = BTreeMap::from_iter(sums.iter().filter_map(|sum| {
+            Some((TopicId(sum.topic), limits_reached(self.view.cluster.topic_with_id(sum.topic)?, sum)?))
+        }));
+        if !self.workers.shards().filter_map(Shard::leader).all(|leader| leader.has_said_full(&reached)) {
+            let is_sure = self.usages.sums.is_some();
+            self.with_leaders(|mut leading| leading.set_full(&reached, is_sure));
         }
     }
 
-    fn set_full(&mut self, topic: u32, full: Full, is_sure: bool) {
-        self.with_leaders(|mut leading| leading.set_full(TopicId(topic), full, is_sure));
+    /// Counts the replicas whose turn it is.
+    fn count_replicas(&mut self) {
+        let has_counts = |replica: &&Shard| replica.shard != ShardId::CONTROL && replica.is_rebuilt();
+        let mut due = Vec::from_iter(self.workers.shards().filter(has_counts));
+        due.sort_by_key(|replica| (replica.shard.0 <= self.usages.last_counted, replica.shard));
+        let here = BTreeSet::from_iter(due.iter().map(|replica| replica.shard.0));
+        // A follower may be cut off from its leader, and must not outweigh the newer count that is in the sums.
+        let local = due.iter().filter(|replica| self.usages.sums.is_none() || replica.leader().is_some());
+        let local = BTreeSet::from_iter(local.map(|replica| replica.shard.0));
+
+        let (mut counted, mut work) = (Vec::new(), 0);
+        for replica in due {
+            counted.push(self.own_usage(replica, &mut work));
+            if work >= MAX_COUNTS {
+                break;
+            }
+        }
+        self.usage_arrived(&counted);
+        let usages = &mut self.usages;
+        for usage in counted {
+            if local.contains(&usage.shard) {
+                usages.local.put(&usage, self.now);
+            }
+            usages.last_counted = usage.shard;
+            usages.own.insert(usage.shard, (usage, usages.limited_version));
+        }
+        usages.own.retain(|shard, _| here.contains(shard));
+        usages.local.retain(|shard| local.contains(&shard));
     }
 
-    fn own_usage(&self, topic: &Topic) -> Vec<Usage> {
-        let usage = |replica: &Shard| {
-            let TopicCensus { channels, unread_bytes, .. } = self.stats(topic, [replica].into_iter());
-            let eras = replica.state.summary.eras(TopicId(topic.id));
-            Usage {
-                topic: topic.id,
-                borrowed_bytes: eras.map_or(0, |eras| eras.stats.borrowed_bytes()),
-                channels,
-                unread_bytes,
-                shard: replica.shard.0,
-                index: replica.state.summary.index,
-                is_leaderless: replica.route().leader == 0,
-            }
+    /// Adds to `work` what that has taken, in counts.
+    fn own_usage(&self, replica: &Shard, work: &mut usize) -> ShardUsage {
+        let (summary, Usages { limited, limited_version, own, .. }) = (&replica.state.summary, &self.usages);
+        let is_leaderless = replica.route().leader == 0;
+        let nothing =
+            ShardUsage { shard: replica.shard.0, index: summary.index, is_leaderless, topics: Vec::new() };
+        if own
+            .get(&nothing.shard)
+            .is_some_and(|(last, version)| (last, version) == (&nothing, limited_version))
+        {
+            return nothing;
+        }
+        let now = self.time_to_count_at(summary);
+        let count = |&place: &usize| {
+            let topic = self.view.cluster.topics[place].id;
+            let stats = match summary.topics_version == *limited_version {
+                true => &summary.topics.get(place)?.stats,
+                false => &summary.eras(TopicId(topic))?.stats,
+            };
+            let (unread_bytes, borrowed_bytes) = (stats.unread_bytes(), stats.borrowed_bytes());
+            Some(Usage { topic, channels: stats.channels(now), unread_bytes, borrowed_bytes })
         };
-        self.workers
-            .shards()
-            .filter(|replica| replica.shard != ShardId::CONTROL && replica.is_rebuilt())
-            .map(usage)
-            .collect()
+        let topics = Vec::from_iter(limited.iter().filter_map(count).filter(|usage| !is_nothing(usage)));
+        *work += topics.len().max(limited.len() / EMPTY_TOPICS_PER_COUNT);
+        ShardUsage { topics, ..nothing }
     }
 
-    /// A seat that is cut off from a shard has an old count of it, so its sum gives way to one that has none.
-    fn best_sum(&self, topic: u32, has_seat: bool) -> Option<Usage> {
-        let own = self.sum_of_shards(topic);
-        if own.is_some_and(|own| own.index == FRESH) {
-            return own;
+    fn full_topics(&self, totals: &Totals) -> Vec<Usage> {
+        let limited = self.usages.limited.iter().map(|&place| &self.view.cluster.topics[place]);
+        let if_full =
+            |topic: &Topic| totals.by_topic.get(&topic.id).filter(|sum| limits_reached(topic, sum).is_some());
+        limited.filter_map(if_full).copied().collect()
+    }
+
+    /// A seat that is cut off from a shard has an old count of it, so its sums give way to any that have none.
+    fn update_sums(&mut self) {
+        let has_seat = self.has_seat(self.view.node);
+        if !has_seat {
+            self.usages.heard = Totals::default();
         }
-        if let Some(sum) = self.sum_from_peers(topic, |sum| sum.index == FRESH) {
-            return Some(Usage { index: RELAYED, ..sum });
-        }
-        let told = self.sum_from_peers(topic, |sum| sum.index == RELAYED);
-        let sum = told.or_else(|| if has_seat { own } else { self.sum_from_peers(topic, |_| true) });
-        sum.map(|sum| Usage { index: STALE, ..sum })
+        let shards = &self.usages.heard.shards;
+        let own = (shards.len() + 1 == self.view.cluster.shards.len())
+            .then(|| self.full_topics(&self.usages.heard));
+        let (freshness, full) =
+            if own.is_some() && shards.values().all(|&(_, heard)| self.now < heard + PREFERRED) {
+                (Freshness::Fresh, own)
+            } else if let Some(full) = self.sums_from_peers(|freshness| freshness == Freshness::Fresh) {
+                (Freshness::Relayed, Some(full))
+            } else {
+                let told = self.sums_from_peers(|freshness| freshness == Freshness::Relayed);
+                let best = told.or_else(|| if has_seat { own } else { self.sums_from_peers(|_| true) });
+                (Freshness::Stale, best.or(self.usages.sums.take().map(|last| last.full)))
+            };
+        self.usages.sums = full.map(|full| UsageSums { freshness: freshness.into(), full });
     }
 
-    fn sum_of_shards(&self, topic: u32) -> Option<Usage> {
-        let counts = self.usages.shards.get(&topic)?;
-        let is_whole = counts.len() + 1 == self.view.cluster.shards.len();
-        let is_fresh = counts.values().all(|&(_, heard)| self.now < heard + PREFERRED);
-        let index = if is_fresh { FRESH } else { STALE };
-        is_whole.then(|| Usage { index, ..sum(topic, counts.values().map(|(usage, _)| usage)) })
-    }
-
-    /// The most that any peer tells in a sum that `counts`.
-    fn sum_from_peers(&self, topic: u32, counts: impl Fn(&Usage) -> bool) -> Option<Usage> {
+    /// The most that any peer tells in sums whose freshness `counts`, or `None` if no peer tells such sums.
+    fn sums_from_peers(&self, counts: impl Fn(Freshness) -> bool) -> Option<Vec<Usage>> {
         let heard =
             self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, 2 * SLOW_HEARTBEAT));
-        let told = heard.flat_map(|peer| &peer.sums).filter(|sum| sum.topic == topic && counts(sum));
-        told.copied().reduce(|sum, other| most(sum, &other))
-    }
-}
-
-fn most(one: Usage, other: &Usage) -> Usage {
-    Usage {
-        channels: one.channels.max(other.channels),
-        unread_bytes: one.unread_bytes.max(other.unread_bytes),
-        borrowed_bytes: one.borrowed_bytes.max(other.borrowed_bytes),
-        ..one
+        let mut told =
+            Vec::from_iter(heard.flat_map(|peer| &peer.sums).filter(|sums| counts(sums.freshness())));
+        // Nearly all repeat what the same seats have told them.
+        told.dedup();
+        (!told.is_empty()).then(|| most(told.into_iter().flat_map(|sums| &sums.full)))
     }
 }
 
@@ -251,31 +302,46 @@ mod tests {
 
     use super::*;
 
+    /// A shard's unread bytes by topic.
+    fn holding(shard: u32, index: u64, topics: &[(u32, u64)]) -> ShardUsage {
+        let topics =
+            topics.iter().map(|&(topic, unread_bytes)| Usage { topic, unread_bytes, ..Usage::default() });
+        ShardUsage { shard, index, is_leaderless: false, topics: topics.collect() }
+    }
+
+    fn sums(totals: &Totals) -> Vec<(u32, u64)> {
+        most(totals.by_topic.values()).iter().map(|sum| (sum.topic, sum.unread_bytes)).collect()
+    }
+
     #[test]
     fn only_a_replica_with_a_leader_takes_a_count_back() {
-        for (is_leaderless, expected) in [(true, 100), (false, 0)] {
-            let mut usages = Usages::default();
-            usages.hear(Usage { index: 9, unread_bytes: 100, ..Usage::default() }, Instant::ZERO);
-            usages.hear(Usage { index: 5, is_leaderless, ..Usage::default() }, Instant::ZERO + PREFERRED);
-            assert_eq!(usages.shards[&0][&0].0.unread_bytes, expected);
+        for (is_leaderless, expected) in [(true, vec![(7, 100)]), (false, vec![])] {
+            let mut totals = Totals::default();
+            totals.hear(&holding(1, 9, &[(7, 100)]), Instant::ZERO);
+            totals.hear(&ShardUsage { is_leaderless, ..holding(1, 5, &[]) }, Instant::ZERO + PREFERRED);
+            assert_eq!(sums(&totals), expected);
         }
+    }
+
+    #[test]
+    fn sums_follow_topics_and_shards_that_come_and_go() {
+        let mut totals = Totals::default();
+        totals.hear(&holding(1, 1, &[(2, 10), (3, 20), (5, 40)]), Instant::ZERO);
+        totals.hear(&holding(2, 1, &[(3, 1)]), Instant::ZERO);
+        totals.hear(&holding(1, 2, &[(3, 20), (4, 30), (5, 40), (6, 50)]), Instant::ZERO);
+        assert_eq!(sums(&totals), [(3, 21), (4, 30), (5, 40), (6, 50)]);
+        totals.retain(|shard| shard == 2);
+        assert_eq!(sums(&totals), [(3, 1)]);
     }
 
     #[test]
     fn the_most_counts_fit_in_frames_and_every_seat_gets_them_all() {
         let [channels, unread_bytes, borrowed_bytes, index] = [u64::MAX; 4];
-        let counts = |topic| {
-            (1..=MAX_SHARDS).map(move |shard| Usage {
-                topic,
-                shard,
-                channels,
-                unread_bytes,
-                borrowed_bytes,
-                index,
-                is_leaderless: true,
-            })
+        let counts = |shard| {
+            let topics = (1..=256).map(|topic| Usage { topic, channels, unread_bytes, borrowed_bytes });
+            ShardUsage { shard, index, is_leaderless: true, topics: topics.collect() }
         };
-        let own = (1..=256).map(|topic| (topic, counts(topic).collect())).collect();
+        let own = (1..=MAX_SHARDS).map(|shard| (shard, (counts(shard), 0))).collect();
         let mut usages = Usages { own, ..Usages::default() };
         let mut heard = BTreeMap::new();
         for seat in [NodeId(1), NodeId(2)].repeat(32) {
@@ -286,10 +352,8 @@ mod tests {
                 heartbeat.encoded_len()
             );
             usages.told(seat, &heartbeat.usage);
-            for topic in heartbeat.usage.chunk_by(|a, b| a.topic == b.topic) {
-                heard.insert((seat, topic[0].topic), topic.len());
-            }
+            heard.extend(heartbeat.usage.iter().map(|usage| ((seat, usage.shard), usage.topics.len())));
         }
-        assert_eq!(Vec::from_iter(heard.into_values()), [MAX_SHARDS as usize; 2 * 256]);
+        assert_eq!(Vec::from_iter(heard.into_values()), [256; 2 * MAX_SHARDS as usize]);
     }
 }

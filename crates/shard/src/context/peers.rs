@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_cluster::clock::Reading;
-use runnel_cluster::peer::{Health, Heartbeat, Moment, Moved, ShardRoom, TopicsInForce, Usage};
+use runnel_cluster::peer::{Health, Heartbeat, Moment, Moved, ShardRoom, TopicsInForce, UsageSums};
 use runnel_model::config::{HEARTBEAT, TICK};
 use runnel_model::ids::LogTime;
 use runnel_model::storage::Mark;
@@ -51,7 +51,7 @@ pub struct Peer {
     pub topics_in_force: Vec<TopicsInForce>,
     pub topics_with_excess_eras: Vec<u32>,
     pub awaited_copies: Vec<u32>,
-    pub sums: Vec<Usage>,
+    pub sums: Option<UsageSums>,
     pub asks_about: Vec<u32>,
     /// It asks for heartbeats, and for frequent ones.
     pub needs_heartbeats: bool,

@@ -1,5 +1,7 @@
 //! The parts of a leader, and the few steps that several of its inputs share.
 
+use std::collections::BTreeMap;
+
 use runnel_model::channel::Record;
 use runnel_model::ids::{ConnectionId, SessionId, TopicId};
 use runnel_model::stats::Full;
@@ -172,9 +174,9 @@ impl Leading<'_> {
         }
     }
 
-    /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
-    pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool) {
-        self.parts.topics.set_full(topic, full, is_sure, &mut self.cx);
+    /// Says in the log which limits the topics have `reached`, where that is news. Unless it `is_sure`, none is lifted.
+    pub fn set_full(&mut self, reached: &BTreeMap<TopicId, Full>, is_sure: bool) {
+        self.parts.topics.set_full(reached, is_sure, &mut self.cx);
     }
 
     /// Begins the shard's part in the node's count of what each subject has stored.

@@ -58,8 +58,12 @@ mod topics;
 mod turn;
 mod watch;
 
+use std::collections::BTreeMap;
+
 use runnel_cluster::peer::TopicsInForce;
 use runnel_model::ids::ConnectionId;
+use runnel_model::ids::TopicId;
+use runnel_model::stats::Full;
 use runnel_model::time::Instant;
 use runnel_proto::ShardId;
 
@@ -186,6 +190,11 @@ impl Leader {
 
     pub fn has_pools(&self) -> bool {
         self.parts.pools.has_members()
+    }
+
+    /// Whether [`Leading::set_full`] would certainly find no news in these.
+    pub fn has_said_full(&self, reached: &BTreeMap<TopicId, Full>) -> bool {
+        self.shard == ShardId::CONTROL || self.parts.topics.has_said_full(reached)
     }
 
     /// The topics whose recounts have fallen so far behind their changes that they should get no more eras.

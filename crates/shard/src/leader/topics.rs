@@ -15,10 +15,12 @@
 //! more than a disk has free, so a node's leaders take turns, at a pace that its room allows. A shard goes ahead of its
 //! turn only for a call that needs the new settings.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use prost::Message;
 use runnel_model::command::Command;
 use runnel_model::config::SLOW_HEARTBEAT;
-use runnel_model::ids::{Map, TopicId};
+use runnel_model::ids::TopicId;
 use runnel_model::stats::Full;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Admin, Call, Cluster, Topic, admin};
@@ -70,8 +72,8 @@ pub struct Cost {
 pub struct Topics {
     /// The version of the last topics that it has proposed, or 0.
     proposed_version: u64,
-    /// What it has last said of each topic's limits.
-    full: Map<TopicId, Full>,
+    /// The topics that have reached a limit, by the log and its own proposals. `None` until it has looked at the log.
+    full: Option<BTreeMap<TopicId, Full>>,
     /// In the control group: the topics that it will log next, once every shard has them.
     unconfirmed: Option<Update>,
     has_described: bool,
@@ -186,15 +188,36 @@ impl Topics {
         cx.note_activity();
     }
 
-    /// Says in the log which limits a topic has reached, if that is news. Unless it `is_sure`, none is lifted.
-    pub fn set_full(&mut self, topic: TopicId, full: Full, is_sure: bool, cx: &mut LeaderContext) {
-        let takes_sends = cx.term.is_announced() && cx.shard != ShardId::CONTROL;
-        let Some(eras) = cx.state.summary.eras(topic).filter(|_| takes_sends) else { return };
-        let said = self.full.entry(topic).or_insert(eras.stats.full);
-        let full = if is_sure { full } else { full.or(*said) };
-        if std::mem::replace(said, full) != full {
-            cx.proposals.push(Command::Full(topic, full), cx.now);
+    /// Says in the log which limits the topics have `reached`, where that is news. Unless it `is_sure`, it lifts only
+    /// those that have been removed, which must not count against later ones.
+    pub fn set_full(&mut self, reached: &BTreeMap<TopicId, Full>, is_sure: bool, cx: &mut LeaderContext) {
+        if !cx.term.is_announced() || cx.shard == ShardId::CONTROL {
+            return;
         }
+        let summary = &cx.state.summary;
+        let said = self.full.get_or_insert_with(|| {
+            let full = summary.topics.iter().filter(|eras| eras.stats.full != Full::default());
+            full.map(|eras| (TopicId(eras.topic().id), eras.stats.full)).collect()
+        });
+        for topic in BTreeSet::from_iter(said.keys().chain(reached.keys()).copied()) {
+            let before = said.remove(&topic).unwrap_or_default();
+            if summary.eras(topic).is_none() {
+                continue;
+            }
+            let may_lift =
+                is_sure || !cx.view.cluster.topic_with_id(topic.0).is_some_and(Topic::has_total_limit);
+            let full = reached.get(&topic).copied().unwrap_or_default();
+            let full = if may_lift { full } else { full.or(before) };
+            if full != before {
+                cx.proposals.push(Command::Full(topic, full), cx.now);
+            }
+            said.extend((full != Full::default()).then_some((topic, full)));
+        }
+    }
+
+    /// Whether [`Self::set_full`] would certainly find no news in these.
+    pub fn has_said_full(&self, reached: &BTreeMap<TopicId, Full>) -> bool {
+        self.full.as_ref() == Some(reached)
     }
 
     /// Proposes the control group's next description.

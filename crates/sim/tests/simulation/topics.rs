@@ -413,3 +413,26 @@ fn expiries_just_before_a_handover_are_counted() {
     // Those in the few milliseconds between two leaders are still missed.
     assert!(exact.get() >= PLAYS - 3, "{} of {PLAYS} plays counted all", exact.get());
 }
+
+#[test]
+fn a_limit_bites_within_two_seconds_among_thousands_of_limited_topics() {
+    let mut world = World::ready(Setup { shards: 72, ..Setup::plain(6, 0) });
+    let client = world.add_client();
+    let tenant = |number: u32| format!("tenant-{number}");
+    let creations = Vec::from_iter((0..3_000).map(|number| {
+        let change = TopicChange { name: tenant(number), max_channels: Some(20), ..TopicChange::default() };
+        world.administer(client, Operation::CreateTopic(change))
+    }));
+    creations.into_iter().for_each(|call| _ = world.outcome(call).unwrap());
+    let taken = |world: &mut World, topic: &str, names: std::ops::Range<u32>| {
+        let sends = Vec::from_iter(
+            names.map(|name| world.send(client, &Subject::new(topic, &name.to_string()), 100)),
+        );
+        sends.into_iter().filter(|&send| world.outcome(send).is_ok()).count()
+    };
+    for topic in [0, 1_500, 2_999].map(tenant) {
+        assert_eq!(taken(&mut world, &topic, 0..20), 20);
+        world.run_for(seconds(2));
+        assert_eq!(taken(&mut world, &topic, 20..60), 0, "in {topic}");
+    }
+}
