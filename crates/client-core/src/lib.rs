@@ -41,6 +41,7 @@ mod operation;
 mod outcome;
 mod pipelines;
 mod pool;
+mod reach;
 mod salt;
 mod session;
 mod sessions;

@@ -10,6 +10,7 @@ use runnel_proto::{Error, ShardId, wire};
 
 use super::agenda::{CallNumber, HoldId, MemberId};
 use crate::pool::{Lent, Pool};
+use crate::reach::Reach;
 use crate::time::Instant;
 
 /// How long room is kept for an answer.
@@ -34,6 +35,9 @@ pub(crate) struct Member {
     /// The shards that were told that it is full, in the order in which they will hear otherwise.
     pub passed: VecDeque<ShardId>,
     pub head_start: HeadStart,
+    pub reach: Reach,
+    /// The shards out of its reach in which it stays for its loans' sake, since only a member's freeze counts as a death.
+    pub former_shards: Vec<ShardId>,
     /// The shards that could not take a join for now.
     pub postponed: Vec<ShardId>,
     borrows: Asked,
@@ -147,6 +151,8 @@ impl Member {
             joins,
             passed,
             head_start: HeadStart::Undrawn,
+            reach: Reach::everywhere(),
+            former_shards: Vec::new(),
             postponed,
             borrows,
             late_borrows,
@@ -157,6 +163,15 @@ impl Member {
     /// How many more offers it can take.
     pub fn free(&self) -> u32 {
         self.pool.room.saturating_sub(self.loans + self.borrows.len() as u32)
+    }
+
+    pub fn belongs_in(&self, shard: ShardId) -> bool {
+        self.ended.is_none() && (self.reach.covers(shard) || self.former_shards.contains(&shard))
+    }
+
+    /// The shards that have yet to answer a borrow.
+    pub fn borrowing_in(&self) -> impl Iterator<Item = ShardId> {
+        self.borrows.keys().chain(self.late_borrows.keys()).map(|&(shard, _)| shard)
     }
 
     pub fn is_borrowing(&self) -> bool {

@@ -90,7 +90,7 @@ impl Reply {
         let own = |info: ChannelInfo| ChannelInfo { name: Bytes::copy_from_slice(&info.name), ..info };
         Ok(match answer {
             Some(answer::Kind::Sent(position)) => Reply::Sent(position),
-            Some(answer::Kind::Done(_)) => Reply::Done,
+            Some(answer::Kind::Done(_) | answer::Kind::PoolSize(_)) => Reply::Done,
             Some(answer::Kind::Paused(paused)) => Reply::Paused(paused),
             Some(answer::Kind::Page(page)) => Reply::Page(Page {
                 messages: page.messages.into_iter().map(|message| Message::from_wire(message, 0)).collect(),

@@ -103,9 +103,14 @@ impl Pool {
         cluster.topic(&self.scope.topic).is_some_and(|topic| topic.group(&self.scope.group).is_some())
     }
 
-    pub(crate) fn join(&self, member: u64, room: u32) -> wire::Call {
-        let join =
-            wire::Join { member, prefix: self.scope.name.clone(), room, keeps_alive: self.keeps_alive };
+    pub(crate) fn join(&self, member: u64, room: u32, stands_for: u32) -> wire::Call {
+        let join = wire::Join {
+            member,
+            prefix: self.scope.name.clone(),
+            room,
+            keeps_alive: self.keeps_alive,
+            stands_for,
+        };
         self.channel(Bytes::new()).into_call(Kind::Join(join))
     }
 

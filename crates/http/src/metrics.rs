@@ -83,6 +83,7 @@ const SIZES: &[(&str, &str, &str)] = &[
     ),
     ("workers", "workers", "Threads that run its shards and sockets."),
     ("holds", "holds", "Channels that have a holder, for each group."),
+    ("pool_members", "pool_members", "Members of pools, counted in each shard that they have joined."),
     ("follows", "follows", "Reads that are waiting for a message, or for their turn."),
     ("waiting_reads", "waiting_reads", "Clients' reads that are queued for the disk, or running."),
     ("recent_bytes", "recent_bytes", "Memory taken by the messages of the last seconds."),

@@ -534,6 +534,7 @@ export interface Answer {
     | { $case: "appended"; value: Appended }
     | { $case: "followed"; value: Followed }
     | { $case: "unknown"; value: Error }
+    | { $case: "poolSize"; value: PoolSize }
     | undefined;
 }
 
@@ -855,6 +856,12 @@ export interface Join {
   prefix: Uint8Array;
   room: number;
   keepsAlive: boolean;
+  standsFor: number;
+}
+
+export interface PoolSize {
+  members: number;
+  withRoom: number;
 }
 
 export interface Offer {
@@ -3245,6 +3252,9 @@ export const Answer: MessageFns<Answer> = {
       case "unknown":
         Error.encode(message.kind.value, writer.uint32(114).fork()).join();
         break;
+      case "poolSize":
+        PoolSize.encode(message.kind.value, writer.uint32(15042).fork()).join();
+        break;
     }
     return writer;
   },
@@ -3372,6 +3382,14 @@ export const Answer: MessageFns<Answer> = {
             }
 
             message.kind = { $case: "unknown", value: Error.decode(reader, reader.uint32()) };
+            continue;
+          }
+          case 1880: {
+            if (tag !== 15042) {
+              break;
+            }
+
+            message.kind = { $case: "poolSize", value: PoolSize.decode(reader, reader.uint32()) };
             continue;
           }
         }
@@ -5528,7 +5546,7 @@ export const Followed: MessageFns<Followed> = {
 };
 
 function createBaseJoin(): Join {
-  return { member: 0n, prefix: new Uint8Array(0), room: 0, keepsAlive: false };
+  return { member: 0n, prefix: new Uint8Array(0), room: 0, keepsAlive: false, standsFor: 0 };
 }
 
 export const Join: MessageFns<Join> = {
@@ -5547,6 +5565,9 @@ export const Join: MessageFns<Join> = {
     }
     if (message.keepsAlive !== false) {
       writer.uint32(1440).bool(message.keepsAlive);
+    }
+    if (message.standsFor !== 0) {
+      writer.uint32(15040).uint32(message.standsFor);
     }
     return writer;
   },
@@ -5594,6 +5615,71 @@ export const Join: MessageFns<Join> = {
             }
 
             message.keepsAlive = reader.bool();
+            continue;
+          }
+          case 1880: {
+            if (tag !== 15040) {
+              break;
+            }
+
+            message.standsFor = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBasePoolSize(): PoolSize {
+  return { members: 0, withRoom: 0 };
+}
+
+export const PoolSize: MessageFns<PoolSize> = {
+  encode(message: PoolSize, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.members !== 0) {
+      writer.uint32(8).uint32(message.members);
+    }
+    if (message.withRoom !== 0) {
+      writer.uint32(16).uint32(message.withRoom);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): PoolSize {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBasePoolSize();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.members = reader.uint32();
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.withRoom = reader.uint32();
             continue;
           }
         }

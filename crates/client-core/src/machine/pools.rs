@@ -1,8 +1,9 @@
-//! Members of pools: keeping each in every shard, answering its offers, and handing its loans over.
+//! Members of pools: keeping each in its shards, answering its offers, and handing its loans over.
 //!
 //! Every offer is answered at once. A shard that was told that the member is full is told again when it
 //! has room, in its turn, so no shard is left out for good. The application hears only of loans that it got.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_proto::wire::{self, answer, request};
@@ -15,6 +16,7 @@ use crate::member::{HeadStart, Isolation, Member, Terms};
 use crate::message::Held;
 use crate::outcome::{Failure, Reply};
 use crate::pool::{Lent, Pool};
+use crate::reach::Reach;
 use crate::session::{Session, State};
 use crate::time::Instant;
 
@@ -67,16 +69,98 @@ impl Machine {
     pub(super) fn spread_members(&mut self, now: Instant) {
         let members = self.live_members();
         let Some(cluster) = self.cluster.clone().filter(|_| !members.is_empty()) else { return };
+        let mut owners = Vec::from_iter(cluster.owners());
+        owners.sort_unstable();
+        let mut homes = Vec::new();
+        for &id in &members {
+            if self.member(id).head_start == HeadStart::Undrawn && !owners.is_empty() {
+                let mut shuffled = owners.clone();
+                self.connections.shuffle(&mut shuffled);
+                self.member(id).reach = Reach::begin(now, &shuffled);
+                homes.push((id, shuffled[0]));
+            }
+            self.member(id).reach.fit(owners.len());
+        }
         for shard in cluster.owners() {
-            if !std::mem::replace(&mut self.sessions.get_or_begin(shard).has_members, true) {
+            if self.is_joined(shard)
+                && !std::mem::replace(&mut self.sessions.get_or_begin(shard).has_members, true)
+            {
                 members.iter().for_each(|&id| self.ask_to_join(now, id, shard));
             }
         }
-        for id in members {
-            if self.member(id).head_start == HeadStart::Undrawn
-                && let Some(&shard) = self.shuffled_shards().first()
-            {
-                self.member(id).head_start = HeadStart::give(now, shard);
+        for (id, shard) in homes {
+            self.member(id).head_start = HeadStart::give(now, shard);
+            self.ask_to_join(now, id, shard);
+        }
+    }
+
+    fn is_joined(&self, shard: ShardId) -> bool {
+        self.members.values().any(|member| member.belongs_in(shard))
+    }
+
+    /// Acts on a member's new reach. It joins again where it stays, since it may stand for another number of members.
+    fn follow_reach(&mut self, now: Instant, id: MemberId, before: Reach, cluster: &wire::Cluster) {
+        let (member, mut covered) = (self.member(id), Vec::new());
+        for shard in cluster.owners() {
+            if member.reach.covers(shard) {
+                covered.push(shard);
+            } else if before.covers(shard) {
+                member.former_shards.push(shard);
+            }
+        }
+        self.connections.shuffle(&mut covered);
+        for &shard in &covered {
+            self.sessions.get_or_begin(shard).has_members = true;
+            self.ask_to_join(now, id, shard);
+        }
+        if let Some(&shard) = covered.last() {
+            self.member(id).reach.survey(now, shard);
+        }
+    }
+
+    /// Leaves the shards that are out of a member's reach and have none of its loans.
+    fn leave_former_shards(&mut self, id: MemberId) {
+        let former_shards = std::mem::take(&mut self.member(id).former_shards);
+        if former_shards.is_empty() {
+            return;
+        }
+        let loans = self.loans.iter().filter(|(_, terms)| terms.member == id);
+        let lenders = loans.map(|(hold, _)| self.holds[hold.0 as usize].shard);
+        let lenders = BTreeSet::from_iter(lenders.chain(self.members[&id].borrowing_in()));
+        let reach = self.member(id).reach;
+        for shard in former_shards.into_iter().filter(|&shard| !reach.covers(shard)) {
+            let member = self.member(id);
+            if lenders.contains(&shard) {
+                member.former_shards.push(shard);
+                continue;
+            }
+            member.passed.retain(|&other| other != shard);
+            if let Some((number, _)) = member.joins.remove(&shard) {
+                self.withdraw(shard, number);
+            }
+            self.leave_shard(id, shard);
+        }
+    }
+
+    fn leave_shard(&mut self, id: MemberId, shard: ShardId) {
+        self.sessions.get_or_begin(shard).has_members = self.is_joined(shard);
+        self.pass(wire::Pass { shard: shard.0, member: id.0, leave: true, ..wire::Pass::default() });
+    }
+
+    /// Asks one of a member's open shards for the size of its pool, if it is time to.
+    fn survey(&mut self, now: Instant, id: MemberId) {
+        let member = self.member(id);
+        if member.free() == 0 {
+            member.reach.note_full(now);
+        }
+        let reach = member.reach;
+        if member.head_start == HeadStart::Over && reach.is_survey_due(now) {
+            let is_fit = |shard: &ShardId| reach.covers(*shard) && self.sessions[shard].is_open();
+            let mut fit =
+                Vec::from_iter(self.shards_where(|session| session.has_members).into_iter().filter(is_fit));
+            self.connections.shuffle(&mut fit);
+            if let Some(&shard) = fit.first() {
+                self.member(id).reach.survey(now, shard);
                 self.ask_to_join(now, id, shard);
             }
         }
@@ -122,6 +206,7 @@ impl Machine {
         let has_isolated = self.must_keep_apart(isolation, offer.overdue);
         let is_unsettled = self.quarantine.settles_at.is_some_and(|at| now < at);
         let leave = match self.live_member(id) {
+            Some(member) if !member.reach.covers(shard) => !member.belongs_in(shard),
             Some(_) if has_isolated => false,
             Some(member) if member.free() > 0 && offer.last_attempt && is_unsettled => {
                 self.quarantine.is_broken = false;
@@ -138,6 +223,7 @@ impl Machine {
                 return self.enqueue(now, shard, Call::new(borrow, None));
             }
             Some(member) => {
+                member.reach.note_full(now);
                 if !member.passed.contains(&shard) {
                     member.passed.push_back(shard);
                 }
@@ -175,18 +261,26 @@ impl Machine {
         let cluster = self.cluster.clone().expect("a shard is open");
         let Some(member) = self.live_member(id) else { return };
         member.joins.remove(&shard);
+        let before = member.reach;
+        let (has_new_reach, outcome) = match answer {
+            Some(answer::Kind::PoolSize(size)) => (member.reach.learn(now, shard, size), Ok(())),
+            other => (false, Reply::from_wire(other).map(drop)),
+        };
         let may_pass = |code| match code {
             // One node that has yet to hear of the group must not end a member that all the others serve.
             Code::UnknownTopic | Code::UnknownGroup => member.pool.is_in(&cluster),
             other => other == Code::Overloaded,
         };
-        match Reply::from_wire(answer) {
-            Ok(_) => {}
+        match outcome {
+            Ok(()) => {}
             Err(Failure::Refused(error)) if may_pass(error.code()) => member.postponed.push(shard),
             Err(failure) => return self.dismiss(now, id, failure.error().clone()),
         }
+        if has_new_reach {
+            self.follow_reach(now, id, before, &cluster);
+        }
         // Offers come ahead of the answer, so the borrows for them have been made by now.
-        if !member.is_borrowing() {
+        if !self.member(id).is_borrowing() {
             self.end_head_start(now, id, |first, _| first == shard);
         }
         self.tell_of_room(now, id);
@@ -280,6 +374,8 @@ impl Machine {
                 self.ask_to_join(now, id, shard);
             }
             self.end_head_start(now, id, |_, until| until <= now);
+            self.leave_former_shards(id);
+            self.survey(now, id);
             self.tell_of_room(now, id);
         }
     }
@@ -292,10 +388,8 @@ impl Machine {
         for (shard, (number, _)) in joins {
             self.withdraw(shard, number);
         }
-        let are_others_left = !self.live_members().is_empty();
         for shard in self.shards_where(|session| session.has_members) {
-            self.session(shard).has_members = are_others_left;
-            self.pass(wire::Pass { shard: shard.0, member: id.0, leave: true, ..wire::Pass::default() });
+            self.leave_shard(id, shard);
         }
         waiting.into_iter().for_each(|(hold, _)| self.release_untaken(now, hold));
         self.announce_member(id);
@@ -320,7 +414,9 @@ impl Machine {
 
     /// An earlier join may have reached the shard ahead of a `Pass`, so it does not stand in for this one.
     fn ask_to_join(&mut self, now: Instant, id: MemberId, shard: ShardId) {
-        match self.member(id).head_start {
+        let member = self.member(id);
+        match member.head_start {
+            _ if !member.belongs_in(shard) => return,
             HeadStart::Undrawn => return,
             HeadStart::Given { shard: first, .. } if first != shard => return,
             HeadStart::Given { .. } | HeadStart::Over => {}
@@ -331,7 +427,7 @@ impl Machine {
         let number = self.session(shard).next_number();
         let member = self.member(id);
         member.joining(now, shard, number);
-        let join = member.pool.join(id.0, member.free());
+        let join = member.pool.join(id.0, member.free(), member.reach.stands_for());
         self.enqueue(now, shard, Call::new(join, None));
     }
 

@@ -400,6 +400,7 @@ impl Node {
             ("cached_bytes", sum(|replica| replica.state.table.bytes() as usize)),
             ("session_bytes", sum(|replica| replica.state.sessions.sums().total().bytes() as usize)),
             ("holds", sum(|replica| replica.leader().map_or(0, |leader| leader.hold_count()))),
+            ("pool_members", sum(|replica| replica.leader().map_or(0, |leader| leader.pool_member_count()))),
             ("follows", sum(|replica| replica.leader().map_or(0, |leader| leader.follow_count()))),
             ("disk_nearly_full", self.view.health.nearly_full.into()),
             ("erasure_overdue", erasure.is_some_and(|it| it.is_overdue).into()),

@@ -149,7 +149,7 @@ async fn a_subject_that_has_begun_all_pools_leaves_another_its_own() {
             member,
             prefix: member.to_string().into(),
             room: 1,
-            keeps_alive: false,
+            ..wire::Join::default()
         })
     };
     let mut greedy = session("mallory");

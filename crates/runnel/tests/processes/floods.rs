@@ -93,8 +93,12 @@ async fn each_flood_is_refused_by_the_name_of_its_limit() {
     flood(&mut session, ShardId::CONTROL, 200, |number| (number, call::Kind::Describe(Empty {})));
     assert!(refusals(&mut session, 200, "--max-questions") >= 100);
     let mut session = open(SHARD);
-    let join =
-        |member: u64| wire::Join { member, prefix: member.to_string().into(), room: 1, keeps_alive: false };
+    let join = |member: u64| wire::Join {
+        member,
+        prefix: member.to_string().into(),
+        room: 1,
+        ..wire::Join::default()
+    };
     flood(&mut session, SHARD, 200, |number| (number, call::Kind::Join(join(number))));
     assert!(refusals(&mut session, 200, "--max-questions") >= 100);
     for question in [request::Kind::Status(Default::default()), request::Kind::Renew(token.clone())] {

@@ -234,3 +234,39 @@ async fn members_read_everything_in_order_while_each_node_restarts() {
         *reached = seq.max(*reached);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_pool_s_members_share_out_the_shards_and_its_last_member_joins_them_all() {
+    const SHARDS: u64 = 256;
+    let cluster = Cluster::start_sharded(1, SHARDS as u32, 0);
+    let (client, crowd) = (cluster.client().await, cluster.client().await);
+    let memberships = async || cluster.status(A).await.counters["pool_members"];
+    let others = Vec::from_iter((0..250).map(|_| crowd.join(Pool::new()).unwrap()));
+    // A member that has a loan has joined, so the count can no longer be low for want of joins.
+    let one_in_each = async |prefix| {
+        let names = shards(&client).await.into_iter().flat_map(|it| names_in(&client, it, "", prefix).next());
+        try_join_all(names.map(|name| client.send(name, "job"))).await.unwrap();
+    };
+    let served = futures_util::future::join_all(others.into_iter().map(async |mut worker| {
+        finish(borrow(&mut worker).await).await;
+        worker
+    }));
+    let mut served = std::pin::pin!(served);
+    let mut others = loop {
+        tokio::select! {
+            others = &mut served => break others,
+            () = one_in_each("early") => {}
+        }
+    };
+    until("each member is in half of the shards", async || memberships().await < 150 * SHARDS).await;
+
+    others.truncate(1);
+    one_in_each("late").await;
+    let mut lent = BTreeSet::new();
+    while lent.len() < SHARDS as usize {
+        let loan = borrow(&mut others[0]).await;
+        lent.extend(Some(loan.channel().name.clone()).filter(|name| name.starts_with(b"late")));
+        finish(loan).await;
+    }
+    until("only the last member is left", async || memberships().await == SHARDS).await;
+}

@@ -343,7 +343,12 @@ async fn lists_and_offers_stay_within_the_prefix() {
         .call(
             "",
             0,
-            call::Kind::Join(wire::Join { member: 1, prefix: PREFIX.into(), room: 8, keeps_alive: false }),
+            call::Kind::Join(wire::Join {
+                member: 1,
+                prefix: PREFIX.into(),
+                room: 8,
+                ..wire::Join::default()
+            }),
         )
         .unwrap();
     let offered =

@@ -460,7 +460,7 @@ impl Leading<'_> {
         &mut self,
         reply_to: ReplyTo,
         call: &Call,
-        &Join { member, ref prefix, room, keeps_alive }: &Join,
+        &Join { member, ref prefix, room, keeps_alive, stands_for }: &Join,
     ) -> Result<(), Error> {
         if prefix.len() > limits::MAX_NAME_BYTES {
             return Err(Code::BadName.into());
@@ -471,7 +471,7 @@ impl Leading<'_> {
         let topic = topic(call, &self.cx)?;
         let group = GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id);
         let scope = Scope { topic: TopicId(topic.id), group, prefix: Bytes::copy_from_slice(prefix) };
-        let join = JoinCall { reply_to, scope, member, room, keeps_alive };
+        let join = JoinCall { reply_to, scope, member, room, keeps_alive, stands_for };
         // A new pool waits for the log, which may not have brought its group yet.
         if self.parts.pools.has(&join.scope) {
             self.join(join);

@@ -188,6 +188,10 @@ impl Leader {
         self.parts.stored_count.is_under_way()
     }
 
+    pub fn pool_member_count(&self) -> usize {
+        self.parts.pools.member_count()
+    }
+
     pub fn has_pools(&self) -> bool {
         self.parts.pools.has_members()
     }

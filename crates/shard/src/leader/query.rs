@@ -213,4 +213,5 @@ pub struct JoinCall {
     pub member: u64,
     pub room: u32,
     pub keeps_alive: bool,
+    pub stands_for: u32,
 }

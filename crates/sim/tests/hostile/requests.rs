@@ -110,7 +110,7 @@ fn join(member: u64, prefix: &str) -> call::Kind {
         member,
         prefix: prefix.to_owned().into(),
         room: u32::MAX,
-        keeps_alive: false,
+        ..wire::Join::default()
     })
 }
 

@@ -114,7 +114,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         2 => small_number().prop_map(|window| Kind::Attach(wire::Attach { window, loan: None })),
         3 => (small_number(), loan).prop_map(|(window, loan)| Kind::Attach(wire::Attach { window, loan: Some(loan) })),
         3 => (number(), prefix(), small_number())
-            .prop_map(|(member, prefix, room)| Kind::Join(wire::Join { member, prefix, room, keeps_alive: room % 2 == 1 })),
+            .prop_map(|(member, prefix, room)| Kind::Join(wire::Join { member, prefix, room, keeps_alive: room % 2 == 1, stands_for: room })),
         2 => small_number().prop_map(Kind::Extend),
         2 => small_number().prop_map(Kind::Lease),
         6 => follow().prop_map(Kind::Follow),

@@ -378,7 +378,7 @@ class Call(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., awaited: _Optional[int] = ..., topic: _Optional[bytes] = ..., channel: _Optional[bytes] = ..., group: _Optional[bytes] = ..., token: _Optional[int] = ..., salt: _Optional[int] = ..., previous: _Optional[int] = ..., elapsed: _Optional[int] = ..., untaken: bool = ..., on_behalf_of: _Optional[bytes] = ..., lease_condition: _Optional[_Union[LeaseCondition, _Mapping]] = ..., timeout: _Optional[int] = ..., send: _Optional[_Union[Send, _Mapping]] = ..., commit: _Optional[_Union[Position, _Mapping]] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., reattach: _Optional[_Union[Reattach, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., suspend: _Optional[_Union[Suspend, _Mapping]] = ..., resume: _Optional[_Union[Empty, _Mapping]] = ..., fail: _Optional[_Union[Fail, _Mapping]] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., inspect: _Optional[_Union[Empty, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., list: _Optional[_Union[List, _Mapping]] = ..., join: _Optional[_Union[Join, _Mapping]] = ..., extend: _Optional[int] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., follow: _Optional[_Union[Follow, _Mapping]] = ..., lease: _Optional[int] = ..., release: _Optional[_Union[Empty, _Mapping]] = ..., skip: _Optional[_Union[Position, _Mapping]] = ..., admin: _Optional[_Union[_cluster_pb2.Admin, _Mapping]] = ..., describe: _Optional[_Union[Empty, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed", "unknown")
+    __slots__ = ("shard", "number", "sent", "done", "held", "paused", "page", "channel", "listing", "cluster", "refused", "appended", "followed", "unknown", "pool_size")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     SENT_FIELD_NUMBER: _ClassVar[int]
@@ -393,6 +393,7 @@ class Answer(_message.Message):
     APPENDED_FIELD_NUMBER: _ClassVar[int]
     FOLLOWED_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    POOL_SIZE_FIELD_NUMBER: _ClassVar[int]
     shard: int
     number: int
     sent: Position
@@ -407,7 +408,8 @@ class Answer(_message.Message):
     appended: Appended
     followed: Followed
     unknown: Error
-    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ..., appended: _Optional[_Union[Appended, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., unknown: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    pool_size: PoolSize
+    def __init__(self, shard: _Optional[int] = ..., number: _Optional[int] = ..., sent: _Optional[_Union[Position, _Mapping]] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., paused: _Optional[_Union[Paused, _Mapping]] = ..., page: _Optional[_Union[Page, _Mapping]] = ..., channel: _Optional[_Union[ChannelInfo, _Mapping]] = ..., listing: _Optional[_Union[Listing, _Mapping]] = ..., cluster: _Optional[_Union[_cluster_pb2.Cluster, _Mapping]] = ..., refused: _Optional[_Union[Error, _Mapping]] = ..., appended: _Optional[_Union[Appended, _Mapping]] = ..., followed: _Optional[_Union[Followed, _Mapping]] = ..., unknown: _Optional[_Union[Error, _Mapping]] = ..., pool_size: _Optional[_Union[PoolSize, _Mapping]] = ...) -> None: ...
 
 class Position(_message.Message):
     __slots__ = ("life", "seq")
@@ -748,16 +750,26 @@ class Followed(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., after: _Optional[_Union[Position, _Mapping]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class Join(_message.Message):
-    __slots__ = ("member", "prefix", "room", "keeps_alive")
+    __slots__ = ("member", "prefix", "room", "keeps_alive", "stands_for")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     ROOM_FIELD_NUMBER: _ClassVar[int]
     KEEPS_ALIVE_FIELD_NUMBER: _ClassVar[int]
+    STANDS_FOR_FIELD_NUMBER: _ClassVar[int]
     member: int
     prefix: bytes
     room: int
     keeps_alive: bool
-    def __init__(self, member: _Optional[int] = ..., prefix: _Optional[bytes] = ..., room: _Optional[int] = ..., keeps_alive: bool = ...) -> None: ...
+    stands_for: int
+    def __init__(self, member: _Optional[int] = ..., prefix: _Optional[bytes] = ..., room: _Optional[int] = ..., keeps_alive: bool = ..., stands_for: _Optional[int] = ...) -> None: ...
+
+class PoolSize(_message.Message):
+    __slots__ = ("members", "with_room")
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    WITH_ROOM_FIELD_NUMBER: _ClassVar[int]
+    members: int
+    with_room: int
+    def __init__(self, members: _Optional[int] = ..., with_room: _Optional[int] = ...) -> None: ...
 
 class Offer(_message.Message):
     __slots__ = ("shard", "member", "channel", "token", "offer", "isolated", "last_attempt", "overdue")

@@ -8,11 +8,14 @@ use std::collections::BTreeSet;
 
 use runnel_model::ids::{ConnectionId, Map};
 use runnel_model::time::Instant;
+use runnel_proto::wire::PoolSize;
 
 use super::waiting::Isolation;
 
 /// The most offers that one member can have unanswered in one shard.
 const MAX_OFFERS: u32 = 8;
+/// The most members that one can stand for. The libraries join at least 64 of at most 4,096 shards.
+const MAX_WEIGHT: u32 = 64;
 
 /// Names a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,6 +32,8 @@ struct Member {
     /// For each kind of [`Isolation`]: it has declined such a channel to keep loans apart, and is offered no other until then.
     declines_until: [Instant; Isolation::ALL.len()],
     keeps_alive: bool,
+    /// How many of the whole pool's members it stands for.
+    weight: u32,
     /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
     turn: u64,
 }
@@ -52,6 +57,8 @@ pub struct Members {
     all: Map<MemberId, Member>,
     with_room: BTreeSet<Rank>,
     turns: u64,
+    /// The weights of `all`, and of `with_room`.
+    size: PoolSize,
 }
 
 impl Members {
@@ -93,9 +100,23 @@ impl Members {
         if self.contains(id) {
             return self.change(id, |member| member.room = room);
         }
-        let member = Member { room, keeps_alive, turn: random.into(), ..Member::default() };
+        let member = Member { room, keeps_alive, weight: 1, turn: random.into(), ..Member::default() };
         self.all.insert(id, member);
-        self.with_room.insert(member.rank(id));
+        self.list(id, member);
+    }
+
+    pub fn weigh(&mut self, id: MemberId, stands_for: u32) {
+        let Some(member) = self.all.get_mut(&id) else { return };
+        let before = *member;
+        member.weight = stands_for.clamp(1, MAX_WEIGHT);
+        let after = *member;
+        self.unlist(id, before);
+        self.list(id, after);
+    }
+
+    /// An estimate of the pool in all shards together.
+    pub fn size(&self) -> PoolSize {
+        self.size
     }
 
     pub fn offered(&mut self, id: MemberId) {
@@ -111,18 +132,33 @@ impl Members {
 
     pub fn remove(&mut self, id: MemberId) {
         if let Some(member) = self.all.remove(&id) {
-            self.with_room.remove(&member.rank(id));
+            self.unlist(id, member);
         }
     }
 
     fn change(&mut self, id: MemberId, change: impl FnOnce(&mut Member)) {
         let Some(member) = self.all.get_mut(&id) else { return };
-        self.with_room.remove(&member.rank(id));
+        let before = *member;
         change(member);
         self.turns += 1;
         member.turn = u64::from(u32::MAX) + self.turns;
+        let after = *member;
+        self.unlist(id, before);
+        self.list(id, after);
+    }
+
+    fn list(&mut self, id: MemberId, member: Member) {
+        self.size.members += member.weight;
         if member.unanswered < member.room {
             self.with_room.insert(member.rank(id));
+            self.size.with_room += member.weight;
+        }
+    }
+
+    fn unlist(&mut self, id: MemberId, member: Member) {
+        self.size.members -= member.weight;
+        if self.with_room.remove(&member.rank(id)) {
+            self.size.with_room -= member.weight;
         }
     }
 }

@@ -213,24 +213,26 @@ impl Pools {
     /// Makes a member, or says that one has room again. Offers go ahead of the answer.
     pub fn join(
         &mut self,
-        JoinCall { reply_to, scope, member, room, keeps_alive }: JoinCall,
+        JoinCall { reply_to, scope, member, room, keeps_alive, stands_for }: JoinCall,
         holders: Holders,
         cx: &mut LeaderContext,
     ) {
-        match self.admit_member(
-            MemberId { connection: reply_to.connection, number: member },
-            scope,
-            room,
-            keeps_alive,
-            holders,
-            cx,
-        ) {
-            Ok(()) => {
-                self.lend(holders, cx);
-                cx.answer(reply_to.connection, reply_to.number, answer::Kind::Done(Empty {}));
-            }
-            Err(error) => cx.refuse(reply_to.connection, reply_to.number, error),
+        let id = MemberId { connection: reply_to.connection, number: member };
+        if let Err(error) = self.admit_member(id, scope, room, keeps_alive, holders, cx) {
+            return cx.refuse(reply_to.connection, reply_to.number, error);
         }
+        let size = self.of(id).filter(|_| stands_for != 0).map(|pool| {
+            pool.members.weigh(id, stands_for);
+            pool.members.size()
+        });
+        self.lend(holders, cx);
+        let answer = size.map_or(answer::Kind::Done(Empty {}), answer::Kind::PoolSize);
+        cx.answer(reply_to.connection, reply_to.number, answer);
+    }
+
+    /// How many members all pools have together.
+    pub fn member_count(&self) -> usize {
+        self.by_connection.values().map(|numbers| numbers.len()).sum()
     }
 
     fn admit_member(
