@@ -240,7 +240,7 @@ async fn a_large_pool_s_members_share_out_the_shards_and_its_last_member_joins_t
     const SHARDS: u64 = 256;
     let cluster = Cluster::start_sharded(1, SHARDS as u32, 0);
     let (client, crowd) = (cluster.client().await, cluster.client().await);
-    let memberships = async || cluster.status(A).await.counters["pool_members"];
+    let memberships = async || cluster.status(runnel_proto::NodeId(1)).await.counters["pool_members"];
     let others = Vec::from_iter((0..250).map(|_| crowd.join(Pool::new()).unwrap()));
     // A member that has a loan has joined, so the count can no longer be low for want of joins.
     let one_in_each = async |prefix| {
@@ -265,7 +265,7 @@ async fn a_large_pool_s_members_share_out_the_shards_and_its_last_member_joins_t
     let mut lent = BTreeSet::new();
     while lent.len() < SHARDS as usize {
         let loan = borrow(&mut others[0]).await;
-        lent.extend(Some(loan.channel().name.clone()).filter(|name| name.starts_with(b"late")));
+        lent.extend(Some(loan.channel().name().to_owned()).filter(|name| name.starts_with("late")));
         finish(loan).await;
     }
     until("only the last member is left", async || memberships().await == SHARDS).await;
