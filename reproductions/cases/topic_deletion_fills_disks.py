@@ -1,4 +1,4 @@
-"""Three nodes have 96 shards, large topics and almost no room. One topic is deleted, and every shard logs the others again."""
+"""Three nodes have 96 shards, large topics and almost no room. One topic is deleted, and every shard must log that."""
 import contextlib, os, shutil, time
 from concurrent.futures import ThreadPoolExecutor
 from cluster import Cluster

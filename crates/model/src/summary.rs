@@ -307,7 +307,10 @@ impl Summary {
     fn place_of(&self, topic: TopicId) -> Option<usize> {
         match self.topics.len() {
             ..=8 => self.topics.iter().position(|eras| eras.topic().id == topic.0),
-            _ => self.topics.binary_search_by_key(&topic.0, |eras| eras.topic().id).ok(),
+            // Ids are distinct, so the built-in topics are found at once however many follow.
+            count => self.topics[..count.min(topic.0 as usize + 1)]
+                .binary_search_by_key(&topic.0, |eras| eras.topic().id)
+                .ok(),
         }
     }
 

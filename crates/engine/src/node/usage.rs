@@ -9,8 +9,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use runnel_cluster::peer::{Freshness, ShardUsage, Usage, UsageSums};
+use runnel_model::channel::Eras;
 use runnel_model::config::SLOW_HEARTBEAT;
-use runnel_model::ids::{LogTime, Map, TopicId};
+use runnel_model::ids::{LogTime, Map, SpaceId, TopicId};
 use runnel_model::stats::Full;
 use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
@@ -25,16 +26,19 @@ const PREFERRED: Duration = SLOW_HEARTBEAT.saturating_mul(3);
 /// The most counts that a node makes in one heartbeat period, or puts in one heartbeat. Beyond it the replicas take
 /// turns, since a node could not keep up, and a heartbeat would outgrow a frame.
 const MAX_COUNTS: usize = 32_768;
-/// Finding that a replica holds nothing of so many topics takes about as long as one count.
-const EMPTY_TOPICS_PER_COUNT: usize = 4;
+/// Passing over so many of a replica's topics takes about as long as looking one up and counting it.
+const PASSED_TOPICS_PER_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Usages {
-    /// The places of the topics that have limits, in the description whose `topics_version` is `limited_version`.
-    limited: Vec<usize>,
+    /// The ids of the topics that have limits, in order, as of this `topics_version`.
+    limited: Vec<u32>,
     limited_version: u64,
-    /// Of this node's replicas, each with the `limited_version` by which it was counted.
-    own: BTreeMap<u32, (ShardUsage, u64)>,
+    /// The topics that have limits since `limited_version`, and had none in `earlier_version`.
+    newly_limited: Vec<u32>,
+    earlier_version: u64,
+    /// Of this node's replicas.
+    own: BTreeMap<u32, Counted>,
     /// The last shard that has been counted, and the last that each seat has been told of.
     last_counted: u32,
     last_told: BTreeMap<NodeId, u32>,
@@ -43,6 +47,13 @@ pub struct Usages {
     /// On a seat: the newest counts of each shard.
     heard: Totals,
     sums: Option<UsageSums>,
+}
+
+struct Counted {
+    usage: ShardUsage,
+    /// A replica that is rebuilt gets another.
+    space: SpaceId,
+    limited_version: u64,
 }
 
 /// The counts of some shards, and their running sums.
@@ -104,7 +115,7 @@ impl Usages {
             counts += usage.topics.len();
             counts <= MAX_COUNTS
         };
-        in_turn.map(|(_, (usage, _))| usage).take_while(fits).cloned().collect()
+        in_turn.map(|(_, counted)| &counted.usage).take_while(fits).cloned().collect()
     }
 
     /// A heartbeat with these counts is being sent.
@@ -134,11 +145,6 @@ fn most<'a>(sums: impl IntoIterator<Item = &'a Usage>) -> Vec<Usage> {
         *known = combine(known, sum, u64::max);
     }
     most.into_values().collect()
-}
-
-fn limits_reached(topic: &Topic, sum: &Usage) -> Option<Full> {
-    Some(Full::at(topic, sum.channels, sum.unread_bytes, sum.borrowed_bytes))
-        .filter(|&it| it != Full::default())
 }
 
 impl Node {
@@ -174,9 +180,13 @@ impl Node {
     /// Has the leaders refuse what their topics have no room for, or take it again.
     pub(super) fn tick_usage(&mut self) {
         let (cluster, usages) = (&self.view.cluster, &mut self.usages);
-        if std::mem::replace(&mut usages.limited_version, cluster.topics_version) != cluster.topics_version {
-            usages.limited =
-                (0..cluster.topics.len()).filter(|&at| cluster.topics[at].has_total_limit()).collect();
+        if usages.limited_version != cluster.topics_version {
+            let limited =
+                Vec::from_iter(cluster.topics.iter().filter(|it| it.has_total_limit()).map(|it| it.id));
+            usages.newly_limited =
+                limited.iter().copied().filter(|id| usages.limited.binary_search(id).is_err()).collect();
+            (usages.limited, usages.earlier_version) = (limited, usages.limited_version);
+            usages.limited_version = cluster.topics_version;
         }
         if usages.limited.is_empty() {
             *usages = Usages { limited_version: cluster.topics_version, ..Usages::default() };
@@ -186,9 +196,8 @@ impl Node {
         }
         let local = self.full_topics(&self.usages.local);
         let sums = most(local.iter().chain(self.usages.sums.iter().flat_map(|sums| &sums.full)));
-        let reached = BTreeMap::from_iter(sums.iter().filter_map(|sum| {
-            Some((TopicId(sum.topic), limits_reached(self.view.cluster.topic_with_id(sum.topic)?, sum)?))
-        }));
+        let reached =
+            sums.iter().filter_map(|sum| Some((TopicId(sum.topic), self.limits_reached(sum)?))).collect();
         if !self.workers.shards().filter_map(Shard::leader).all(|leader| leader.has_said_full(&reached)) {
             let is_sure = self.usages.sums.is_some();
             self.with_leaders(|mut leading| leading.set_full(&reached, is_sure));
@@ -205,58 +214,75 @@ impl Node {
         let local = due.iter().filter(|replica| self.usages.sums.is_none() || replica.leader().is_some());
         let local = BTreeSet::from_iter(local.map(|replica| replica.shard.0));
 
-        let (mut counted, mut work) = (Vec::new(), 0);
-        for replica in due {
-            counted.push(self.own_usage(replica, &mut work));
+        let mut work = 0;
+        for shard in Vec::from_iter(due.iter().map(|replica| replica.shard)) {
+            let counted = self.count(self.workers.shard(shard).expect("it is due"), &mut work);
+            self.usage_arrived(std::slice::from_ref(&counted.usage));
+            if local.contains(&shard.0) {
+                self.usages.local.put(&counted.usage, self.now);
+            }
+            self.usages.own.insert(shard.0, counted);
+            self.usages.last_counted = shard.0;
             if work >= MAX_COUNTS {
                 break;
             }
         }
-        self.usage_arrived(&counted);
         let usages = &mut self.usages;
-        for usage in counted {
-            if local.contains(&usage.shard) {
-                usages.local.put(&usage, self.now);
-            }
-            usages.last_counted = usage.shard;
-            usages.own.insert(usage.shard, (usage, usages.limited_version));
-        }
         usages.own.retain(|shard, _| here.contains(shard));
         usages.local.retain(|shard| local.contains(&shard));
     }
 
     /// Adds to `work` what that has taken, in counts.
-    fn own_usage(&self, replica: &Shard, work: &mut usize) -> ShardUsage {
-        let (summary, Usages { limited, limited_version, own, .. }) = (&replica.state.summary, &self.usages);
-        let is_leaderless = replica.route().leader == 0;
-        let nothing =
-            ShardUsage { shard: replica.shard.0, index: summary.index, is_leaderless, topics: Vec::new() };
-        if own
-            .get(&nothing.shard)
-            .is_some_and(|(last, version)| (last, version) == (&nothing, limited_version))
-        {
-            return nothing;
-        }
+    fn count(&self, replica: &Shard, work: &mut usize) -> Counted {
+        let (summary, Usages { limited, limited_version, .. }) = (&replica.state.summary, &self.usages);
         let now = self.time_to_count_at(summary);
-        let count = |&place: &usize| {
-            let topic = self.view.cluster.topics[place].id;
-            let stats = match summary.topics_version == *limited_version {
-                true => &summary.topics.get(place)?.stats,
-                false => &summary.eras(TopicId(topic))?.stats,
-            };
-            let (unread_bytes, borrowed_bytes) = (stats.unread_bytes(), stats.borrowed_bytes());
-            Some(Usage { topic, channels: stats.channels(now), unread_bytes, borrowed_bytes })
+        let count = |eras: &Eras| {
+            let (stats, channels) = (&eras.stats, eras.stats.channels(now));
+            let topic =
+                (channels != 0).then(|| eras.topic().id).filter(|id| limited.binary_search(id).is_ok())?;
+            Some(Usage {
+                topic,
+                channels,
+                unread_bytes: stats.unread_bytes(),
+                borrowed_bytes: stats.borrowed_bytes(),
+            })
         };
-        let topics = Vec::from_iter(limited.iter().filter_map(count).filter(|usage| !is_nothing(usage)));
-        *work += topics.len().max(limited.len() / EMPTY_TOPICS_PER_COUNT);
-        ShardUsage { topics, ..nothing }
+        let pass = summary.topics.len() / PASSED_TOPICS_PER_COUNT;
+        let topics: Vec<Usage> = match self.topics_to_count(replica).filter(|few| few.len() <= pass) {
+            Some(few) => few.into_iter().filter_map(|topic| count(summary.eras(TopicId(topic))?)).collect(),
+            None => {
+                *work += pass;
+                summary.topics.iter().filter_map(count).collect()
+            }
+        };
+        *work += topics.len();
+        let is_leaderless = replica.route().leader == 0;
+        let usage = ShardUsage { shard: replica.shard.0, index: summary.index, is_leaderless, topics };
+        Counted { usage, space: replica.state.space, limited_version: *limited_version }
+    }
+
+    /// All limited topics in which a replica may have channels, if its last count is recent enough to tell.
+    fn topics_to_count(&self, replica: &Shard) -> Option<BTreeSet<u32>> {
+        let usages = &self.usages;
+        let last = usages.own.get(&replica.shard.0).filter(|last| last.space == replica.state.space)?;
+        let newly_limited = match last.limited_version {
+            version if version == usages.limited_version => &[][..],
+            version if version == usages.earlier_version => &usages.newly_limited,
+            _ => return None,
+        };
+        let touched = replica.state.topics_touched_since(last.usage.index)?.map(|topic| topic.0);
+        let counted = last.usage.topics.iter().map(|usage| usage.topic);
+        Some(counted.chain(touched).chain(newly_limited.iter().copied()).collect())
     }
 
     fn full_topics(&self, totals: &Totals) -> Vec<Usage> {
-        let limited = self.usages.limited.iter().map(|&place| &self.view.cluster.topics[place]);
-        let if_full =
-            |topic: &Topic| totals.by_topic.get(&topic.id).filter(|sum| limits_reached(topic, sum).is_some());
-        limited.filter_map(if_full).copied().collect()
+        most(totals.by_topic.values().filter(|sum| self.limits_reached(sum).is_some()))
+    }
+
+    fn limits_reached(&self, sum: &Usage) -> Option<Full> {
+        let topic = self.view.cluster.topic_with_id(sum.topic)?;
+        Some(Full::at(topic, sum.channels, sum.unread_bytes, sum.borrowed_bytes))
+            .filter(|&it| it != Full::default())
     }
 
     /// A seat that is cut off from a shard has an old count of it, so its sums give way to any that have none.
@@ -341,7 +367,9 @@ mod tests {
             let topics = (1..=256).map(|topic| Usage { topic, channels, unread_bytes, borrowed_bytes });
             ShardUsage { shard, index, is_leaderless: true, topics: topics.collect() }
         };
-        let own = (1..=MAX_SHARDS).map(|shard| (shard, (counts(shard), 0))).collect();
+        let own = (1..=MAX_SHARDS)
+            .map(|shard| (shard, Counted { usage: counts(shard), space: SpaceId(shard), limited_version: 0 }))
+            .collect();
         let mut usages = Usages { own, ..Usages::default() };
         let mut heard = BTreeMap::new();
         for seat in [NodeId(1), NodeId(2)].repeat(32) {

@@ -7,6 +7,9 @@
 //! That leaves at most one era for each `idle` between two additions of a group, whatever is done to `history`.
 //! If those pile up too, the leader's recount writes every channel again, and the log then forgets the eras before it.
 
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
 use runnel_proto::wire::Topic;
 
 use crate::ids::LogTime;
@@ -27,11 +30,45 @@ pub struct Era {
     pub forgotten: u32,
 }
 
+/// A list that its copies share until one of them changes. Each checkpoint copies and compares every topic's eras.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SharedEras(Arc<Vec<Era>>);
+
+impl PartialEq for SharedEras {
+    fn eq(&self, other: &SharedEras) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0 == other.0
+    }
+}
+
+impl Deref for SharedEras {
+    type Target = Vec<Era>;
+
+    #[inline]
+    fn deref(&self) -> &Vec<Era> {
+        &self.0
+    }
+}
+
+impl DerefMut for SharedEras {
+    fn deref_mut(&mut self) -> &mut Vec<Era> {
+        Arc::make_mut(&mut self.0)
+    }
+}
+
+impl<'a> IntoIterator for &'a SharedEras {
+    type Item = &'a Era;
+    type IntoIter = std::slice::Iter<'a, Era>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
+}
+
 /// One topic's eras that still matter, the oldest first. There is at least one.
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Eras {
     #[prost(message, repeated, tag = "1")]
-    pub(super) all: Vec<Era>,
+    pub(super) all: SharedEras,
     /// Its channels in this shard, counted under the present settings.
     #[prost(message, required, tag = "2")]
     pub stats: Stats,
@@ -49,7 +86,7 @@ pub struct Eras {
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras { all: vec![Era { from: now, topic, forgotten: 0 }], ..Eras::default() }
+        Eras { all: SharedEras(vec![Era { from: now, topic, forgotten: 0 }].into()), ..Eras::default() }
     }
 
     /// A copy whose stats are empty.

@@ -1,14 +1,19 @@
-//! Applying a change of topics. Each method gives the groups that are no more, those of deleted topics included.
+//! The topics in a shard's state. Applying a change gives the groups that are no more, those of deleted topics included.
 
 use std::collections::BTreeSet;
 
 use runnel_model::channel::Eras;
-use runnel_model::ids::GroupId;
+use runnel_model::ids::{GroupId, TopicId};
 use runnel_proto::wire::{Cluster, ClusterDiff, Group, Topic};
 
 use super::State;
 
 impl State {
+    /// The topics that may have gained channels since this same state had applied an entry, if it can still tell.
+    pub fn topics_touched_since(&self, index: u64) -> Option<impl Iterator<Item = TopicId>> {
+        (index >= self.saving_index).then(|| self.unsaved_parts.topics_with_changed_stats())
+    }
+
     /// Takes all topics of a version.
     pub(super) fn replace_topics(&mut self, all: Cluster) -> Vec<GroupId> {
         let known = self.summary.topics.iter().map(|eras| eras.topic().id);
@@ -37,19 +42,23 @@ impl State {
             // A verdict would keep one of their channels' names on the disks.
             self.summary.verdicts.retain(|verdict| !deleted.contains(&verdict.topic));
         }
+        let mut has_other_groups = !removed.is_empty();
         for topic in topics {
             match self.summary.topics.binary_search_by_key(&topic.id, |eras| eras.topic().id) {
                 Ok(at) => {
                     let groups = self.summary.topics[at].topic().groups.iter();
+                    has_other_groups |= groups.len() != topic.groups.len();
                     removed.extend(groups.filter(|it| !topic.groups.contains(it)).map(|it| GroupId(it.id)));
                     self.change_topic(at, &topic);
                 }
                 Err(at) => self.summary.topics.insert(at, Eras::new(topic, self.summary.time)),
             }
         }
-        let groups = |slot| self.summary.group_count(self.table.key(slot).topic);
-        self.dirty_bytes =
-            self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
+        if has_other_groups {
+            let groups = |slot| self.summary.group_count(self.table.key(slot).topic);
+            self.dirty_bytes =
+                self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
+        }
         removed
     }
 

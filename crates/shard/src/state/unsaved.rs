@@ -36,6 +36,10 @@ impl UnsavedParts {
         }
     }
 
+    pub fn topics_with_changed_stats(&self) -> impl Iterator<Item = TopicId> {
+        self.all_stats.iter().copied()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes
     }

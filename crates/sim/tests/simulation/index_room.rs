@@ -601,9 +601,10 @@ fn without_headroom_a_node_with_very_many_shards_survives_the_deletion_of_a_topi
     world.run_for(seconds(5));
 }
 
+/// A deletion is small, so the turns last only with very many shards.
 #[test]
 fn while_shards_take_turns_at_a_deletion_its_topic_is_refused_and_others_are_served() {
-    let (mut world, client) = start_with_shards(48);
+    let (mut world, client) = start_with_shards(192);
     for number in 0..10 {
         let topic = TopicChange { name: format!("{number:060}"), ..TopicChange::default() };
         assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
