@@ -13,8 +13,8 @@ use runnel_proto::grants::Grants;
 use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
 use runnel_proto::wire::{
-    Cluster, Empty, Hello, NodeStatus, PoolCensus, ReplicaStatus, Request, Topic, TopicCensus, Welcome, event,
-    node_status, request,
+    Cluster, Empty, Hello, NodeStatus, PoolCensus, ReplicaStatus, Request, Topic, TopicCensus, Welcome,
+    event, node_status, request,
 };
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::context::Connection;
