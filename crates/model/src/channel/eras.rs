@@ -151,7 +151,8 @@ impl Eras {
         self.outlived_before = self.outlived_before.max(now.saturating_sub(self.topic().history));
         let ended = self.all.last_mut().expect("a topic has an era");
         ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
-        self.all.push(Era { from: now, topic, forgotten: self.present().forgotten });
+        let forgotten = self.present().forgotten;
+        self.all.push(Era { from: now, topic, forgotten });
         self.forget_outdone();
     }
 
@@ -182,7 +183,8 @@ impl Eras {
             ended.from = earlier.from;
             ended.forgotten += 1;
             present.forgotten += 1;
-            self.all.remove(self.all.len() - 3);
+            let outdone = self.all.len() - 3;
+            self.all.remove(outdone);
         }
     }
 }

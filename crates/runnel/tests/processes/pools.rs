@@ -241,30 +241,32 @@ async fn a_large_pool_s_members_share_out_the_shards_and_its_last_member_joins_t
     let cluster = Cluster::start_sharded(1, SHARDS as u32, 0);
     let (client, crowd) = (cluster.client().await, cluster.client().await);
     let memberships = async || cluster.status(runnel_proto::NodeId(1)).await.counters["pool_members"];
-    let others = Vec::from_iter((0..250).map(|_| crowd.join(Pool::new()).unwrap()));
-    // A member that has a loan has joined, so the count can no longer be low for want of joins.
-    let one_in_each = async |prefix| {
-        let names = shards(&client).await.into_iter().flat_map(|it| names_in(&client, it, "", prefix).next());
+    let mut workers = Vec::from_iter((0..250).map(|_| crowd.join(Pool::new().room(1)).unwrap()));
+    let send_in_each_shard = async |prefix, count| {
+        let names =
+            shards(&client).await.into_iter().flat_map(|it| names_in(&client, it, "", prefix).take(count));
         try_join_all(names.map(|name| client.send(name, "job"))).await.unwrap();
     };
-    let served = futures_util::future::join_all(others.into_iter().map(async |mut worker| {
-        finish(borrow(&mut worker).await).await;
-        worker
-    }));
-    let mut served = std::pin::pin!(served);
-    let mut others = loop {
-        tokio::select! {
-            others = &mut served => break others,
-            () = one_in_each("early") => {}
+    // A member that has had a loan has joined, so the count can no longer be low for want of members.
+    send_in_each_shard("early", 2).await;
+    let loans = futures_util::future::join_all(workers.iter_mut().map(borrow)).await;
+    futures_util::future::join_all(loans.into_iter().map(finish)).await;
+    let work = futures_util::future::join_all(workers.iter_mut().map(async |worker| {
+        loop {
+            finish(worker.next().await.unwrap()).await;
         }
-    };
-    until("each member is in half of the shards", async || memberships().await < 150 * SHARDS).await;
+    }));
+    let is_half = async || (100 * SHARDS..150 * SHARDS).contains(&memberships().await);
+    tokio::select! {
+        _ = work => unreachable!("they work for ever"),
+        () = until("each member is in half of the shards", is_half) => {}
+    }
 
-    others.truncate(1);
-    one_in_each("late").await;
+    workers.truncate(1);
+    send_in_each_shard("late", 1).await;
     let mut lent = BTreeSet::new();
     while lent.len() < SHARDS as usize {
-        let loan = borrow(&mut others[0]).await;
+        let loan = borrow(&mut workers[0]).await;
         lent.extend(Some(loan.channel().name().to_owned()).filter(|name| name.starts_with("late")));
         finish(loan).await;
     }

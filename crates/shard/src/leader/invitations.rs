@@ -34,8 +34,6 @@ const BACKED_UP_QUERIES: usize = 256;
 const SLOWDOWN: u32 = 8;
 /// How many unread channels a shard looks up in the index in one tick.
 const SWEEP_PAGE: usize = 256;
-/// Each group's sweep is a disk job that waits for the last. With more topics than this, their stats say which need one.
-const FEW_TOPICS: usize = 256;
 
 /// A session that is open and has deferred holds.
 struct Deferral {
@@ -260,8 +258,8 @@ impl Invitations {
         for slot in slots {
             self.name_unread(Some(slot), &cx.state.record(slot), holds, bindings, cx);
         }
-        let all = &cx.state.summary.topics;
-        let topics = all.iter().filter(|eras| all.len() <= FEW_TOPICS || eras.stats.may_have_unread());
+        // Each sweep is a disk job that waits for the last, and there may be thousands of topics.
+        let topics = cx.state.summary.topics.iter().filter(|eras| eras.stats.may_have_unread());
         let sweeps = topics.map(|eras| eras.topic()).flat_map(|topic| {
             topic.groups.iter().map(|group| Sweep::of_index(TopicId(topic.id), GroupId(group.id), cx.state))
         });
