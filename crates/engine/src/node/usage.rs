@@ -15,7 +15,6 @@ use runnel_model::ids::{LogTime, Map, SpaceId, TopicId};
 use runnel_model::stats::Full;
 use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
-use runnel_proto::wire::Topic;
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::shard::Shard;
 

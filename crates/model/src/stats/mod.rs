@@ -306,11 +306,6 @@ impl Stats {
         self.channels(now) != 0 || self.recount != 0
     }
 
-    /// Whether any channel has something unread, or has yet to be counted.
-    pub fn may_have_unread(&self) -> bool {
-        self.unread.count() != 0 || self.recount != 0
-    }
-
     /// Counted as stored, with names and headers.
     pub fn unread_bytes(&self) -> u64 {
         self.unread_bytes

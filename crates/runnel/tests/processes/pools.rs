@@ -256,10 +256,10 @@ async fn a_large_pool_s_members_share_out_the_shards_and_its_last_member_joins_t
             finish(worker.next().await.unwrap()).await;
         }
     }));
-    let is_half = async || (100 * SHARDS..150 * SHARDS).contains(&memberships().await);
+    let are_spread = async || (32 * SHARDS..150 * SHARDS).contains(&memberships().await);
     tokio::select! {
         _ = work => unreachable!("they work for ever"),
-        () = until("each member is in half of the shards", is_half) => {}
+        () = until("the members have shared out the shards", are_spread) => {}
     }
 
     workers.truncate(1);

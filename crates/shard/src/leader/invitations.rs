@@ -258,9 +258,8 @@ impl Invitations {
         for slot in slots {
             self.name_unread(Some(slot), &cx.state.record(slot), holds, bindings, cx);
         }
-        // Each sweep is a disk job that waits for the last, and there may be thousands of topics.
-        let topics = cx.state.summary.topics.iter().filter(|eras| eras.stats.may_have_unread());
-        let sweeps = topics.map(|eras| eras.topic()).flat_map(|topic| {
+        let topics = cx.state.summary.topics.iter().map(|eras| eras.topic());
+        let sweeps = topics.flat_map(|topic| {
             topic.groups.iter().map(|group| Sweep::of_index(TopicId(topic.id), GroupId(group.id), cx.state))
         });
         self.sweeps = Some(sweeps.collect());
