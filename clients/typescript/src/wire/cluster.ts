@@ -26,6 +26,26 @@ export interface Cluster {
   splitsByOrderOnly: boolean;
   bucket: string;
   coldAfter: bigint;
+  diffsFrom: bigint;
+  removals: Removal[];
+  topicIndex: TopicIndex | undefined;
+  hasEarlierTopics: boolean;
+}
+
+export interface Removal {
+  version: bigint;
+  member: number;
+  topic: number;
+}
+
+export interface TopicIndex {
+  byName: number[];
+  bytes: bigint;
+}
+
+export interface ClusterDiff {
+  baseVersion: bigint;
+  changed: Cluster | undefined;
 }
 
 export interface Member {
@@ -39,6 +59,7 @@ export interface Member {
   nextWitnesses: number[];
   witnessesVersion: bigint;
   emptiedVersion: bigint;
+  changedVersion: bigint;
 }
 
 export interface Shard {
@@ -54,6 +75,7 @@ export interface Shard {
   doubtedVersion: bigint;
   parent: number;
   isPending: boolean;
+  changedVersion: bigint;
 }
 
 export interface Topic {
@@ -75,6 +97,7 @@ export interface Topic {
   quotaBytesPerSecond: bigint;
   quotaConnections: bigint;
   quotaStoredBytes: bigint;
+  changedVersion: bigint;
 }
 
 export interface Quota {
@@ -320,6 +343,10 @@ function createBaseCluster(): Cluster {
     splitsByOrderOnly: false,
     bucket: "",
     coldAfter: 0n,
+    diffsFrom: 0n,
+    removals: [],
+    topicIndex: undefined,
+    hasEarlierTopics: false,
   };
 }
 
@@ -439,6 +466,21 @@ export const Cluster: MessageFns<Cluster> = {
         throw new globalThis.Error("value provided for field message.coldAfter of type uint64 too large");
       }
       writer.uint32(568).uint64(message.coldAfter);
+    }
+    if (message.diffsFrom !== 0n) {
+      if (BigInt.asUintN(64, message.diffsFrom) !== message.diffsFrom) {
+        throw new globalThis.Error("value provided for field message.diffsFrom of type uint64 too large");
+      }
+      writer.uint32(376).uint64(message.diffsFrom);
+    }
+    for (const v of message.removals) {
+      Removal.encode(v!, writer.uint32(386).fork()).join();
+    }
+    if (message.topicIndex !== undefined) {
+      TopicIndex.encode(message.topicIndex, writer.uint32(394).fork()).join();
+    }
+    if (message.hasEarlierTopics !== false) {
+      writer.uint32(400).bool(message.hasEarlierTopics);
     }
     return writer;
   },
@@ -664,6 +706,243 @@ export const Cluster: MessageFns<Cluster> = {
             message.coldAfter = reader.uint64() as bigint;
             continue;
           }
+          case 47: {
+            if (tag !== 376) {
+              break;
+            }
+
+            message.diffsFrom = reader.uint64() as bigint;
+            continue;
+          }
+          case 48: {
+            if (tag !== 386) {
+              break;
+            }
+
+            message.removals.push(Removal.decode(reader, reader.uint32()));
+            continue;
+          }
+          case 49: {
+            if (tag !== 394) {
+              break;
+            }
+
+            message.topicIndex = TopicIndex.decode(reader, reader.uint32());
+            continue;
+          }
+          case 50: {
+            if (tag !== 400) {
+              break;
+            }
+
+            message.hasEarlierTopics = reader.bool();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseRemoval(): Removal {
+  return { version: 0n, member: 0, topic: 0 };
+}
+
+export const Removal: MessageFns<Removal> = {
+  encode(message: Removal, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.version !== 0n) {
+      if (BigInt.asUintN(64, message.version) !== message.version) {
+        throw new globalThis.Error("value provided for field message.version of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.version);
+    }
+    if (message.member !== 0) {
+      writer.uint32(16).uint32(message.member);
+    }
+    if (message.topic !== 0) {
+      writer.uint32(24).uint32(message.topic);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): Removal {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseRemoval();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.version = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.member = reader.uint32();
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.topic = reader.uint32();
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseTopicIndex(): TopicIndex {
+  return { byName: [], bytes: 0n };
+}
+
+export const TopicIndex: MessageFns<TopicIndex> = {
+  encode(message: TopicIndex, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.byName.length !== 0) {
+      writer.uint32(10).fork();
+      for (const v of message.byName) {
+        writer.uint32(v);
+      }
+      writer.join();
+    }
+    if (message.bytes !== 0n) {
+      if (BigInt.asUintN(64, message.bytes) !== message.bytes) {
+        throw new globalThis.Error("value provided for field message.bytes of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.bytes);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): TopicIndex {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseTopicIndex();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag === 8) {
+              message.byName.push(reader.uint32());
+
+              continue;
+            }
+
+            if (tag === 10) {
+              const end2 = reader.uint32() + reader.pos;
+              while (reader.pos < end2) {
+                message.byName.push(reader.uint32());
+              }
+
+              continue;
+            }
+
+            break;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.bytes = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseClusterDiff(): ClusterDiff {
+  return { baseVersion: 0n, changed: undefined };
+}
+
+export const ClusterDiff: MessageFns<ClusterDiff> = {
+  encode(message: ClusterDiff, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.baseVersion !== 0n) {
+      if (BigInt.asUintN(64, message.baseVersion) !== message.baseVersion) {
+        throw new globalThis.Error("value provided for field message.baseVersion of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.baseVersion);
+    }
+    if (message.changed !== undefined) {
+      Cluster.encode(message.changed, writer.uint32(18).fork()).join();
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ClusterDiff {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseClusterDiff();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.baseVersion = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 18) {
+              break;
+            }
+
+            message.changed = Cluster.decode(reader, reader.uint32());
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -689,6 +968,7 @@ function createBaseMember(): Member {
     nextWitnesses: [],
     witnessesVersion: 0n,
     emptiedVersion: 0n,
+    changedVersion: 0n,
   };
 }
 
@@ -740,6 +1020,12 @@ export const Member: MessageFns<Member> = {
         throw new globalThis.Error("value provided for field message.emptiedVersion of type uint64 too large");
       }
       writer.uint32(80).uint64(message.emptiedVersion);
+    }
+    if (message.changedVersion !== 0n) {
+      if (BigInt.asUintN(64, message.changedVersion) !== message.changedVersion) {
+        throw new globalThis.Error("value provided for field message.changedVersion of type uint64 too large");
+      }
+      writer.uint32(88).uint64(message.changedVersion);
     }
     return writer;
   },
@@ -857,6 +1143,14 @@ export const Member: MessageFns<Member> = {
             message.emptiedVersion = reader.uint64() as bigint;
             continue;
           }
+          case 11: {
+            if (tag !== 88) {
+              break;
+            }
+
+            message.changedVersion = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -884,6 +1178,7 @@ function createBaseShard(): Shard {
     doubtedVersion: 0n,
     parent: 0,
     isPending: false,
+    changedVersion: 0n,
   };
 }
 
@@ -952,6 +1247,12 @@ export const Shard: MessageFns<Shard> = {
     }
     if (message.isPending !== false) {
       writer.uint32(96).bool(message.isPending);
+    }
+    if (message.changedVersion !== 0n) {
+      if (BigInt.asUintN(64, message.changedVersion) !== message.changedVersion) {
+        throw new globalThis.Error("value provided for field message.changedVersion of type uint64 too large");
+      }
+      writer.uint32(104).uint64(message.changedVersion);
     }
     return writer;
   },
@@ -1105,6 +1406,14 @@ export const Shard: MessageFns<Shard> = {
             message.isPending = reader.bool();
             continue;
           }
+          case 13: {
+            if (tag !== 104) {
+              break;
+            }
+
+            message.changedVersion = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -1138,6 +1447,7 @@ function createBaseTopic(): Topic {
     quotaBytesPerSecond: 0n,
     quotaConnections: 0n,
     quotaStoredBytes: 0n,
+    changedVersion: 0n,
   };
 }
 
@@ -1232,6 +1542,12 @@ export const Topic: MessageFns<Topic> = {
         throw new globalThis.Error("value provided for field message.quotaStoredBytes of type uint64 too large");
       }
       writer.uint32(504).uint64(message.quotaStoredBytes);
+    }
+    if (message.changedVersion !== 0n) {
+      if (BigInt.asUintN(64, message.changedVersion) !== message.changedVersion) {
+        throw new globalThis.Error("value provided for field message.changedVersion of type uint64 too large");
+      }
+      writer.uint32(120).uint64(message.changedVersion);
     }
     return writer;
   },
@@ -1391,6 +1707,14 @@ export const Topic: MessageFns<Topic> = {
             }
 
             message.quotaStoredBytes = reader.uint64() as bigint;
+            continue;
+          }
+          case 15: {
+            if (tag !== 120) {
+              break;
+            }
+
+            message.changedVersion = reader.uint64() as bigint;
             continue;
           }
         }

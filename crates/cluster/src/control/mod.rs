@@ -16,8 +16,8 @@ mod tests;
 mod topics;
 mod witnesses;
 
-use runnel_proto::cold::{MIN_COLD_AFTER, check_bucket};
 use prost::Message;
+use runnel_proto::cold::{MIN_COLD_AFTER, check_bucket};
 use runnel_proto::erasure::MIN_ERASE_WITHIN;
 use runnel_proto::wire::{Admin, Cluster, Member, Shard, admin};
 use runnel_proto::{Code, Error, NodeId, ShardId};
