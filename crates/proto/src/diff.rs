@@ -85,6 +85,7 @@ impl Cluster {
             replaced_epochs: self.replaced_epochs.clone(),
             surviving_disks: self.surviving_disks.clone(),
             drained_zones: self.drained_zones.clone(),
+            bucket: self.bucket.clone(),
             members: Vec::new(),
             shards: Vec::new(),
             topics: Vec::new(),
