@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Cluster(_message.Message):
-    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "bucket", "cold_after")
+    __slots__ = ("id", "version", "members", "shards", "topics", "last_id", "last_node", "heal_after", "topics_version", "epoch", "replaced_ids", "replaced_epochs", "surviving_disks", "erase_within", "erase_before", "backed_up_at", "drained_zones", "shard_places", "splits_by_order_only", "bucket", "cold_after", "diffs_from", "removals", "topic_index", "has_earlier_topics")
     ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,10 @@ class Cluster(_message.Message):
     SPLITS_BY_ORDER_ONLY_FIELD_NUMBER: _ClassVar[int]
     BUCKET_FIELD_NUMBER: _ClassVar[int]
     COLD_AFTER_FIELD_NUMBER: _ClassVar[int]
+    DIFFS_FROM_FIELD_NUMBER: _ClassVar[int]
+    REMOVALS_FIELD_NUMBER: _ClassVar[int]
+    TOPIC_INDEX_FIELD_NUMBER: _ClassVar[int]
+    HAS_EARLIER_TOPICS_FIELD_NUMBER: _ClassVar[int]
     id: int
     version: int
     members: _containers.RepeatedCompositeFieldContainer[Member]
@@ -50,10 +54,40 @@ class Cluster(_message.Message):
     splits_by_order_only: bool
     bucket: str
     cold_after: int
-    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ...) -> None: ...
+    diffs_from: int
+    removals: _containers.RepeatedCompositeFieldContainer[Removal]
+    topic_index: TopicIndex
+    has_earlier_topics: bool
+    def __init__(self, id: _Optional[int] = ..., version: _Optional[int] = ..., members: _Optional[_Iterable[_Union[Member, _Mapping]]] = ..., shards: _Optional[_Iterable[_Union[Shard, _Mapping]]] = ..., topics: _Optional[_Iterable[_Union[Topic, _Mapping]]] = ..., last_id: _Optional[int] = ..., last_node: _Optional[int] = ..., heal_after: _Optional[int] = ..., topics_version: _Optional[int] = ..., epoch: _Optional[int] = ..., replaced_ids: _Optional[_Iterable[int]] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., surviving_disks: _Optional[_Iterable[int]] = ..., erase_within: _Optional[int] = ..., erase_before: _Optional[int] = ..., backed_up_at: _Optional[int] = ..., drained_zones: _Optional[_Iterable[str]] = ..., shard_places: _Optional[_Iterable[int]] = ..., splits_by_order_only: bool = ..., bucket: _Optional[str] = ..., cold_after: _Optional[int] = ..., diffs_from: _Optional[int] = ..., removals: _Optional[_Iterable[_Union[Removal, _Mapping]]] = ..., topic_index: _Optional[_Union[TopicIndex, _Mapping]] = ..., has_earlier_topics: bool = ...) -> None: ...
+
+class Removal(_message.Message):
+    __slots__ = ("version", "member", "topic")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    TOPIC_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    member: int
+    topic: int
+    def __init__(self, version: _Optional[int] = ..., member: _Optional[int] = ..., topic: _Optional[int] = ...) -> None: ...
+
+class TopicIndex(_message.Message):
+    __slots__ = ("by_name", "bytes")
+    BY_NAME_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    by_name: _containers.RepeatedScalarFieldContainer[int]
+    bytes: int
+    def __init__(self, by_name: _Optional[_Iterable[int]] = ..., bytes: _Optional[int] = ...) -> None: ...
+
+class ClusterDiff(_message.Message):
+    __slots__ = ("base_version", "changed")
+    BASE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_FIELD_NUMBER: _ClassVar[int]
+    base_version: int
+    changed: Cluster
+    def __init__(self, base_version: _Optional[int] = ..., changed: _Optional[_Union[Cluster, _Mapping]] = ...) -> None: ...
 
 class Member(_message.Message):
-    __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version", "emptied_version")
+    __slots__ = ("id", "address", "founding_disk", "zone", "draining", "dead", "witnesses", "next_witnesses", "witnesses_version", "emptied_version", "changed_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     ADDRESS_FIELD_NUMBER: _ClassVar[int]
     FOUNDING_DISK_FIELD_NUMBER: _ClassVar[int]
@@ -64,6 +98,7 @@ class Member(_message.Message):
     NEXT_WITNESSES_FIELD_NUMBER: _ClassVar[int]
     WITNESSES_VERSION_FIELD_NUMBER: _ClassVar[int]
     EMPTIED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: int
     address: str
     founding_disk: int
@@ -74,10 +109,11 @@ class Member(_message.Message):
     next_witnesses: _containers.RepeatedScalarFieldContainer[int]
     witnesses_version: int
     emptied_version: int
-    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., founding_disk: _Optional[int] = ..., zone: _Optional[str] = ..., draining: bool = ..., dead: bool = ..., witnesses: _Optional[_Iterable[int]] = ..., next_witnesses: _Optional[_Iterable[int]] = ..., witnesses_version: _Optional[int] = ..., emptied_version: _Optional[int] = ...) -> None: ...
+    changed_version: int
+    def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., founding_disk: _Optional[int] = ..., zone: _Optional[str] = ..., draining: bool = ..., dead: bool = ..., witnesses: _Optional[_Iterable[int]] = ..., next_witnesses: _Optional[_Iterable[int]] = ..., witnesses_version: _Optional[int] = ..., emptied_version: _Optional[int] = ..., changed_version: _Optional[int] = ...) -> None: ...
 
 class Shard(_message.Message):
-    __slots__ = ("id", "first_hash", "nodes", "founders", "joining", "leaving", "moved_version", "salvaged_version", "salvaged_disk", "doubted_version", "parent", "is_pending")
+    __slots__ = ("id", "first_hash", "nodes", "founders", "joining", "leaving", "moved_version", "salvaged_version", "salvaged_disk", "doubted_version", "parent", "is_pending", "changed_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     FIRST_HASH_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
@@ -90,6 +126,7 @@ class Shard(_message.Message):
     DOUBTED_VERSION_FIELD_NUMBER: _ClassVar[int]
     PARENT_FIELD_NUMBER: _ClassVar[int]
     IS_PENDING_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: int
     first_hash: int
     nodes: _containers.RepeatedScalarFieldContainer[int]
@@ -102,10 +139,11 @@ class Shard(_message.Message):
     doubted_version: int
     parent: int
     is_pending: bool
-    def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ..., doubted_version: _Optional[int] = ..., parent: _Optional[int] = ..., is_pending: bool = ...) -> None: ...
+    changed_version: int
+    def __init__(self, id: _Optional[int] = ..., first_hash: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., founders: _Optional[_Iterable[int]] = ..., joining: _Optional[_Iterable[int]] = ..., leaving: _Optional[_Iterable[int]] = ..., moved_version: _Optional[int] = ..., salvaged_version: _Optional[int] = ..., salvaged_disk: _Optional[int] = ..., doubted_version: _Optional[int] = ..., parent: _Optional[int] = ..., is_pending: bool = ..., changed_version: _Optional[int] = ...) -> None: ...
 
 class Topic(_message.Message):
-    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes")
+    __slots__ = ("id", "name", "idle", "history", "groups", "max_attempts", "backoff", "max_backoff", "max_message_bytes", "max_unread_messages", "max_unread_bytes", "max_channels", "max_topic_unread_bytes", "holds_turns", "quota_messages_per_second", "quota_bytes_per_second", "quota_connections", "quota_stored_bytes", "changed_version")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     IDLE_FIELD_NUMBER: _ClassVar[int]
@@ -124,6 +162,7 @@ class Topic(_message.Message):
     QUOTA_BYTES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     QUOTA_CONNECTIONS_FIELD_NUMBER: _ClassVar[int]
     QUOTA_STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_VERSION_FIELD_NUMBER: _ClassVar[int]
     id: int
     name: str
     idle: int
@@ -142,7 +181,8 @@ class Topic(_message.Message):
     quota_bytes_per_second: int
     quota_connections: int
     quota_stored_bytes: int
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ..., quota_messages_per_second: _Optional[int] = ..., quota_bytes_per_second: _Optional[int] = ..., quota_connections: _Optional[int] = ..., quota_stored_bytes: _Optional[int] = ...) -> None: ...
+    changed_version: int
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., idle: _Optional[int] = ..., history: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., max_attempts: _Optional[int] = ..., backoff: _Optional[int] = ..., max_backoff: _Optional[int] = ..., max_message_bytes: _Optional[int] = ..., max_unread_messages: _Optional[int] = ..., max_unread_bytes: _Optional[int] = ..., max_channels: _Optional[int] = ..., max_topic_unread_bytes: _Optional[int] = ..., holds_turns: bool = ..., quota_messages_per_second: _Optional[int] = ..., quota_bytes_per_second: _Optional[int] = ..., quota_connections: _Optional[int] = ..., quota_stored_bytes: _Optional[int] = ..., changed_version: _Optional[int] = ...) -> None: ...
 
 class Quota(_message.Message):
     __slots__ = ("messages_per_second", "bytes_per_second", "connections", "stored_bytes")
