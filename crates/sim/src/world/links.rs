@@ -32,6 +32,7 @@ pub struct Links {
     pub cut: BTreeSet<(NodeId, NodeId)>,
     /// From and to, with what the link adds to every packet's way.
     pub delays: BTreeMap<(NodeId, NodeId), Duration>,
+    pub longest_delay: Option<Duration>,
     /// From and to, with how long packets wait behind others in the main lane's connection.
     pub queues: BTreeMap<(NodeId, NodeId), Duration>,
     /// The percentage of the packets to and from a node that TCP has to send again. What follows such a packet waits for it.

@@ -24,6 +24,19 @@ fn a_seed_with_very_slow_links_keeps_every_promise_with_times_that_are_right_to_
     simulate_lasting(VERY_SLOW_LINKS, Some(Allowance::TimeError(Duration::from_millis(1_175))));
 }
 
+/// This seed stamps a message while its leader's round trips take 1,360 ms. Journal 1880 has the trace.
+const STAMPS_OVER_SLOW_LINKS: u64 = LASTING + 9;
+
+#[test]
+fn a_seed_that_stamps_a_message_over_very_slow_links_has_times_that_are_right_to_a_round_trip() {
+    simulate_lasting(STAMPS_OVER_SLOW_LINKS, Some(Allowance::TimeError(Duration::from_millis(1_360))));
+}
+
+#[test]
+fn a_seed_that_stamps_a_message_over_slow_links_keeps_every_promise_with_round_trips_under_600_ms() {
+    simulate_lasting(STAMPS_OVER_SLOW_LINKS, Some(Allowance::DelaysUpTo(Duration::from_millis(290))));
+}
+
 /// Journal 1201 has the stories of these seeds.
 #[test]
 fn nodes_lose_nothing_although_one_witness_is_away_and_another_is_empty_or_has_just_returned() {
@@ -49,7 +62,8 @@ fn drawn_seeds_keep_every_promise_and_reach_every_rare_branch() {
         ERASING..ERASING + 40,
         SPLITTING..SPLITTING + 4,
         COLD..COLD + 20,
-        LASTING..VERY_SLOW_LINKS,
+        LASTING..STAMPS_OVER_SLOW_LINKS,
+        STAMPS_OVER_SLOW_LINKS + 1..VERY_SLOW_LINKS,
         VERY_SLOW_LINKS + 1..LASTING + 60,
     ]);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
