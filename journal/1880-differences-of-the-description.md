@@ -42,4 +42,4 @@ The commit "Sweep every topic after a failover again" removes the skip.
 
 **Seed 12000009 was replaced by two runs of itself.** Fewer logged bytes move the simulator's checkpoints, and the seed's course parts from its old one at 3.4 s. A read since a time then left out a message.
 Node 2 had stamped that at 65.13 s. Its slow links had ended at 64.21 s, but their packets were still on the way: its echoes from nodes 3 and 4 were 1,360 ms old, and its earliest bound was 830 ms behind.
-That is beyond the 600 ms that the guarantees assume, and [683](683-what-slow-links-cannot-tell.md) shows why no fix is possible. The seed now runs as drawn, with times allowed to be out by 1,360 ms, and again with its round trips capped at 580 ms and no such allowance. The first is less strict than the old test.
+That is beyond the 600 ms that the guarantees assume, and [683](683-what-slow-links-cannot-tell.md) shows why no fix is possible. The seed now runs as drawn, with that one read allowed an error of 1,360 ms, and again with its round trips capped at 580 ms and no such allowance. At first every rule had that allowance, which the review in [1990](1990-an-agent-from-the-docs-and-the-changed-tests.md) refused.
