@@ -285,3 +285,5 @@ When you add an entry, add one line for it to the list where it belongs.
 - [1880](1880-differences-of-the-description.md) Stamps let a description give its own differences, and a cluster can have 10,000 topics.
 - [1881](1881-limits-count-only-what-is-there.md) A topic's limits are counted only where it has channels.
 - [1882](1882-large-pools-share-out-the-shards.md) A large pool's members each join a random part of the shards.
+- [1800](1800-a-client-for-go.md) Go runs the shared core as WebAssembly.
+- [1810](1810-the-last-measurements.md) Three nodes and Kafka both hold 2M a second, and the disk stalls Kafka beyond that.
