@@ -31,3 +31,17 @@ Each cell has the thousands delivered and the p99 in ms, with `WARMUP=12 STEP=3`
 
 In each stall a produce request took 1.4 to 1.5 s, and in memory none took over 131 ms. So the brokers wait for the disk. Each stall came at the same point of its run, so it may follow the bytes written and not the rate.
 With 300 producers that each write to every partition, and settings that were not tuned for that, one run had a p99 of over 2 s at every rate, and carried under 1M.
+
+## Half an hour under faults
+
+`tokens-soak` ran once at a fifth of its rate, on `0ec207c7`, with its files in memory and 59 faults. Its nine cores were not reserved. It had no violation. **Its waits did not level off, and 34M sends failed or were given up, which is 4.7%.**
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| p50; p99, ms | 10; 127 | 10; 88 | 13; 131 | 12; 108 | 212; never | 67; never |
+| The generator's own lag at the p99, ms | 4 | 10 | 15 | 9 | 2,073 | 356 |
+| Most disk, MiB | 2,215 | 2,264 | 2,373 | 2,242 | 2,123 | 2,382 |
+| Most memory of a node, MiB | 690 | 665 | 744 | 723 | 686 | 732 |
+| Most open files of a node | 486 | 404 | 485 | 457 | 463 | 456 |
+
+In minute 20 I started a full build and all tests on the same cores. That probably starved it, as the generator's lag suggests, but the run has not been repeated on a quiet machine.
