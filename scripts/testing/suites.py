@@ -62,6 +62,7 @@ SUITES = [
     waiting(
         "processes",
         f"CLUSTERS_AT_ONCE={max(2, MANY)} {CARGO_TEST} --test processes -- --skip power::",
+        "python-env",
         system=("curl", "weed", *NAMESPACES),
         clusters=MANY,
     ),
