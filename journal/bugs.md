@@ -463,3 +463,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [1202](1202-a-flood-of-arrays-moves-leaders.md) A flood of arrays still moves leaders now and then.
 - [1341](1341-an-answer-that-says-unknown.md) A retried attach without a position ends as unknown.
 - [1403](1403-an-election-in-a-storm-of-handshakes.md) A storm of handshakes rarely costs an election, and the cause is not known.
+
+## Found at `a6452b6b` and since
+

@@ -1,0 +1,114 @@
+"""A hand-made copy of a data folder is tried out, and its `prune-bucket` deletes the only copy of the original's old messages.
+
+docs/versions.md advises such a copy before an upgrade. WEED names SeaweedFS, unless that is on the path. With CONTROL=1 the copy prunes nothing.
+The promise (docs/cold-history.md): no two clusters share a pack, so no prune can harm another. The same page has this as a caveat.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+
+from cluster import BIN
+from verdict import judge, require, say
+
+WEED, ENDPOINT = os.environ.get("WEED") or shutil.which("weed"), "http://127.0.0.1:8333"
+require(WEED, "Set WEED.")
+os.environ.update(
+    AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret", AWS_REGION="us-east-1", AWS_ENDPOINT_URL=ENDPOINT
+)
+
+
+def cli(*words):
+    return subprocess.run([BIN, *words, "--servers", "127.0.0.1:7400"], capture_output=True, text=True)
+
+
+def until(what, is_so):
+    end = time.time() + 60
+    while not is_so():
+        require(time.time() < end, what)
+        time.sleep(0.5)
+
+
+def put(path):
+    return not subprocess.run(
+        [
+            "curl",
+            "-sf",
+            "--noproxy",
+            "*",
+            "-X",
+            "PUT",
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+            "-u",
+            "key:secret",
+            "-H",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            ENDPOINT + path,
+        ],
+        capture_output=True,
+    ).returncode
+
+
+def serve(folder):
+    return subprocess.Popen([BIN, "serve", "--data", folder, "--shards", "1"], stderr=subprocess.DEVNULL)
+
+
+def stop(node):
+    node.terminate()
+    node.wait()
+
+
+os.mkdir("weed")
+with open("weed/s3.json", "w") as file:
+    json.dump(
+        {
+            "identities": [
+                {
+                    "name": "test",
+                    "credentials": [{"accessKey": "key", "secretKey": "secret"}],
+                    "actions": ["Admin"],
+                }
+            ]
+        },
+        file,
+    )
+flags = """server -s3 -dir=. -s3.config=s3.json -master.telemetry=false -master.peers=none -s3.port.iceberg=0 -volume.max=32
+           -volume.minFreeSpace=1MiB -filer.localSocket=filer.sock -s3.localSocket=s3.sock -ip=127.0.0.1"""
+subprocess.Popen(
+    [WEED, *flags.split()],
+    cwd="weed",
+    env=os.environ | {"TMPDIR": os.path.abspath("weed")},
+    stdout=subprocess.DEVNULL,
+    stderr=subprocess.DEVNULL,
+)
+until("The bucket was not made.", lambda: put("/bucket"))
+until("The bucket takes no objects.", lambda: put("/bucket/other"))
+
+node = serve("original")
+for words in (
+    "cluster set --bucket s3://bucket/history",
+    "cluster set --cold-after 1s",
+    "topic create chat --history 90d --idle 90d",
+    "send alice hello -t chat",
+    "consume alice -t chat -n 1",
+):
+    require(not cli(*words.split()).returncode, f"`runnel {words}` failed.")
+until(
+    "Nothing has moved to the bucket.",
+    lambda: "keeps 1," in cli("cluster", "prune-bucket", "--dry-run").stdout,
+)
+time.sleep(3)
+stop(node)
+
+node = serve(shutil.copytree("original", "copy"))
+require(not cli("channel", "delete", "alice", "-t", "chat").returncode, "The copy did not serve.")
+if not os.environ.get("CONTROL"):
+    say(cli("cluster", "prune-bucket").stdout)
+stop(node)
+
+serve("original")
+read = cli("read", "alice", "-t", "chat")
+judge("hello" in read.stdout, f"The original answers: {read.stdout} {read.stderr}")
