@@ -147,6 +147,15 @@ async fn assert_migrates_whole(name: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn killed_folders_of_format_6_open_as_they_are() {
+    isolated(async |_| {
+        let root = unpack("format-6-a6452b6b");
+        assert_opens_whole(root.path(), root.path()).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn killed_folders_of_format_5_open_as_they_are() {
     isolated(async |_| {
         let root = unpack("format-5-4c8de10f");

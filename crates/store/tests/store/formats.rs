@@ -1,4 +1,4 @@
-//! The bytes of disk format 6. If one of these tests fails, the format has changed: see `docs/versions.md`.
+//! The bytes of disk format 7. If one of these tests fails, the format has changed: see `docs/versions.md`.
 
 use std::fs;
 
@@ -30,7 +30,7 @@ fn the_identity_file() {
     Folder::lock(directory.path()).unwrap().save_identity(&identity).unwrap();
     assert_eq!(
         hex(&fs::read(directory.path().join("identity")).unwrap()),
-        "cd32760c060000000907000000000000001203613a311a0b0909000000000000001001"
+        "1cda9102070000000907000000000000001203613a311a0b0909000000000000001001"
     );
 }
 
