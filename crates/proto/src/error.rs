@@ -23,6 +23,30 @@ impl Error {
     pub fn retry_delay(&self) -> Option<Duration> {
         self.retry_after.map(|millis| Duration::from_millis(millis.into()))
     }
+
+    /// Whether the cause passes without the caller's doing, so that the same call can succeed later.
+    ///
+    /// A writer with work under way repeats such a refused call in place, after [`retry_delay`](Self::retry_delay) if
+    /// there is one. It never ends or restarts that work. If the outcome is unknown, only a conditional call is safe to repeat.
+    pub fn is_transient(&self) -> bool {
+        use Code::*;
+        match self.code() {
+            Overloaded | DiskFull | QuotaExceeded => true,
+            Unavailable | Deadline | SessionForgotten => true,
+            // A client asks for a new token, and goes on once it has one.
+            Unauthenticated | TokenExpired => true,
+            // Only a pace says when it passes. A topic's limits are there to turn writers away.
+            LimitReached => self.retry_after.is_some(),
+            TopicFull | TooManyChannels | MessageTooLarge | Forbidden => false,
+            Unspecified | BadRequest | BadName | BadFrame | WrongShard | WrongVersion | WrongCluster => false,
+            UnknownTopic | UnknownGroup | UnknownNode | TopicExists | Unsafe => false,
+            NoSuchChannel | ChannelExists | ChannelClosed | NotHeld | BeyondEnd | Damaged => false,
+            Displaced | HoldLost | LoanEnded | LoanOverrun | NotAvailable => false,
+            Unread | NothingUnread | SuspendedByOperator => false,
+            OtherForm | OutOfOrder | StaleEpoch | EpochBegunLate | Gap | WrongPosition => false,
+            Closed | ClientCopied | EarlierSendRefused => false,
+        }
+    }
 }
 
 impl From<Code> for Error {
