@@ -4,108 +4,27 @@ Ceph's gateway does so if the right to list has a condition on the prefix. The g
 With CONTROL=1 a missing key gets 404.
 """
 
-import http.server
 import os
-import re
-import threading
-import urllib.parse
 
 from cluster import Cluster
+from s3 import Bucket
 from verdict import judge, say
 
-CONTROL, objects = os.environ.get("CONTROL") == "1", {}
-
-
-class Bucket(http.server.BaseHTTPRequestHandler):
-    """As much of S3 as Runnel uses. `interfere` sees each request first, and says whether it has answered."""
-
-    protocol_version = "HTTP/1.1"
-
-    def answer(self, status, body=b"", headers={}):
-        self.send_response(status)
-        for name, value in (
-            {"Content-Length": len(body), "ETag": '"1"', "Last-Modified": self.date_time_string()} | headers
-        ).items():
-            self.send_header(name, str(value))
-        self.end_headers()
-        self.wfile.write(b"" if self.command == "HEAD" else body)
-        return True
-
-    def handle_request(self):
-        url = urllib.parse.urlsplit(self.path)
-        self.key, query = (
-            url.path.removeprefix("/bucket").lstrip("/"),
-            dict(urllib.parse.parse_qsl(url.query)),
-        )
-        self.body = self.rfile.read(int(self.headers["Content-Length"] or 0))
-        if interfere(self):
-            return
-        if self.command == "PUT":
-            if self.headers["If-None-Match"] and self.key in objects:
-                return self.answer(412)
-            objects[self.key] = self.body
-            self.answer(200)
-        elif self.command == "POST":
-            keys = re.findall("<Key>(.*?)</Key>", self.body.decode())
-            for key in keys:
-                objects.pop(key, None)
-            self.answer(
-                200,
-                f"<DeleteResult>{''.join(f'<Deleted><Key>{it}</Key></Deleted>' for it in keys)}</DeleteResult>".encode(),
-            )
-        elif "list-type" in query:
-            prefix, entries = query.get("prefix", ""), {}
-            for key, body in sorted(it for it in list(objects.items()) if it[0].startswith(prefix)):
-                if "delimiter" in query and (end := key.find("/", len(prefix))) >= 0:
-                    entries[key[:end]] = f"<CommonPrefixes><Prefix>{key[: end + 1]}</Prefix></CommonPrefixes>"
-                else:
-                    entries[key] = (
-                        f"<Contents><Key>{key}</Key><Size>{len(body)}</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
-                    )
-            self.answer(
-                200, f"<ListBucketResult>{''.join(sorted(entries.values()))}</ListBucketResult>".encode()
-            )
-        elif (body := objects.get(self.key)) is None:
-            self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
-        elif self.headers["Range"]:
-            first, last = map(int, self.headers["Range"][6:].split("-"))
-            self.answer(
-                206,
-                body[first : last + 1],
-                {"Content-Range": f"bytes {first}-{min(last, len(body) - 1)}/{len(body)}"},
-            )
-        else:
-            self.answer(200, body)
-
-    do_GET = do_HEAD = do_PUT = do_POST = handle_request
-
-    def log_message(self, *_):
-        pass
-
-
-class Server(http.server.ThreadingHTTPServer):
-    request_queue_size = 256
-
-    def handle_error(self, *_):
-        pass
-
-
-threading.Thread(target=Server(("127.0.0.1", 9000), Bucket).serve_forever, daemon=True).start()
-for name in [it for it in os.environ if it.startswith("AWS_")]:
-    del os.environ[name]
-os.environ |= {
-    "AWS_ENDPOINT_URL": "http://127.0.0.1:9000",
-    "AWS_ACCESS_KEY_ID": "key",
-    "AWS_SECRET_ACCESS_KEY": "secret",
-    "NO_PROXY": "*",
-}
+CONTROL = os.environ.get("CONTROL") == "1"
+bucket = Bucket()
 
 
 def interfere(request):
-    if not CONTROL and request.command in ("GET", "HEAD") and request.key and request.key not in objects:
+    if (
+        not CONTROL
+        and request.command in ("GET", "HEAD")
+        and request.key
+        and request.key not in bucket.objects
+    ):
         return request.answer(403, b"<Error><Code>AccessDenied</Code></Error>")
 
 
+bucket.interfere = interfere
 ARCHIVE, cluster, failed = "s3://bucket/chat", Cluster(1, shards=2), []
 cluster.cli("send", "chat-1", "first", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)

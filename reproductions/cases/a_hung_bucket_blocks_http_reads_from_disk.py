@@ -14,6 +14,7 @@ import threading
 import time
 
 from cluster import HTTP_PORT, Cluster, ip
+from s3 import Bucket
 from verdict import judge, require
 
 import runnel
@@ -22,55 +23,7 @@ CONTROL, OLD = (
     os.environ.get("CONTROL") == "1",
     [f"old-{number}" for number in range(int(os.environ.get("CALLERS", 100)))],
 )
-
-
-class Bucket(http.server.BaseHTTPRequestHandler):
-    protocol_version, objects, failure = "HTTP/1.1", {}, None
-
-    def answer(self, status, body=b"", headers={}):
-        self.send_response(status)
-        for name, value in (
-            {"Content-Length": len(body), "ETag": '"1"', "Last-Modified": self.date_time_string()} | headers
-        ).items():
-            self.send_header(name, str(value))
-        self.end_headers()
-        if self.command != "HEAD":
-            self.wfile.write(body)
-
-    def do_PUT(self):
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        if self.failure:
-            return self.answer(*self.failure)
-        self.objects[self.path] = body
-        self.answer(200)
-
-    def do_GET(self):
-        if self.failure:
-            return self.answer(*self.failure)
-        if (body := self.objects.get(self.path)) is None:
-            return self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
-        if not self.headers["Range"]:
-            return self.answer(200, body)
-        first, last = map(int, self.headers["Range"][6:].split("-"))
-        self.answer(206, body[first : last + 1], {"Content-Range": f"bytes {first}-{last}/{len(body)}"})
-
-    do_HEAD = do_GET
-
-    def log_message(self, *_):
-        pass
-
-
-threading.Thread(
-    target=http.server.ThreadingHTTPServer(("127.0.0.1", 9000), Bucket).serve_forever, daemon=True
-).start()
-for name in [it for it in os.environ if it.startswith("AWS_")]:
-    del os.environ[name]
-os.environ |= {
-    "AWS_ENDPOINT_URL": "http://127.0.0.1:9000",
-    "AWS_ACCESS_KEY_ID": "key",
-    "AWS_SECRET_ACCESS_KEY": "secret",
-    "NO_PROXY": "*",
-}
+bucket = Bucket()
 
 
 def get(name):
@@ -108,12 +61,12 @@ async def main():
         await run("cluster", "set", "--cold-after", "100ms")
         await run("cluster", "set", "--bucket", "s3://bucket/history")
         await asyncio.sleep(12)
-        require(any(name.endswith(".cold") for name in Bucket.objects), "No pack was written.")
+        require(bucket.packs(), "No pack was written.")
         await run("cluster", "set", "--cold-after", "15min")
         await client.send("new", "new", topic="chat")
         require(get("new")[0] == 200, "The new stream cannot be read even before the outage.")
 
-        Bucket.do_GET = Bucket.do_HEAD = lambda self: time.sleep(300)
+        bucket.interfere = lambda request: request.command in ("GET", "HEAD") and time.sleep(300)
         readers = [asyncio.create_task(keep_reading(client, name)) for name in OLD if CONTROL]
         for name in [] if CONTROL else OLD:
             threading.Thread(target=keep_getting, args=[name], daemon=True).start()

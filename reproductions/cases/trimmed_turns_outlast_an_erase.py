@@ -7,72 +7,23 @@ is unreadable in the bucket too". So no key in a node's folder may still open th
 # CONTROL=1 deletes the conversation instead of trimming it.
 import asyncio
 import glob
-import http.server
 import os
 import re
 import shutil
 import subprocess
-import threading
 import time
 
 from cluster import Cluster
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from s3 import Bucket
 from verdict import judge, require, say
 
 import runnel
 from runnel.turns import Turns
 
 CONTROL, SECRET = os.environ.get("CONTROL") == "1", "CANARY my diagnosis"
-
-
-class Bucket(http.server.BaseHTTPRequestHandler):
-    protocol_version, objects, failure = "HTTP/1.1", {}, None
-
-    def answer(self, status, body=b"", headers={}):
-        self.send_response(status)
-        for name, value in (
-            {"Content-Length": len(body), "ETag": '"1"', "Last-Modified": self.date_time_string()} | headers
-        ).items():
-            self.send_header(name, str(value))
-        self.end_headers()
-        if self.command != "HEAD":
-            self.wfile.write(body)
-
-    def do_PUT(self):
-        body = self.rfile.read(int(self.headers["Content-Length"]))
-        if self.failure:
-            return self.answer(*self.failure)
-        self.objects[self.path] = body
-        self.answer(200)
-
-    def do_GET(self):
-        if self.failure:
-            return self.answer(*self.failure)
-        if (body := self.objects.get(self.path)) is None:
-            return self.answer(404, b"<Error><Code>NoSuchKey</Code></Error>")
-        if not self.headers["Range"]:
-            return self.answer(200, body)
-        first, last = map(int, self.headers["Range"][6:].split("-"))
-        self.answer(206, body[first : last + 1], {"Content-Range": f"bytes {first}-{last}/{len(body)}"})
-
-    do_HEAD = do_GET
-
-    def log_message(self, *_):
-        pass
-
-
-threading.Thread(
-    target=http.server.ThreadingHTTPServer(("127.0.0.1", 9000), Bucket).serve_forever, daemon=True
-).start()
-for name in [it for it in os.environ if it.startswith("AWS_")]:
-    del os.environ[name]
-os.environ |= {
-    "AWS_ENDPOINT_URL": "http://127.0.0.1:9000",
-    "AWS_ACCESS_KEY_ID": "key",
-    "AWS_SECRET_ACCESS_KEY": "secret",
-    "NO_PROXY": "*",
-}
+bucket = Bucket()
 
 
 def varint(data, at):
@@ -87,7 +38,7 @@ def files_that_open(cluster, text):
     found = set()
     for path in filter(os.path.isfile, glob.glob(f"{cluster.root}/d*/data/**", recursive=True)):
         data = open(path, "rb").read() + bytes(40)
-        for name, pack in [it for it in list(Bucket.objects.items()) if it[0].endswith(".cold")]:
+        for name, pack in [it for it in list(bucket.objects.items()) if it[0].endswith(".cold")]:
             for match in re.finditer(
                 re.escape(int(name[:-5].rpartition("-")[2]).to_bytes(4, "little")), data
             ):
