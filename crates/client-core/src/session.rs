@@ -164,8 +164,37 @@ impl Session {
 
     /// The same session in a shard that has been split from this one, so far without calls or holds.
     pub fn fork(&self) -> Session {
-        let Session { id, last_number, last_sent, neglected, needs_release, .. } = *self;
-        Session { id, last_number, last_sent, neglected, needs_release, ..Session::default() }
+        // Every field is named, so that a new one cannot be forgotten here.
+        let Session {
+            id,
+            last_number,
+            last_sent,
+            neglected,
+            needs_release,
+            ref throttle,
+            // The machine divides these between the halves.
+            calls: _,
+            follows: _,
+            sends: _,
+            holds: _,
+            postponed: _,
+            has_members: _,
+            // These begin afresh, as the new shard has yet to be opened.
+            search: _,
+            state: _,
+            term: _,
+            attempt: _,
+            deferred: _,
+            last_invited: _,
+            credits: _,
+            abandoned: _,
+            unsent: _,
+            blocked: _,
+            last_timed: _,
+            retries: _,
+        } = *self;
+        let throttle = throttle.fork();
+        Session { id, last_number, last_sent, neglected, needs_release, throttle, ..Session::default() }
     }
 
     pub fn close(&mut self) {

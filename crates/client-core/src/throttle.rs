@@ -39,7 +39,7 @@ pub struct Throttle<T> {
     turns: BTreeSet<(u64, CallId)>,
     /// The round that is being released.
     round: u64,
-    /// How many sends may be in flight while others wait, or until `slowed_until`.
+    /// How many sends may be in flight while others wait, or until `slowed_until`. It is never 0, since only an answer widens it.
     window: usize,
     slowed_until: Option<Instant>,
     paused_until: Option<Instant>,
@@ -63,7 +63,7 @@ impl<T> Default for Throttle<T> {
             waiting: BTreeMap::new(),
             turns: BTreeSet::new(),
             round: 0,
-            window: 0,
+            window: 1,
             slowed_until: None,
             paused_until: None,
             pauses: 0,
@@ -73,6 +73,20 @@ impl<T> Default for Throttle<T> {
 }
 
 impl<T> Throttle<T> {
+    /// The same throttle for a shard that has been split from this one's, so far without sends.
+    #[must_use]
+    pub fn fork(&self) -> Throttle<T> {
+        let Throttle { waiting: _, turns: _, round, window, slowed_until, paused_until, pauses, ref cause } =
+            *self;
+        let (waiting, turns, cause) = (BTreeMap::new(), BTreeSet::new(), cause.clone());
+        Throttle { waiting, turns, round, window, slowed_until, paused_until, pauses, cause }
+    }
+
+    /// The end of the pause that is under way.
+    pub fn pause_end(&self, now: Instant) -> Option<Instant> {
+        self.paused_until.filter(|&until| now < until)
+    }
+
     /// Whether any send is waiting.
     pub fn is_active(&self) -> bool {
         !self.waiting.is_empty()
@@ -148,7 +162,7 @@ impl<T> Throttle<T> {
     }
 
     fn is_paused(&self, now: Instant) -> bool {
-        self.paused_until.is_some_and(|until| now < until)
+        self.pause_end(now).is_some()
     }
 
     /// The node has said `slow_down`. That takes a quarter off the window, unless the last cut has yet to take effect.

@@ -13,7 +13,7 @@ use runnel_proto::ShardId;
 use runnel_proto::wire::{self, Cluster};
 
 use super::Machine;
-use crate::agenda::CallNumber;
+use crate::agenda::{CallNumber, Timer};
 use crate::time::Instant;
 
 impl Machine {
@@ -85,6 +85,9 @@ impl Machine {
         }
         for id in self.session(parent).throttle.ids_where(|call| moves(&call.wire)) {
             self.move_throttled(now, parent, child, id);
+        }
+        if let Some(until) = self.session(child).throttle.pause_end(now) {
+            self.agenda.set(until, Timer::Unpause(child));
         }
         self.release_sends(now, parent);
         self.release_sends(now, child);

@@ -13,5 +13,6 @@ mod pools;
 mod relays;
 mod routing;
 mod sends;
+mod splits;
 mod stage;
 mod writers;

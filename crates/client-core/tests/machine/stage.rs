@@ -218,6 +218,13 @@ impl Stage {
         self.requests.drain(..).filter_map(call).collect()
     }
 
+    /// The `Open`s that have been sent, and that `requests` would give.
+    pub fn opens(&self) -> Vec<wire::Open> {
+        let open =
+            |(_, request): &_| if let request::Kind::Open(open) = request { Some(*open) } else { None };
+        self.requests.iter().filter_map(open).collect()
+    }
+
     pub fn tell(&mut self, node: u32, event: event::Kind) {
         self.machine.handle_event(self.now, self.connections[&node], wire::Event { kind: Some(event) });
         self.settle();
