@@ -467,3 +467,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 ## Found at `a6452b6b` and since
 
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
+- [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.

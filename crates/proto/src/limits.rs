@@ -31,6 +31,8 @@ pub const MAX_APPENDED: usize = 10_000;
 pub const MAX_APPEND_BYTES: usize = 2 * MAX_MESSAGE_BYTES + APPEND_OVERHEAD;
 /// What each message of an append after the first counts beside its own bytes.
 pub const APPEND_OVERHEAD: usize = 16;
+/// The most that one append may take in the log, where each of its messages has the channel's name.
+pub const MAX_LOGGED_APPEND_BYTES: usize = 5 << 19;
 /// The most appends over which a producer may spread one seq.
 pub const MAX_PARTS: u32 = 1 << 10;
 /// The most producers that one life of a channel remembers.
@@ -63,6 +65,19 @@ pub fn kept_reason(reason: &str) -> &str {
 pub fn append_bytes(messages: &[Send]) -> usize {
     let bytes: usize = messages.iter().map(|send| message_bytes(&send.body, &send.headers)).sum();
     bytes + APPEND_OVERHEAD * messages.len().saturating_sub(1)
+}
+
+/// Whether some messages without headers are sure to fit one append, in any topic that has not lowered its limit.
+pub fn fit_one_append(messages: &[Send], channel: &[u8]) -> bool {
+    /// The most that the log adds to a message beside its channel's name.
+    const ENVELOPE_BYTES: usize = 25;
+    /// The most that an append takes in the log beside its messages.
+    const TERMS_BYTES: usize = 2_048;
+    let content: usize = messages.iter().map(|send| send.body.len()).sum();
+    messages.len() <= MAX_APPENDED
+        && append_bytes(messages) <= MAX_APPEND_BYTES
+        && TERMS_BYTES + content + messages.len() * (ENVELOPE_BYTES + channel.len())
+            <= MAX_LOGGED_APPEND_BYTES
 }
 
 /// Whether an append is within the limits, where a message may have `max_message_bytes`.

@@ -87,6 +87,12 @@ pub async fn has_lower_limit(client: &Client, topic: &[u8]) -> Result<bool, Prob
     Ok(topic.is_some_and(|topic| (topic.max_message_bytes as usize) < MAX_MESSAGE_BYTES))
 }
 
+/// The answer to an array that needs parts and may not have them.
+pub fn refusal(why: &str) -> Problem {
+    Error::new(Code::MessageTooLarge, format!("the array is too large for one append, and {why}; split it"))
+        .into()
+}
+
 /// Any other status would say that the request has had no effect.
 fn half_stored(code: &'static str, why: &str) -> Problem {
     let message = format!("the array's first elements are stored, and the rest may not be: {why}");

@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_auth::Action;
-use runnel_client::limits::MAX_MESSAGE_BYTES;
+use runnel_client::limits::{MAX_MESSAGE_BYTES, fit_one_append};
 use runnel_client::{
     Append, AppendMode, Appended, Bytes, Channel, Code, Error, Expiry, Form, Producer, Verdict, wire,
 };
@@ -80,21 +80,35 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let producer = producer(asked)?;
     let terms = Append {
         mode: mode.into(),
-        form: Some(form),
+        form: Some(form.clone()),
         order,
         producer: producer.clone(),
         ..required.append()
     };
     asked.caller.confirm()?;
-    let mut appended = append_whole(streams, asked, &channel, &mut body, terms.clone()).await;
-    if appended.as_ref().is_err_and(|problem| problem.status == StatusCode::PAYLOAD_TOO_LARGE)
-        && parts::are_allowed(&terms, asked.family)
+    let messages = match is_list {
+        true => extensions::sends(&body.bytes),
+        false => messages(asked, &form, &body.bytes).map_err(Problem::from),
+    };
+    // Only the request decides this. A repeat that was cut in another way would pass for stored.
+    let is_large = match &messages {
+        Ok(messages) => !fit_one_append(messages, channel.name().as_bytes()),
+        Err(problem) => problem.status == StatusCode::PAYLOAD_TOO_LARGE,
+    };
+    let appended = if is_large && parts::are_allowed(&terms, asked.family) {
+        drop(messages);
+        let client = streams.client(asked)?;
         // A quota could refuse the same later part at each repeat, and only a producer's repeat skips the earlier ones.
-        && (producer.is_some() || !has_quota(streams, asked))
-        && !parts::has_lower_limit(&streams.client(asked)?, asked.topic()).await?
-    {
-        appended = parts::append(&streams.client(asked)?, &channel, &asked.headers, &mut body, terms).await;
-    }
+        if producer.is_none() && has_quota(streams, asked) {
+            return Err(parts::refusal("a subject with a quota needs a producer's headers for that"));
+        }
+        if parts::has_lower_limit(&client, asked.topic()).await? {
+            return Err(parts::refusal("the topic has lowered its limit on a message"));
+        }
+        parts::append(&client, &channel, &asked.headers, &mut body, terms).await
+    } else {
+        append_whole(streams, asked, &channel, &mut body, Append { messages: messages?, ..terms }).await
+    };
     match appended {
         Ok(appended) => Ok(report(&appended, producer, !body.bytes.is_empty())),
         // Under `/v1/topics/`, only `If-Match: *` keeps a POST from creating the channel.
@@ -109,25 +123,22 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     }
 }
 
-/// Makes one append of the body, on `terms`.
+/// Makes one append of all of the body.
 async fn append_whole(
     streams: &Streams,
     asked: &Asked,
     channel: &Channel,
     body: &mut Received<'_>,
-    terms: Append,
+    append: Append,
 ) -> Result<Appended, Problem> {
-    let (form, uploaded_bytes) = (terms.form.clone().unwrap_or_default(), body.bytes.len());
-    let is_list = extensions::lists_messages(asked)? && uploaded_bytes != 0;
-    let messages =
-        if is_list { extensions::sends(&body.bytes)? } else { messages(asked, &form, &body.bytes)? };
-    body.make_room_for(messages.len())?;
-    if messages.is_empty() && !(form.closed && uploaded_bytes == 0) {
+    let (count, uploaded_bytes) = (append.messages.len(), body.bytes.len());
+    body.make_room_for(count)?;
+    if count == 0 && !(append.form.as_ref().is_some_and(|form| form.closed) && uploaded_bytes == 0) {
         return Err(Problem::bad_request("there is nothing to append; only a POST that closes may be empty"));
     }
     // Only a token's subject has a pace, and a single message is held only to a quota.
-    let waits_for_pace = terms.producer.is_some()
-        && (messages.len() > 1 && asked.caller.payer().is_some() || has_quota(streams, asked));
+    let waits_for_pace = append.producer.is_some()
+        && (count > 1 && asked.caller.payer().is_some() || has_quota(streams, asked));
     let client = &streams.client(asked)?;
     let make = |append| async move {
         match waits_for_pace {
@@ -135,7 +146,7 @@ async fn append_whole(
             false => turns::append(client, channel.clone(), append).await,
         }
     };
-    Ok(trace::append(&asked.headers, body, uploaded_bytes, Append { messages, ..terms }, make).await?)
+    Ok(trace::append(&asked.headers, body, uploaded_bytes, append, make).await?)
 }
 
 pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {

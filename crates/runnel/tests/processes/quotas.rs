@@ -15,6 +15,7 @@ use crate::harness::web::{code, expect};
 use crate::harness::*;
 
 const TEXT: (&str, &str) = ("Content-Type", "text/plain");
+const JSON: (&str, &str) = ("Content-Type", "application/json");
 
 fn with_http(nodes: usize) -> (Guarded, Vec<SocketAddr>) {
     let guarded =
@@ -132,4 +133,28 @@ async fn a_subject_cannot_keep_more_live_reads_by_going_to_other_nodes() {
         let either = futures_util::future::select(Box::pin(ending(first)), Box::pin(ending(second)));
         in_time("a read is ended", either).await;
     }
+}
+
+fn rate(messages_per_second: u64) -> Quota {
+    Quota { messages_per_second, ..Quota::default() }
+}
+
+fn array(elements: u64) -> String {
+    serde_json::to_string(&Vec::from_iter(0..elements)).unwrap()
+}
+
+fn producer(seq: &str) -> [(&str, &str); 4] {
+    [JSON, ("Producer-Id", "writer"), ("Producer-Epoch", "0"), ("Producer-Seq", seq)]
+}
+
+#[test]
+fn a_quota_does_not_decide_how_an_array_is_cut() {
+    let (guarded, http) = with_http(1);
+    let [low, high] = [100, 100_000_000].map(|it| {
+        format!("/v1/topics/streams/import?access_token={}", browser(&guarded, &format!("at {it}"), rate(it)))
+    });
+    // It fits one append and is over a minute's worth, although a part of it would not be.
+    expect(413, http[0], &format!("POST {low}"), &producer("0"), &array(8_000));
+    expect(200, http[0], &format!("POST {high}"), &producer("0"), &array(8_000));
+    assert!(expect(200, http[0], &format!("GET {high}"), &[], "").body == array(8_000));
 }

@@ -20,7 +20,7 @@ use crate::state::State;
 /// A batch takes no more commands past this size. With the largest command it is still a legal entry.
 const FULL_BYTES: usize = 256 << 10;
 /// Only an append of many messages to a channel with a long name can come near this.
-pub const MAX_COMMAND_BYTES: usize = 5 << 19;
+pub const MAX_COMMAND_BYTES: usize = runnel_proto::limits::MAX_LOGGED_APPEND_BYTES;
 const _: () = assert!(2 * FULL_BYTES + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
 
 /// A batch starts with this much room.
