@@ -1,53 +1,117 @@
-//! An archive's files, in a folder or in an S3-compatible bucket. Each is written whole, durably and once.
+//! The files of an archive or of cold history, in a folder or in an S3-compatible bucket. Each is written whole, durably and once.
+//!
+//! Callers drop copies, and give files up, by what they are told here. A gateway may answer in a bucket's place with any status,
+//! so no single answer is believed:
+//!
+//! - A file is stored once it has been read back.
+//! - A file is missing or cut short only if a listing agrees. Anything else is an outage, and never [`Error::Damaged`].
+//! - A file is removed once a listing lacks it.
+
+mod s3;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Unauthenticated};
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    GetOptions, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode, coalesce_ranges,
+};
 
 use crate::folders::{create_folder, names};
 use crate::{Error, RUNTIME};
 
 /// How many files are looked for at once.
 const CONCURRENT_LOOKUPS: usize = 16;
+/// So much of the end of each upload is read back.
+const READ_BACK_BYTES: usize = 4 << 10;
+/// For how long after its first failure a command repeats a call to a bucket that has worked, and the pause in between.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_GAP: Duration = Duration::from_millis(500);
+
+const MISSING: &str = "is missing";
+const CUT_SHORT: &str = "is cut short";
+const NOT_THE_FILE: &str = "the answer has another size than the file. A gateway may have answered";
+
+/// The result of one attempt.
+type Answer<T> = object_store::Result<T>;
+/// What has been read, or what is wrong with the file.
+type Verdict<T> = Result<T, &'static str>;
 
 /// Names are from the top of the archive, with `/` between their parts.
 pub struct Objects {
     store: Box<dyn ObjectStore>,
+    /// The whole bucket and the prefix in it, or `None` for a folder.
+    bucket: Option<(AmazonS3, Key)>,
     root: PathBuf,
-    is_folder: bool,
+    patience: Duration,
+    /// Until a call has succeeded, a failure is likelier a wrong setting than an outage, and is reported at once.
+    has_worked: AtomicBool,
 }
 
 /// The scheme and the rest of an archive's address, if it is a URL.
 pub fn split_url(root: &Path) -> Option<(&str, &str)> {
-    root.to_str()?.split_once("://")
+    root.to_str()?.split_once(":/").filter(|(scheme, rest)| *scheme == "s3" || rest.starts_with('/'))
+}
+
+fn contradiction(what: &'static str) -> object_store::Error {
+    object_store::Error::Generic { store: "storage", source: what.into() }
 }
 
 impl Objects {
     /// A folder must exist.
     pub fn open(root: &Path) -> Result<Objects, Error> {
         let unusable = |cause: &dyn std::fmt::Display| Error::Refused(format!("{}: {cause}", root.display()));
-        let store: Box<dyn ObjectStore> = match split_url(root) {
+        match split_url(root).map(|(scheme, rest)| (scheme, rest.strip_prefix('/'))) {
             None => {
-                Box::new(LocalFileSystem::new_with_prefix(root).map_err(|it| unusable(&it))?.with_fsync(true))
+                let store = LocalFileSystem::new_with_prefix(root).map_err(|it| unusable(&it))?;
+                Ok(Objects {
+                    store: Box::new(store.with_fsync(true)),
+                    bucket: None,
+                    root: root.into(),
+                    patience: Duration::ZERO,
+                    has_worked: false.into(),
+                })
             }
-            Some(("s3", place)) => {
+            Some(("s3", Some(place))) => {
                 let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-                let builder = s3_from_environment(bucket).map_err(|why| unusable(&why))?;
-                let prefix = Key::parse(prefix).map_err(|it| unusable(&it))?;
-                Box::new(PrefixStore::new(builder.build().map_err(|it| unusable(&it))?, prefix))
+                let builder = s3::from_environment(bucket).map_err(|why| unusable(&why))?;
+                let bucket = s3::client(builder, s3::STALL_TIME).map_err(|it| unusable(&it))?;
+                Ok(Objects::in_bucket(root, bucket, Key::parse(prefix).map_err(|it| unusable(&it))?))
             }
-            Some(_) => return Err(unusable(&"an archive is a folder, or s3://BUCKET/PREFIX")),
-        };
-        Ok(Objects { store, root: root.into(), is_folder: split_url(root).is_none() })
+            Some(_) => Err(unusable(&"an archive is a folder, or s3://BUCKET/PREFIX")),
+        }
+    }
+
+    fn in_bucket(root: &Path, bucket: AmazonS3, prefix: Key) -> Objects {
+        Objects {
+            store: Box::new(PrefixStore::new(bucket.clone(), prefix.clone())),
+            bucket: Some((bucket, prefix)),
+            root: root.into(),
+            patience: PATIENCE,
+            has_worked: false.into(),
+        }
+    }
+
+    /// For a node, whose callers wait for the answer and try again by themselves.
+    pub fn without_patience(self) -> Objects {
+        Objects { patience: Duration::ZERO, ..self }
+    }
+
+    fn is_folder(&self) -> bool {
+        self.bucket.is_none()
     }
 
     /// How an operator would name a file.
@@ -55,15 +119,27 @@ impl Objects {
         self.root.join(name)
     }
 
-    fn failed(&self, name: &str) -> impl Fn(object_store::Error) -> Error {
-        move |cause| Error::io(&self.path(name))(io::Error::other(cause))
-    }
-
-    /// For a file that was written whole, so that it is damage if it is absent.
-    fn failed_to_read(&self, name: &str) -> impl Fn(object_store::Error) -> Error {
-        move |cause| match cause {
-            object_store::Error::NotFound { .. } => Error::damaged(&self.path(name), "is missing"),
-            cause => self.failed(name)(cause),
+    /// Repeats a call about `name` through a short outage.
+    async fn persist<T, F>(&self, name: &str, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Answer<T>>,
+    {
+        let mut failing_since = None;
+        loop {
+            let cause = match attempt().await {
+                Ok(result) => {
+                    self.has_worked.store(true, Relaxed);
+                    return Ok(result);
+                }
+                Err(cause) => cause,
+            };
+            if matches!(cause, PermissionDenied { .. } | Unauthenticated { .. })
+                || !self.has_worked.load(Relaxed)
+                || failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience
+            {
+                return Err(Error::io(&self.path(name))(io::Error::other(cause)));
+            }
+            tokio::time::sleep(RETRY_GAP).await;
         }
     }
 
@@ -71,57 +147,189 @@ impl Objects {
         RUNTIME.block_on(self.upload(name, bytes))
     }
 
+    /// Once this has succeeded, the file is durable and can be read. If it fails, the file may appear all the same, even later.
     pub async fn upload(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
-        // In a bucket, a conditional write that was repeated after a lost answer would fail.
-        let mode = if self.is_folder { PutMode::Create } else { PutMode::Overwrite };
-        if self.is_folder {
-            // The library would leave the folder open to other users.
-            create_folder(self.path(name).parent().expect("it is in the archive"))?;
-        }
-        self.store.put_opts(&name.into(), bytes.into(), mode.into()).await.map_err(self.failed(name))?;
-        Ok(())
-    }
-
-    pub fn get(&self, name: &str) -> Result<Bytes, Error> {
-        let get = async { self.store.get(&name.into()).await?.bytes().await };
-        RUNTIME.block_on(get).map_err(self.failed_to_read(name))
-    }
-
-    /// Reads some parts of a file.
-    pub async fn get_ranges(&self, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, Error> {
-        let key = name.into();
-        let is_whole = |(part, range): (&Bytes, &Range<u64>)| part.len() as u64 == range.end - range.start;
-        let is_short = |size: u64| ranges.iter().any(|range| range.end > size);
-        match self.store.get_ranges(&key, ranges).await {
-            Ok(parts) if parts.iter().zip(ranges).all(is_whole) => Ok(parts),
-            Err(cause) if !self.store.head(&key).await.is_ok_and(|file| is_short(file.size)) => {
-                Err(self.failed_to_read(name)(cause))
+        self.prepare_folder(name)?;
+        let (key, bytes) = (&Key::from(name), &Bytes::from(bytes));
+        let attempt = || async move {
+            if self.is_folder() {
+                return self
+                    .store
+                    .put_opts(key, bytes.clone().into(), PutMode::Create.into())
+                    .await
+                    .map(drop);
             }
-            _ => Err(Error::damaged(&self.path(name), "is cut short")),
+            // In a bucket, a conditional write that was repeated after a lost answer would fail.
+            self.store.put(key, bytes.clone().into()).await?;
+            match self.reads_back(name, bytes).await? {
+                true => Ok(()),
+                false => Err(contradiction(
+                    "an upload was confirmed, but does not read back. A gateway may have answered",
+                )),
+            }
+        };
+        self.persist(name, attempt).await
+    }
+
+    async fn reads_back(&self, name: &str, bytes: &[u8]) -> Answer<bool> {
+        let size = bytes.len() as u64;
+        Ok(match bytes.len().saturating_sub(READ_BACK_BYTES) {
+            _ if bytes.is_empty() => self.listed_size(name).await? == Some(0),
+            0 => self.read_whole(name).await? == bytes,
+            start => self.read_range(name, start as u64..size, Some(size)).await? == bytes[start..],
+        })
+    }
+
+    /// Writes a file unless it exists, and gives what it has afterwards. Of several callers at once, all are given the same.
+    #[allow(dead_code)]
+    pub fn put_if_absent(&self, name: &str, bytes: Vec<u8>) -> Result<Bytes, Error> {
+        self.prepare_folder(name)?;
+        let (key, bytes) = (&Key::from(name), &Bytes::from(bytes));
+        let attempt = || async move {
+            match self.store.put_opts(key, bytes.clone().into(), PutMode::Create.into()).await {
+                Ok(_) | Err(AlreadyExists { .. }) => {}
+                Err(cause) => return Err(cause),
+            }
+            self.try_get(name).await?.map_err(|_| contradiction("an upload was confirmed, but is not there"))
+        };
+        RUNTIME.block_on(self.persist(name, attempt))
+    }
+
+    /// The library would leave a new folder open to other users.
+    fn prepare_folder(&self, name: &str) -> Result<(), Error> {
+        match self.is_folder() {
+            true => create_folder(self.path(name).parent().expect("it is in the archive")),
+            false => Ok(()),
         }
+    }
+
+    /// Reads a file that was written whole, so that it is damage if it is absent.
+    pub fn get(&self, name: &str) -> Result<Bytes, Error> {
+        let verdict = RUNTIME.block_on(self.persist(name, || self.try_get(name)))?;
+        verdict.map_err(|why| Error::damaged(&self.path(name), why))
+    }
+
+    async fn try_get(&self, name: &str) -> Answer<Verdict<Bytes>> {
+        let bytes = self.if_found(self.read_whole(name).await);
+        match (bytes?, self.listed_size(name).await?) {
+            (Ok(bytes), Some(size)) if bytes.len() as u64 == size => Ok(Ok(bytes)),
+            (Err(_), None) => Ok(Err(MISSING)),
+            (Err(cause), Some(_)) => Err(cause),
+            (Ok(_), _) => Err(contradiction(NOT_THE_FILE)),
+        }
+    }
+
+    /// Reads some parts of a file that was written whole, with this size.
+    ///
+    /// Without the size, a gateway's page can pass for the file. A caller that finds such parts wrong must ask again with the
+    /// result of [`Objects::size`], before it takes that for damage.
+    pub async fn get_ranges(
+        &self,
+        name: &str,
+        ranges: &[Range<u64>],
+        size: Option<u64>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let read = |size| {
+            coalesce_ranges(ranges, move |range| self.read_range(name, range, size), self.widest_gap())
+        };
+        let attempt = || async move {
+            let cause = match read(size).await {
+                Ok(parts) => return Ok(Ok(parts)),
+                Err(cause) => cause,
+            };
+            match self.listed_size(name).await {
+                Ok(None) if self.may_mean_missing(&cause) => Ok(Err(MISSING)),
+                Ok(Some(listed)) if ranges.iter().any(|range| range.end > listed) => Ok(Err(CUT_SHORT)),
+                Ok(Some(listed)) if size.is_some_and(|size| size != listed) => {
+                    read(Some(listed)).await.map(Ok)
+                }
+                _ => Err(cause),
+            }
+        };
+        self.persist(name, attempt).await?.map_err(|why| Error::damaged(&self.path(name), why))
+    }
+
+    /// Ranges that are no further apart than this are read together.
+    fn widest_gap(&self) -> u64 {
+        if self.is_folder() { 0 } else { OBJECT_STORE_COALESCE_DEFAULT }
+    }
+
+    async fn read_whole(&self, name: &str) -> Answer<Bytes> {
+        self.store.get(&name.into()).await?.bytes().await
+    }
+
+    async fn read_range(&self, name: &str, range: Range<u64>, size: Option<u64>) -> Answer<Bytes> {
+        let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+        let answer = self.store.get_opts(&name.into(), options).await?;
+        let is_the_file = size.is_none_or(|size| size == answer.meta.size);
+        let part = answer.bytes().await?;
+        match is_the_file && part.len() as u64 == range.end - range.start {
+            true => Ok(part),
+            false => Err(contradiction(NOT_THE_FILE)),
+        }
+    }
+
+    /// Some stores deny a request for a missing key, unless the caller may list the whole bucket.
+    fn may_mean_missing(&self, cause: &object_store::Error) -> bool {
+        matches!(cause, NotFound { .. }) || !self.is_folder() && matches!(cause, PermissionDenied { .. })
+    }
+
+    /// Sets the refusals that may mean a missing file apart from other failures.
+    fn if_found<T>(&self, answer: Answer<T>) -> Answer<Answer<T>> {
+        match answer {
+            Err(cause) if !self.may_mean_missing(&cause) => Err(cause),
+            answer => Ok(answer),
+        }
+    }
+
+    /// A file's size by a listing, which no gateway's page can pass for.
+    async fn listed_size(&self, name: &str) -> Answer<Option<u64>> {
+        let Some((bucket, prefix)) = &self.bucket else {
+            return Ok(self.if_found(self.store.head(&name.into()).await)?.ok().map(|file| file.size));
+        };
+        let key = Key::from_iter(prefix.parts().chain(Key::from(name).parts()));
+        let mut page_token = None;
+        loop {
+            let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
+            let page = bucket.list_paginated(Some(key.as_ref()), options).await?;
+            let size = page.result.objects.iter().find(|file| file.location == key).map(|file| file.size);
+            page_token = page.page_token;
+            if size.is_some() || page_token.is_none() {
+                return Ok(size);
+            }
+        }
+    }
+
+    /// A file's size, or `None` if it does not exist.
+    pub async fn size(&self, name: &str) -> Result<Option<u64>, Error> {
+        let attempt = || async move {
+            match self.listed_size(name).await? {
+                None if self.if_found(self.store.head(&name.into()).await)?.is_ok() => {
+                    Err(contradiction("a file is there, but a listing lacks it"))
+                }
+                size => Ok(size),
+            }
+        };
+        self.persist(name, attempt).await
     }
 
     /// Whether each of some files exists.
     pub fn exist(&self, names: impl IntoIterator<Item = String>) -> Result<Vec<bool>, Error> {
-        let exists = async |name: String| match self.store.head(&name.as_str().into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(false),
-            found => found.map(|_| true).map_err(self.failed(&name)),
-        };
+        let exists = async |name: String| Ok(self.size(&name).await?.is_some());
         RUNTIME.block_on(stream::iter(names).map(exists).buffered(CONCURRENT_LOOKUPS).try_collect())
     }
 
     pub fn exists(&self, name: String) -> Result<bool, Error> {
-        Ok(self.exist([name])?[0])
+        Ok(RUNTIME.block_on(self.size(&name))?.is_some())
     }
 
     /// The sorted names of the files and folders that are directly in a folder, which may be missing.
     pub fn children(&self, folder: &str) -> Result<Vec<String>, Error> {
-        if self.is_folder {
+        if self.is_folder() {
             return names(&self.path(folder));
         }
-        let listed = RUNTIME
-            .block_on(self.store.list_with_delimiter(Some(&folder.into())))
-            .map_err(self.failed(folder))?;
+        let key = folder.into();
+        let listed = RUNTIME.block_on(self.persist(folder, || self.store.list_with_delimiter(Some(&key))))?;
         let keys = listed.common_prefixes.into_iter().chain(listed.objects.into_iter().map(|it| it.location));
         let mut names = Vec::from_iter(keys.filter_map(|key| key.filename().map(str::to_owned)));
         names.sort_unstable();
@@ -130,23 +338,41 @@ impl Objects {
 
     /// Every file below a folder, with its size.
     pub fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>, Error> {
-        let files = self.store.list(Some(&folder.into())).map_ok(|file| (file.location.into(), file.size));
-        RUNTIME.block_on(files.try_collect()).map_err(self.failed(folder))
+        RUNTIME.block_on(self.persist(folder, || self.list(folder)))
+    }
+
+    async fn list(&self, folder: &str) -> Answer<BTreeMap<String, u64>> {
+        let files = self.store.list(Some(&folder.into()));
+        files.map_ok(|file| (file.location.into(), file.size)).try_collect().await
     }
 
     /// Removes files, some of which may be missing.
     pub fn remove(&self, names: Vec<String>) -> Result<(), Error> {
-        let removals = self.store.delete_stream(stream::iter(names).map(|name| Ok(name.into())).boxed());
-        let results: Vec<_> = RUNTIME.block_on(removals.collect());
-        let mut errors = results.into_iter().filter_map(Result::err);
-        errors
-            .find(|it| !matches!(it, object_store::Error::NotFound { .. }))
-            .map_or(Ok(()), |it| Err(self.failed("")(it)))
+        let Some(first) = names.first() else { return Ok(()) };
+        let has_all = |folder: &&Path| names.iter().all(|name| Path::new(name).starts_with(folder));
+        let folder = Path::new(first).ancestors().skip(1).find(has_all).and_then(Path::to_str).unwrap_or("");
+        let attempt = || async {
+            let keys = stream::iter(names.clone()).map(|name| Ok(name.into()));
+            let results: Vec<_> = self.store.delete_stream(keys.boxed()).collect().await;
+            if let Some(cause) =
+                results.into_iter().filter_map(Result::err).find(|it| !matches!(it, NotFound { .. }))
+            {
+                return Err(cause);
+            }
+            let left = if self.is_folder() { BTreeMap::new() } else { self.list(folder).await? };
+            match names.iter().any(|name| left.contains_key(name)) {
+                true => Err(contradiction(
+                    "files are still listed after their deletion. A gateway may have answered",
+                )),
+                false => Ok(()),
+            }
+        };
+        RUNTIME.block_on(self.persist(folder, attempt))
     }
 
     /// Removes a folder with all that is in it, also the remains of interrupted writes.
     pub fn remove_folder(&self, folder: &str) -> Result<(), Error> {
-        if !self.is_folder {
+        if !self.is_folder() {
             return self.remove(self.sizes(folder)?.into_keys().collect());
         }
         match std::fs::remove_dir_all(self.path(folder)) {
@@ -155,37 +381,5 @@ impl Objects {
             }
             _ => Ok(()),
         }
-    }
-}
-
-/// Takes the variables that AWS's own tools read.
-fn s3_from_environment(bucket: &str) -> Result<AmazonS3Builder, &'static str> {
-    use AmazonS3ConfigKey::{
-        AccessKeyId, ContainerCredentialsFullUri, ContainerCredentialsRelativeUri, Endpoint,
-        MetadataEndpoint, S3Endpoint, WebIdentityTokenFile,
-    };
-    if bucket.is_empty() || !bucket.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it)) {
-        return Err("a bucket's name has only letters, digits, dots, hyphens and underscores");
-    }
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    // Otherwise the library would spend minutes on a metadata service that most machines lack.
-    let sources = [
-        AccessKeyId,
-        WebIdentityTokenFile,
-        ContainerCredentialsRelativeUri,
-        ContainerCredentialsFullUri,
-        MetadataEndpoint,
-    ];
-    if sources.iter().all(|source| builder.get_config_value(source).is_none()) {
-        return Err(
-            "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_METADATA_ENDPOINT for an instance's role",
-        );
-    }
-    match [S3Endpoint, Endpoint].iter().find_map(|key| builder.get_config_value(key)) {
-        Some(url) if url.starts_with("http://") => Ok(builder.with_allow_http(true)),
-        Some(url) if !url.starts_with("https://") => {
-            Err("AWS_ENDPOINT_URL must start with https:// or http://")
-        }
-        _ => Ok(builder),
     }
 }

@@ -140,7 +140,7 @@ impl<'a> PackReader<'a> {
         let fetch_file = async |(number, ranges): (u32, Vec<Range<u64>>)| {
             let file =
                 files.get(number as usize).ok_or_else(|| Error::damaged(archive.path(), "lacks a file"))?;
-            let parts = archive.objects.get_ranges(&file.name, &ranges).await?;
+            let parts = archive.objects.get_ranges(&file.name, &ranges, Some(file.bytes)).await?;
             Ok::<_, Error>(Vec::from_iter(ranges.iter().map(|range| (number, range.start)).zip(parts)))
         };
         self.fetched.clear();

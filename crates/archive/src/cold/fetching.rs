@@ -31,8 +31,8 @@ pub fn fetch(read: &mut Read, bucket: &dyn Bucket, cache: &ExtentCache) -> Resul
         let mut fetched = bucket.get(&Vec::from_iter(absent)).into_iter();
         for (extent, cached) in extents.iter().zip(cached) {
             let messages = cached.map(Ok).unwrap_or_else(|| {
-                let sealed = fetched.next().expect("each extent has a result")?;
-                open(extent, &sealed).inspect(|messages| cache.insert(extent, messages.clone()))
+                let messages = fetched.next().expect("each extent has a result");
+                messages.inspect(|messages| cache.insert(extent, messages.clone()))
             });
             match messages.and_then(|it| take(read, extent, &it).map_err(|_| malformed(extent))) {
                 Ok(Wants::More) => _ = read.cold.remove(0),
@@ -60,7 +60,7 @@ fn next_extents(read: &Read) -> Vec<ColdExtent> {
 }
 
 /// Checks, decrypts and decompresses an extent.
-pub fn open(extent: &ColdExtent, sealed: &[u8]) -> Result<Bytes, Error> {
+pub fn open_extent(extent: &ColdExtent, sealed: &[u8]) -> Result<Bytes, Error> {
     let opened = open_blob(extent.key, sealed, &mut Decompressor::default());
     opened.map(Bytes::from).map_err(|why| Error::damaged(Path::new(&extent.pack.to_string()), why))
 }

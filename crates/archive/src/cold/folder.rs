@@ -10,14 +10,12 @@ use runnel_model::cold::{ColdExtent, PackId};
 use runnel_store::files_to_keep_open;
 use tokio::sync::{Semaphore, watch};
 
-use super::Bucket;
+use super::{Bucket, open_extent};
 use crate::objects::Objects;
 use crate::{Error, RUNTIME};
 
 /// How long the bucket has for an extent, retries included. A call then learns why it has failed within its default timeout.
 const GET_TIME: Duration = Duration::from_secs(8);
-/// The same for a pack.
-const PUT_TIME: Duration = Duration::from_secs(60);
 /// Each request has a socket, which counts among the files that a node leaves to its store.
 const MAX_GETS: usize = 64;
 
@@ -32,25 +30,39 @@ impl ColdFolder {
     /// Takes the keys from the environment, and makes no request. All requests fail at once when the sender of `stop` has been dropped.
     pub fn open(address: &str, stop: watch::Receiver<()>) -> Result<ColdFolder, Error> {
         Ok(ColdFolder {
-            objects: open_objects(address)?,
+            objects: open_objects(address)?.without_patience(),
             gets: Semaphore::new(files_to_keep_open(MAX_GETS)),
             stop,
         })
     }
 
-    async fn within<T>(
+    async fn unless_stopped<T>(
         &self,
-        limit: Duration,
         name: &str,
         request: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let (mut stop, failed) =
-            (self.stop.clone(), |kind: io::ErrorKind| Error::io(&self.objects.path(name))(kind.into()));
+        let mut stop = self.stop.clone();
         tokio::select! {
-            result = tokio::time::timeout(limit, request) => result.unwrap_or_else(|_| Err(failed(io::ErrorKind::TimedOut))),
-            _ = stop.changed() => Err(failed(io::ErrorKind::Interrupted)),
+            result = request => result,
+            _ = stop.changed() => Err(self.failure(name, io::ErrorKind::Interrupted)),
         }
     }
+
+    fn failure(&self, name: &str, kind: io::ErrorKind) -> Error {
+        Error::io(&self.objects.path(name))(kind.into())
+    }
+}
+
+/// Fetches and opens an extent.
+pub(crate) async fn read_extent(objects: &Objects, extent: &ColdExtent) -> Result<Bytes, Error> {
+    let (name, ranges) = (extent.pack.to_string(), [extent.range()]);
+    if let Ok(messages) = open_extent(extent, &objects.get_ranges(&name, &ranges, None).await?[0]) {
+        return Ok(messages);
+    }
+    // Those bytes may have been of a gateway's page.
+    let size =
+        objects.size(&name).await?.ok_or_else(|| Error::damaged(&objects.path(&name), "is missing"))?;
+    open_extent(extent, &objects.get_ranges(&name, &ranges, Some(size)).await?[0])
 }
 
 pub(super) fn open_objects(address: &str) -> Result<Objects, Error> {
@@ -65,17 +77,18 @@ pub(super) fn open_objects(address: &str) -> Result<Objects, Error> {
 impl Bucket for ColdFolder {
     fn put(&self, pack: PackId, bytes: Vec<u8>) -> Result<(), Error> {
         let name = pack.to_string();
-        RUNTIME.block_on(self.within(PUT_TIME, &name, self.objects.upload(&name, bytes)))
+        RUNTIME.block_on(self.unless_stopped(&name, self.objects.upload(&name, bytes)))
     }
 
     fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>> {
         let get = async |extent: &ColdExtent| {
-            let (name, ranges) = (extent.pack.to_string(), [extent.range()]);
-            let request = async {
+            let name = extent.pack.to_string();
+            let request = self.unless_stopped(&name, async {
                 let _permit = self.gets.acquire().await;
-                self.objects.get_ranges(&name, &ranges).await
-            };
-            Ok(self.within(GET_TIME, &name, request).await?.remove(0))
+                read_extent(&self.objects, extent).await
+            });
+            let timed_out = |_| Err(self.failure(&name, io::ErrorKind::TimedOut));
+            tokio::time::timeout(GET_TIME, request).await.unwrap_or_else(timed_out)
         };
         RUNTIME.block_on(join_all(extents.iter().map(get)))
     }
@@ -89,10 +102,8 @@ impl Bucket for ColdFolder {
 pub fn try_bucket(address: &str) -> Result<(), Error> {
     const NAME: &str = "README";
     const TEXT: &str = "This folder has the only copy of a Runnel cluster's old messages. Let nothing but `runnel cluster prune-bucket` delete from it.\n";
-    let (_running, stop) = watch::channel(());
-    let folder = ColdFolder::open(address, stop)?;
-    RUNTIME.block_on(folder.within(PUT_TIME, NAME, async {
-        folder.objects.upload(NAME, TEXT.into()).await?;
-        folder.objects.get_ranges(NAME, std::slice::from_ref(&(1..2))).await.map(drop)
-    }))
+    let objects = open_objects(address)?.without_patience();
+    objects.put(NAME, TEXT.into())?;
+    let part = objects.get_ranges(NAME, std::slice::from_ref(&(1..2)), Some(TEXT.len() as u64));
+    RUNTIME.block_on(part).map(drop)
 }

@@ -21,6 +21,9 @@ use runnel_store::Store;
 
 pub use self::cache::ExtentCache;
 pub(crate) use self::copies::{PackCopies, check_copies, restore_packs};
+pub use self::fetching::open_extent;
+#[cfg(test)]
+pub(crate) use self::folder::read_extent;
 pub use self::folder::{ColdFolder, try_bucket};
 pub use self::pruning::{PackCensus, PrunedPacks, prune_bucket};
 use crate::Error;
@@ -29,7 +32,7 @@ use crate::Error;
 pub trait Bucket {
     /// Once this has succeeded, the pack is durable and can be read. If it fails, the pack may appear all the same.
     fn put(&self, pack: PackId, bytes: Vec<u8>) -> Result<(), Error>;
-    /// Fetches some extents at once. One whose pack is missing or short is [`Error::Damaged`].
+    /// Fetches some extents at once, and [opens](open_extent) them. One whose pack is shown to be missing or altered is [`Error::Damaged`].
     fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>>;
     /// Whether the node is stopping, and waits for its jobs to end.
     fn is_closed(&self) -> bool {

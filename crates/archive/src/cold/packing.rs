@@ -161,8 +161,7 @@ impl Packer<'_> {
         let Some(extent) = record.cold_extents().next().filter(|it| it.first < record.first()) else {
             return Ok(None);
         };
-        let messages = match self.bucket.get(&[extent]).remove(0).and_then(|it| fetching::open(&extent, &it))
-        {
+        let messages = match self.bucket.get(&[extent]).remove(0) {
             Err(Error::Damaged { .. }) => return Ok(None),
             messages => messages?,
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use runnel_archive::{Error, ExtentCache, PackCensus, cold_failure, run_cold};
+use runnel_archive::{Error, ExtentCache, PackCensus, cold_failure, open_extent, run_cold};
 use runnel_check::history::FaultKind;
 use runnel_model::backup::{MessageRange, Wanted};
 use runnel_model::cold::{ColdExtent, ColdJob, PackId};
@@ -96,7 +96,7 @@ impl runnel_archive::Bucket for Bucket {
             let bytes = self.packs.borrow().get(&extent.pack).cloned();
             let bytes =
                 bytes.ok_or(Error::Damaged { path: extent.pack.to_string().into(), why: "is missing" })?;
-            Ok(bytes.slice(extent.range().start as usize..extent.range().end as usize))
+            open_extent(extent, &bytes[extent.range().start as usize..extent.range().end as usize])
         };
         extents.iter().map(get).collect()
     }
