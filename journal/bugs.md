@@ -468,3 +468,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
+- [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.
+- [2201](2201-one-answer-passed-for-damage.md) One answer of a store passed for damage, absence or a deletion.
+- [2202](2202-a-slow-uplink-failed-every-backup.md) A slow uplink failed every backup.
+- [2203](2203-a-prune-took-what-a-salvage-needed.md) A prune took what a salvage needed.
+- [2204](2204-a-copy-pruned-its-original.md) A copied folder's prune deleted its original's history.

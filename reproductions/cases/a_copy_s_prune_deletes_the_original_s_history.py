@@ -4,20 +4,14 @@ docs/versions.md advises such a copy before an upgrade. WEED names SeaweedFS, un
 The promise (docs/cold-history.md): no two clusters share a pack, so no prune can harm another. The same page has this as a caveat.
 """
 
-import json
 import os
 import shutil
 import subprocess
 import time
 
+import seaweed
 from cluster import BIN
 from verdict import judge, require, say
-
-WEED, ENDPOINT = os.environ.get("WEED") or shutil.which("weed"), "http://127.0.0.1:8333"
-require(WEED, "Set WEED.")
-os.environ.update(
-    AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret", AWS_REGION="us-east-1", AWS_ENDPOINT_URL=ENDPOINT
-)
 
 
 def cli(*words):
@@ -31,27 +25,6 @@ def until(what, is_so):
         time.sleep(0.5)
 
 
-def put(path):
-    return not subprocess.run(
-        [
-            "curl",
-            "-sf",
-            "--noproxy",
-            "*",
-            "-X",
-            "PUT",
-            "--aws-sigv4",
-            "aws:amz:us-east-1:s3",
-            "-u",
-            "key:secret",
-            "-H",
-            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-            ENDPOINT + path,
-        ],
-        capture_output=True,
-    ).returncode
-
-
 def serve(folder):
     return subprocess.Popen([BIN, "serve", "--data", folder, "--shards", "1"], stderr=subprocess.DEVNULL)
 
@@ -61,32 +34,7 @@ def stop(node):
     node.wait()
 
 
-os.mkdir("weed")
-with open("weed/s3.json", "w") as file:
-    json.dump(
-        {
-            "identities": [
-                {
-                    "name": "test",
-                    "credentials": [{"accessKey": "key", "secretKey": "secret"}],
-                    "actions": ["Admin"],
-                }
-            ]
-        },
-        file,
-    )
-flags = """server -s3 -dir=. -s3.config=s3.json -master.telemetry=false -master.peers=none -s3.port.iceberg=0 -volume.max=32
-           -volume.minFreeSpace=1MiB -filer.localSocket=filer.sock -s3.localSocket=s3.sock -ip=127.0.0.1"""
-subprocess.Popen(
-    [WEED, *flags.split()],
-    cwd="weed",
-    env=os.environ | {"TMPDIR": os.path.abspath("weed")},
-    stdout=subprocess.DEVNULL,
-    stderr=subprocess.DEVNULL,
-)
-until("The bucket was not made.", lambda: put("/bucket"))
-until("The bucket takes no objects.", lambda: put("/bucket/other"))
-
+seaweed.start()
 node = serve("original")
 for words in (
     "cluster set --bucket s3://bucket/history",

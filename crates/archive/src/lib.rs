@@ -39,8 +39,8 @@ use tokio::runtime::{self, Runtime};
 pub use archive::{Archive, Location};
 pub use backup::back_up;
 pub use cold::{
-    Bucket, ColdFolder, ExtentCache, PackCensus, PrunedPacks, cold_failure, open_extent, prune_bucket,
-    run_cold, try_bucket,
+    Bucket, ColdFolder, ExtentCache, PackCensus, PruneBucketOptions, PrunedPacks, cold_failure, open_extent,
+    prune_bucket, run_cold, try_bucket,
 };
 pub use draft::{BackupOptions, Taken};
 pub use error::Error;

@@ -137,6 +137,9 @@ pub struct Config {
     pub waits_when_alone: bool,
     /// Where the node serves HTTP, or empty. It only reports this in its status, so that consoles can link to each other.
     pub http_address: String,
+    /// Hashes of where the data folder is, and of where it was at its first start. The node only reports them.
+    pub place: u64,
+    pub first_place: u64,
     /// Clients must show an access token, or a node's certificate.
     /// It is on when the node has `--token-keys`, whose comment in `serve.rs` says when to give that (journal
     /// 123).
@@ -181,6 +184,8 @@ impl Default for Config {
             excuse_after: Duration::from_secs(7),
             waits_when_alone: false,
             http_address: String::new(),
+            place: 0,
+            first_place: 0,
             needs_tokens: false,
             per_connection: PerConnection::default(),
             shared_floor: PerConnection::default(),

@@ -140,6 +140,8 @@ pub fn run(
     limits.move_bytes_per_second = config.move_rate.unwrap_or(limits.move_bytes_per_second);
     (limits.needs_tokens, limits.per_connection) = (config.token_keys.is_some(), config.per_connection);
     limits.http_address = config.http_address.clone();
+    let places = folder.places();
+    (limits.place, limits.first_place) = (places.present, places.first);
     limits.waits_when_alone = membership.waits_when_alone;
     let start = Start {
         config: limits,

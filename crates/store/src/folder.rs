@@ -18,6 +18,7 @@ use crate::error::Error;
 use crate::index::{Index, Lsm};
 use crate::log::Secret;
 use crate::options::Options;
+use crate::place::{FIRST_PLACE, Places};
 use crate::rescue::Rescue;
 use crate::reserve::{RESERVE_FILE, Reserve};
 use crate::store::{Opened, Store};
@@ -215,6 +216,12 @@ impl Folder {
     fn create_mark(&self, name: &str) -> Result<(), Error> {
         self.reserve.retry(|| private_file().create(true).truncate(true).open(self.path.join(name)))?;
         Ok(sync_directory(&self.path)?)
+    }
+
+    /// Where the folder is, and where it was when this was first called.
+    pub fn places(&self) -> Places {
+        // A full disk must not stop the start.
+        Places::of(&self.path).unwrap_or_default()
     }
 
     /// Replaces the identity, atomically and durably. A blank folder needs one before it is opened.
@@ -436,7 +443,8 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let expected = |name: &str| {
-        [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, REPLACED, IRREPLACEABLE, "lost+found"].contains(&name)
+        [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, REPLACED, IRREPLACEABLE, FIRST_PLACE, "lost+found"]
+            .contains(&name)
     };
     match names.into_iter().find(|name| !expected(name) && !name.starts_with('.')) {
         Some(file) => Err(Error::Foreign { path: path.to_owned(), file }),

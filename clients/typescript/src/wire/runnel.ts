@@ -974,6 +974,8 @@ export interface NodeStatus {
   httpAddress: string;
   pools: PoolCensus[];
   erasure: ErasureStatus | undefined;
+  place: bigint;
+  firstPlace: bigint;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -1103,6 +1105,7 @@ export const ErasureStatus_Obstacle = {
   ROOM: "ROOM",
   DAMAGE: "DAMAGE",
   DEAD_WORKER: "DEAD_WORKER",
+  BUCKET: "BUCKET",
 } as const;
 
 export type ErasureStatus_Obstacle = typeof ErasureStatus_Obstacle[keyof typeof ErasureStatus_Obstacle];
@@ -1115,6 +1118,7 @@ export namespace ErasureStatus_Obstacle {
   export type ROOM = typeof ErasureStatus_Obstacle.ROOM;
   export type DAMAGE = typeof ErasureStatus_Obstacle.DAMAGE;
   export type DEAD_WORKER = typeof ErasureStatus_Obstacle.DEAD_WORKER;
+  export type BUCKET = typeof ErasureStatus_Obstacle.BUCKET;
 }
 
 export function erasureStatus_ObstacleFromJSON(object: any): ErasureStatus_Obstacle {
@@ -1140,6 +1144,9 @@ export function erasureStatus_ObstacleFromJSON(object: any): ErasureStatus_Obsta
     case 6:
     case "DEAD_WORKER":
       return ErasureStatus_Obstacle.DEAD_WORKER;
+    case 7:
+    case "BUCKET":
+      return ErasureStatus_Obstacle.BUCKET;
     default:
       return ErasureStatus_Obstacle.NONE;
   }
@@ -1161,6 +1168,8 @@ export function erasureStatus_ObstacleToNumber(object: ErasureStatus_Obstacle): 
       return 5;
     case ErasureStatus_Obstacle.DEAD_WORKER:
       return 6;
+    case ErasureStatus_Obstacle.BUCKET:
+      return 7;
     default:
       return 0;
   }
@@ -1229,6 +1238,7 @@ export interface ReplicaStatus {
   lacksRoom: boolean;
   repair: ReplicaStatus_Repair;
   endHash: number;
+  durableIndex: bigint;
 }
 
 export const ReplicaStatus_Role = {
@@ -6839,6 +6849,8 @@ function createBaseNodeStatus(): NodeStatus {
     httpAddress: "",
     pools: [],
     erasure: undefined,
+    place: 0n,
+    firstPlace: 0n,
   };
 }
 
@@ -6897,6 +6909,18 @@ export const NodeStatus: MessageFns<NodeStatus> = {
     }
     if (message.erasure !== undefined) {
       ErasureStatus.encode(message.erasure, writer.uint32(1122).fork()).join();
+    }
+    if (message.place !== 0n) {
+      if (BigInt.asUintN(64, message.place) !== message.place) {
+        throw new globalThis.Error("value provided for field message.place of type fixed64 too large");
+      }
+      writer.uint32(1761).fixed64(message.place);
+    }
+    if (message.firstPlace !== 0n) {
+      if (BigInt.asUintN(64, message.firstPlace) !== message.firstPlace) {
+        throw new globalThis.Error("value provided for field message.firstPlace of type fixed64 too large");
+      }
+      writer.uint32(1769).fixed64(message.firstPlace);
     }
     return writer;
   },
@@ -7043,6 +7067,22 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.erasure = ErasureStatus.decode(reader, reader.uint32());
+            continue;
+          }
+          case 220: {
+            if (tag !== 1761) {
+              break;
+            }
+
+            message.place = reader.fixed64() as bigint;
+            continue;
+          }
+          case 221: {
+            if (tag !== 1769) {
+              break;
+            }
+
+            message.firstPlace = reader.fixed64() as bigint;
             continue;
           }
         }
@@ -7853,6 +7893,7 @@ function createBaseReplicaStatus(): ReplicaStatus {
     lacksRoom: false,
     repair: ReplicaStatus_Repair.NONE,
     endHash: 0,
+    durableIndex: 0n,
   };
 }
 
@@ -7929,6 +7970,12 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
     }
     if (message.endHash !== 0) {
       writer.uint32(3605).fixed32(message.endHash);
+    }
+    if (message.durableIndex !== 0n) {
+      if (BigInt.asUintN(64, message.durableIndex) !== message.durableIndex) {
+        throw new globalThis.Error("value provided for field message.durableIndex of type uint64 too large");
+      }
+      writer.uint32(1760).uint64(message.durableIndex);
     }
     return writer;
   },
@@ -8102,6 +8149,14 @@ export const ReplicaStatus: MessageFns<ReplicaStatus> = {
             }
 
             message.endHash = reader.fixed32();
+            continue;
+          }
+          case 220: {
+            if (tag !== 1760) {
+              break;
+            }
+
+            message.durableIndex = reader.uint64() as bigint;
             continue;
           }
         }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! BUCKET/CLUSTER/SHARD-TERM-NUMBER-CHECKSUM.cold    a pack: blobs, each of an extent, as in a backup's pack
+//! BUCKET/CLUSTER/folders/FIRST_PLACE-PLACE          empty: this copy of a data folder is the one that counts
 //! ```
 //!
 //! A cluster uses only the folder with its own id. A backup has copies of the packs, and a restore copies those to the new cluster's
@@ -13,6 +14,7 @@ mod fetching;
 mod folder;
 mod packing;
 mod pruning;
+mod referrers;
 
 use bytes::Bytes;
 use runnel_model::cold::{ColdExtent, ColdWork, PackId};
@@ -25,7 +27,7 @@ pub use self::fetching::open_extent;
 #[cfg(test)]
 pub(crate) use self::folder::read_extent;
 pub use self::folder::{ColdFolder, try_bucket};
-pub use self::pruning::{PackCensus, PrunedPacks, prune_bucket};
+pub use self::pruning::{PackCensus, PruneBucketOptions, PrunedPacks, prune_bucket};
 use crate::Error;
 
 /// One cluster's packs, as its nodes use them. The server has a [`ColdFolder`], and the simulator a bucket of its own.

@@ -1,7 +1,7 @@
 //! Deletes the packs that no channel needs.
 //!
 //! An extent is never moved to an older pack, and what has died stays dead. So a pack can go once its shard has logged all of
-//! its extents that it ever will, and no record of any shard names it. No clock takes part.
+//! its extents that it ever will, and no record of any shard names it, [on any replica](super::referrers). No clock takes part.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,7 @@ use runnel_model::summary::Summary;
 use runnel_proto::ShardId;
 
 use super::folder::open_objects;
+use super::referrers::{abandon_other_copies, await_replicas, refuse_copies};
 use crate::cut::ClusterCut;
 use crate::online::MAX_CUTS;
 use crate::shard_writer::ShardSource;
@@ -36,9 +37,23 @@ impl PackCensus {
         self.named.extend(record.cold_extents().map(|extent| extent.pack));
     }
 
+    /// The last entry of a shard that it has seen, or 0.
+    pub(super) fn index_of(&self, shard: ShardId) -> u64 {
+        self.shards.get(&shard).map_or(0, |summary| summary.index)
+    }
+
     pub fn is_garbage(&self, pack: PackId) -> bool {
         !self.named.contains(&pack) && self.shards.get(&pack.shard).is_some_and(|it| it.has_decided(pack))
     }
+}
+
+/// How [`prune_bucket`] goes about it.
+#[derive(Clone, Copy, Debug)]
+pub struct PruneBucketOptions {
+    /// Only count.
+    pub is_dry_run: bool,
+    /// The operator says that no other copy of the nodes' folders will run again.
+    pub abandons_other_copies: bool,
 }
 
 /// What [`prune_bucket`] has removed, or would, and what stays.
@@ -51,7 +66,7 @@ pub struct PrunedPacks {
 }
 
 /// See the module. It reads the records as a backup does, and may be interrupted.
-pub fn prune_bucket(mut source: RunningCluster, is_dry_run: bool) -> Result<PrunedPacks, Error> {
+pub fn prune_bucket(mut source: RunningCluster, options: PruneBucketOptions) -> Result<PrunedPacks, Error> {
     let address = source.description.cold_folder().unwrap_or_default();
     let (objects, mut cuts) = (open_objects(&address)?, 1);
     let census = loop {
@@ -65,12 +80,13 @@ pub fn prune_bucket(mut source: RunningCluster, is_dry_run: bool) -> Result<Prun
         return Err(Error::Unavailable("another cluster has answered at the same addresses".into()));
     }
     let (mut pruned, mut garbage) = (PrunedPacks::default(), Vec::new());
-    for (name, bytes) in objects.sizes("")? {
+    let files = objects.sizes("")?;
+    for (name, bytes) in &files {
         // Another cluster's bucket may lie below this folder.
-        match name.parse().ok().filter(|pack: &PackId| pack.to_string() == name) {
+        match name.parse().ok().filter(|pack: &PackId| pack.to_string() == *name) {
             Some(pack) if census.is_garbage(pack) => {
                 (pruned.packs, pruned.bytes) = (pruned.packs + 1, pruned.bytes + bytes);
-                garbage.push(name);
+                garbage.push(name.clone());
             }
             Some(_) => {
                 (pruned.kept_packs, pruned.kept_bytes) = (pruned.kept_packs + 1, pruned.kept_bytes + bytes)
@@ -78,7 +94,12 @@ pub fn prune_bucket(mut source: RunningCluster, is_dry_run: bool) -> Result<Prun
             None => {}
         }
     }
-    if !is_dry_run {
+    if !options.is_dry_run && (options.abandons_other_copies || !garbage.is_empty()) {
+        let nodes = await_replicas(&source, &census)?;
+        match options.abandons_other_copies {
+            true => abandon_other_copies(&nodes, &files, &objects)?,
+            false => refuse_copies(&nodes, &files)?,
+        }
         objects.remove(garbage)?;
     }
     Ok(pruned)

@@ -451,6 +451,8 @@ impl Node {
             pools: self.pool_census(),
             is_ready: self.is_ready(),
             http_address: self.view.config.http_address.clone(),
+            place: self.view.config.place,
+            first_place: self.view.config.first_place,
             topics: self.led_topics(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use runnel_archive::{Error, PrunedPacks, RunningCluster};
+use runnel_archive::{Error, PruneBucketOptions, PrunedPacks, RunningCluster};
 use runnel_client::{Client, Failure};
 use runnel_proto::wire::Cluster;
 use serde_json::json;
@@ -21,7 +21,10 @@ pub struct PruneArgs {
     /// Only say what would be deleted
     #[arg(long)]
     dry_run: bool,
-    /// How long to wait for every shard to have a leader, and for a backup to end
+    /// After data folders have been copied or moved: these are the ones that count, and any other copy may lose its history
+    #[arg(long, conflicts_with = "dry_run")]
+    abandon_other_copies: bool,
+    /// How long to wait for every shard to have a leader, for a backup to end, and for every replica to catch up
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = units::parse_finite_duration)]
     wait: Duration,
 }
@@ -47,7 +50,10 @@ pub async fn set(bucket: String, connection: &Connection) -> Result<()> {
     connection.with_client(set).await
 }
 
-pub async fn prune(PruneArgs { dry_run, wait }: PruneArgs, connection: &Connection) -> Result<()> {
+pub async fn prune(
+    PruneArgs { dry_run, abandon_other_copies, wait }: PruneArgs,
+    connection: &Connection,
+) -> Result<()> {
     let (mut description, client) = (Cluster::default(), connection.builder()?);
     let describe = async |client: &Client| {
         description.clone_from(&*client.describe().await?);
@@ -62,7 +68,8 @@ pub async fn prune(PruneArgs { dry_run, wait }: PruneArgs, connection: &Connecti
             patience: wait,
             report: &|_| {},
         };
-        runnel_archive::prune_bucket(source, dry_run)
+        let options = PruneBucketOptions { is_dry_run: dry_run, abandons_other_copies: abandon_other_copies };
+        runnel_archive::prune_bucket(source, options)
     };
     let PrunedPacks { packs, bytes, kept_packs, kept_bytes } = match spawn_blocking(prune).await? {
         Err(Error::Denied(error)) => return Err(Failure::Refused(error).into()),

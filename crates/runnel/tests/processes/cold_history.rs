@@ -125,6 +125,52 @@ async fn history_in_a_bucket_outlasts_splits_restarts_and_an_outage_and_is_prune
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_prune_deletes_nothing_that_an_absent_member_refers_to() {
+    let mut site = Site::start(3).await;
+    let client = site.cluster.client().await;
+    let conversations = site.fill(&client).await;
+    site.cluster.kill(NodeId(3)).unwrap();
+    delete_all(&client, &conversations).await;
+    let (packs, _) = site.prune("--dry-run").await;
+    site.operate("cluster prune-bucket --wait 3s").await.failed(1, "node 3 does not answer");
+    site.cluster.start_node(NodeId(3)).unwrap();
+    assert_eq!(site.prune("").await, (packs, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_one_copy_of_a_data_folder_may_prune() {
+    let mut site = Site::start(1).await;
+    let conversations = site.fill(&site.cluster.client().await).await;
+    let (data, other) = (site.cluster.folder(NodeId(1)), site.cluster.root().join("other"));
+    let exchange = |cluster: &mut Cluster| {
+        let spare = cluster.root().join("spare");
+        [(&data, &spare), (&other, &data), (&spare, &other)]
+            .iter()
+            .for_each(|it| fs::rename(it.0, it.1).unwrap());
+        cluster.start_all();
+    };
+    site.cluster.kill_all();
+    disk::copy(&data, &other).unwrap();
+    // First the copy runs, and then the original.
+    for is_copy in [true, false] {
+        exchange(&mut site.cluster);
+        let client = site.cluster.client().await;
+        assert_whole(&client, &conversations).await;
+        delete_all(&client, &conversations).await;
+        if is_copy {
+            site.operate("cluster prune-bucket").await.failed(1, "has been copied or moved");
+        }
+        site.cluster.kill_all();
+    }
+
+    exchange(&mut site.cluster);
+    assert!(site.prune("--abandon-other-copies").await.0 > 0);
+    let client = site.cluster.client().await;
+    delete_all(&client, &site.fill(&client).await).await;
+    assert!(site.prune("").await.0 > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
     let (mut site, folder, node) = (Site::start(1).await, tempdir().unwrap(), NodeId(1));
     let (client, archive) = (site.cluster.client().await, folder.path().join("archive"));

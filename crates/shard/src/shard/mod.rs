@@ -620,6 +620,7 @@ impl Shard {
             unread_topics: Vec::new(),
             last_term: of_copy(self.consensus.last_term()),
             applied_index: of_copy(self.state.summary.index),
+            durable_index: of_copy(self.state.summary.index.min(self.consensus.last_durable())),
             voters: nodes(&self.state.summary.voters),
             coming: nodes(&self.state.summary.coming),
             going: nodes(&self.state.summary.going),

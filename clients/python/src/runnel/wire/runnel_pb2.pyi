@@ -929,7 +929,7 @@ class StatusRequest(_message.Message):
     def __init__(self, probe: bool = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address", "pools", "erasure")
+    __slots__ = ("node", "state", "detail", "cluster_version", "replicas", "counters", "disk", "topics", "timings", "has_nothing_planned", "peers", "joiners", "is_ready", "http_address", "pools", "erasure", "place", "first_place")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         SERVING: _ClassVar[NodeStatus.State]
@@ -961,6 +961,8 @@ class NodeStatus(_message.Message):
     HTTP_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     POOLS_FIELD_NUMBER: _ClassVar[int]
     ERASURE_FIELD_NUMBER: _ClassVar[int]
+    PLACE_FIELD_NUMBER: _ClassVar[int]
+    FIRST_PLACE_FIELD_NUMBER: _ClassVar[int]
     node: int
     state: NodeStatus.State
     detail: str
@@ -977,7 +979,9 @@ class NodeStatus(_message.Message):
     http_address: str
     pools: _containers.RepeatedCompositeFieldContainer[PoolCensus]
     erasure: ErasureStatus
-    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., pools: _Optional[_Iterable[_Union[PoolCensus, _Mapping]]] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ...) -> None: ...
+    place: int
+    first_place: int
+    def __init__(self, node: _Optional[int] = ..., state: _Optional[_Union[NodeStatus.State, str]] = ..., detail: _Optional[str] = ..., cluster_version: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., disk: _Optional[int] = ..., topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., timings: _Optional[_Union[Timings, _Mapping]] = ..., has_nothing_planned: bool = ..., peers: _Optional[_Iterable[_Union[PeerStatus, _Mapping]]] = ..., joiners: _Optional[_Iterable[_Union[Joiner, _Mapping]]] = ..., is_ready: bool = ..., http_address: _Optional[str] = ..., pools: _Optional[_Iterable[_Union[PoolCensus, _Mapping]]] = ..., erasure: _Optional[_Union[ErasureStatus, _Mapping]] = ..., place: _Optional[int] = ..., first_place: _Optional[int] = ...) -> None: ...
 
 class ErasureStatus(_message.Message):
     __slots__ = ("erased_before", "is_overdue", "has_set_aside", "stage", "done", "total", "obstacle", "shard")
@@ -1004,6 +1008,7 @@ class ErasureStatus(_message.Message):
         ROOM: _ClassVar[ErasureStatus.Obstacle]
         DAMAGE: _ClassVar[ErasureStatus.Obstacle]
         DEAD_WORKER: _ClassVar[ErasureStatus.Obstacle]
+        BUCKET: _ClassVar[ErasureStatus.Obstacle]
     NONE: ErasureStatus.Obstacle
     REPLICA_BEHIND: ErasureStatus.Obstacle
     LOG: ErasureStatus.Obstacle
@@ -1011,6 +1016,7 @@ class ErasureStatus(_message.Message):
     ROOM: ErasureStatus.Obstacle
     DAMAGE: ErasureStatus.Obstacle
     DEAD_WORKER: ErasureStatus.Obstacle
+    BUCKET: ErasureStatus.Obstacle
     ERASED_BEFORE_FIELD_NUMBER: _ClassVar[int]
     IS_OVERDUE_FIELD_NUMBER: _ClassVar[int]
     HAS_SET_ASIDE_FIELD_NUMBER: _ClassVar[int]
@@ -1108,7 +1114,7 @@ class Lag(_message.Message):
     def __init__(self, node: _Optional[int] = ..., entries: _Optional[int] = ...) -> None: ...
 
 class ReplicaStatus(_message.Message):
-    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going", "service", "lacks_room", "repair", "end_hash")
+    __slots__ = ("shard", "role", "term", "leader", "last_index", "applied_index", "voters", "last_term", "unread_topics", "lags", "coming", "going", "service", "lacks_room", "repair", "end_hash", "durable_index")
     class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         FOLLOWER: _ClassVar[ReplicaStatus.Role]
@@ -1165,6 +1171,7 @@ class ReplicaStatus(_message.Message):
     LACKS_ROOM_FIELD_NUMBER: _ClassVar[int]
     REPAIR_FIELD_NUMBER: _ClassVar[int]
     END_HASH_FIELD_NUMBER: _ClassVar[int]
+    DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
     shard: int
     role: ReplicaStatus.Role
     term: int
@@ -1181,7 +1188,8 @@ class ReplicaStatus(_message.Message):
     lacks_room: bool
     repair: ReplicaStatus.Repair
     end_hash: int
-    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ..., repair: _Optional[_Union[ReplicaStatus.Repair, str]] = ..., end_hash: _Optional[int] = ...) -> None: ...
+    durable_index: int
+    def __init__(self, shard: _Optional[int] = ..., role: _Optional[_Union[ReplicaStatus.Role, str]] = ..., term: _Optional[int] = ..., leader: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., last_term: _Optional[int] = ..., unread_topics: _Optional[_Iterable[_Union[TopicCensus, _Mapping]]] = ..., lags: _Optional[_Iterable[_Union[Lag, _Mapping]]] = ..., coming: _Optional[_Iterable[int]] = ..., going: _Optional[_Iterable[int]] = ..., service: _Optional[_Union[ReplicaStatus.Service, str]] = ..., lacks_room: bool = ..., repair: _Optional[_Union[ReplicaStatus.Repair, str]] = ..., end_hash: _Optional[int] = ..., durable_index: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
     __slots__ = ("code", "message", "replaced_by", "retry_after")

@@ -52,12 +52,14 @@ impl Bucket {
             server.arg(format!("-{service}.port.grpc={}", pair[1].port()));
         }
         let bucket = Bucket { address: addresses[0], server: Running::start(&mut server), _folder: folder };
-        until("the bucket is made", async || bucket.put("").await).await;
-        until("the bucket takes objects", async || bucket.put("/other").await).await;
+        until("the bucket is made", async || bucket.put(BUCKET, "").await).await;
+        until("the bucket takes objects", async || bucket.put(&format!("{BUCKET}/other"), "other").await)
+            .await;
         bucket
     }
 
-    async fn put(&self, object: &str) -> bool {
+    /// Makes a bucket or an object. A `body` of `@PATH` stands for that file.
+    pub async fn put(&self, path: &str, body: &str) -> bool {
         let mut curl = Command::new("curl");
         curl.args(["-sf", "--noproxy", "*", "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3"]);
         curl.args([
@@ -65,10 +67,10 @@ impl Bucket {
             "x-amz-content-sha256: UNSIGNED-PAYLOAD",
             "-H",
             "content-type: text/plain",
-            "-d",
-            object,
+            "--data-binary",
+            body,
         ]);
-        curl.arg(format!("-u{KEY_ID}:{SECRET}")).arg(format!("http://{}/{BUCKET}{object}", self.address));
+        curl.arg(format!("-u{KEY_ID}:{SECRET}")).arg(format!("http://{}/{path}", self.address));
         run(&mut curl).await.status == Some(0)
     }
 
