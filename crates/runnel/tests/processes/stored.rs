@@ -12,6 +12,7 @@ use runnel_client::{Channel, Client};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::harness::bucket::Bucket;
 use crate::harness::isolation::isolated;
 use crate::harness::program::{Ended, Running, run, runnel};
 use crate::harness::until;
@@ -201,6 +202,36 @@ async fn copied_folders_of_format_5_are_backed_up_and_restored() {
             command(&format!("restore --from archive --plan {plan} {node}")).await;
         }
         assert_opens_whole(root.path(), &root.path().join("new")).await;
+    })
+    .await;
+}
+
+/// `scripts/record-bucket` wrote this one.
+#[tokio::test(flavor = "multi_thread")]
+async fn cold_history_of_format_6_reads_back_before_and_after_an_erase_and_a_prune() {
+    isolated(async |_| {
+        let (root, bucket) = (unpack("format-6-a6452b6b-bucket"), Bucket::start().await);
+        let root = root.path();
+        assert!(bucket.put("bucket", "").await);
+        for file in disk::files(&root.join("bucket")) {
+            let (key, body) =
+                (file.strip_prefix(root).unwrap().to_str().unwrap(), format!("@{}", file.display()));
+            until("the bucket takes a pack", async || bucket.put(key, &body).await).await;
+        }
+        let _nodes = PORTS.map(|port| {
+            let mut serve = runnel(&format!("serve --data {port} --listen 127.0.0.1:{port} --join {JOIN}"));
+            Running::start(bucket.introduce_to(&mut serve).current_dir(root))
+        });
+        until_healthy().await;
+        let answers: Vec<Value> =
+            serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
+        for step in ["cluster status", "cluster erase --timeout 50s", "cluster prune-bucket"] {
+            run(bucket.introduce_to(&mut runnel(step))).await.ok();
+            for answer in &answers {
+                let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
+                assert_says_the_same(&read.json_lines().into(), &answer["messages"]);
+            }
+        }
     })
     .await;
 }
