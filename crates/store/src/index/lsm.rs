@@ -59,8 +59,11 @@ pub struct Lsm {
     pub(super) tree: AnyTree,
     next_filter: Arc<NextFilter>,
     merging: Mutex<Merging>,
-    /// While this is held, every table that the tree does not list is a merge's. Taken after `merging`.
+    /// While this is held, every unfinished table is a merge's. Taken after `merging`.
     ingesting: Mutex<()>,
+    /// The tables that have been part of a snapshot since the running merge began. A reader may hold one after the tree
+    /// has stopped listing it, so only `lsm-tree` may remove it.
+    published: Mutex<BTreeSet<TableId>>,
     scrubber: Mutex<Scrubber>,
 }
 
@@ -77,7 +80,7 @@ struct Merging {
 }
 
 /// How a merge ended.
-enum Merge {
+pub(super) enum Merge {
     Done,
     /// With so many bytes written, which are free again.
     GivenUp(u64),
@@ -98,12 +101,15 @@ impl Lsm {
             .with_compaction_filter_factory(Some(next_filter.clone()));
         let tree = guarded(|| config.open())?;
         seqno.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        let (merging, ingesting, scrubber) = Default::default();
-        Ok(Lsm { path: path.into(), tree, next_filter, merging, ingesting, scrubber })
+        let (merging, ingesting, published, scrubber) = Default::default();
+        Ok(Lsm { path: path.into(), tree, next_filter, merging, ingesting, published, scrubber })
     }
 
     fn tables(&self) -> Result<Tables, Error> {
+        let mut published = self.published.lock();
         let version = guarded(|| Ok(self.tree.current_version()))?;
+        published.extend(version.iter_tables().map(Table::id));
+        drop(published);
         let runs = version.iter_levels().flat_map(|level| level.iter());
         // The newest tables go into the first level that has any. A last level that is full gets a new one above it.
         let below = version.iter_levels().enumerate().skip(1).find(|(_, level)| !level.is_empty());
@@ -197,7 +203,11 @@ impl Lsm {
     }
 
     /// Runs one of the tree's merges, and takes back what it wrote if the room ran out.
-    fn merge(&self, filter: Filter, run: impl FnOnce() -> lsm_tree::Result<()>) -> Result<Merge, Error> {
+    pub(super) fn merge(
+        &self,
+        filter: Filter,
+        run: impl FnOnce() -> lsm_tree::Result<()>,
+    ) -> Result<Merge, Error> {
         self.merge_with(filter, None, run)
     }
 
@@ -208,6 +218,7 @@ impl Lsm {
         run: impl FnOnce() -> lsm_tree::Result<()>,
     ) -> Result<Merge, Error> {
         let first = self.tree.next_table_id();
+        self.published.lock().retain(|&id| id >= first);
         self.next_filter.prepare(&self.path, &self.tree, filter, gatherer)?;
         let result = guarded(run);
         self.next_filter.replace(None);
@@ -221,7 +232,9 @@ impl Lsm {
         if lsm_files::check_version(&self.path)? != version.id() {
             return Err(error.into());
         }
-        let is_unfinished = |id| id >= first && version.iter_tables().all(|table| table.id() != id);
+        let mut finished = self.published.lock().clone();
+        finished.extend(version.iter_tables().map(Table::id));
+        let is_unfinished = |id| id >= first && !finished.contains(&id);
         let bytes = lsm_room::remove_tables(&self.path, is_unfinished)?;
         tracing::warn!(bytes, "a merge of the index needs more room than the disk has, and waits for it");
         Ok(Merge::GivenUp(bytes))

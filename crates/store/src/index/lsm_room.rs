@@ -11,6 +11,7 @@ use lsm_tree::TableId;
 use lsm_tree::file::TABLES_FOLDER;
 
 use crate::disk::free_bytes;
+use crate::folder::if_present;
 
 /// A merge leaves this much for the log and the checkpoints, beside the reserve, or half of what was free if that is
 /// less. It must be well below what the broker keeps free beyond the room for a merge.
@@ -57,10 +58,14 @@ pub fn remove_tables(path: &Path, is_unwanted: impl Fn(TableId) -> bool) -> io::
     for entry in fs::read_dir(path.join(TABLES_FOLDER))? {
         let entry = entry?;
         if entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(&is_unwanted) {
-            bytes += entry.metadata()?.len();
+            // `lsm-tree` removes a table that it has merged away whenever the last holder lets go.
+            let Some(file) = if_present(fs::File::options().write(true).open(entry.path()))? else {
+                continue;
+            };
+            bytes += file.metadata()?.len();
             // The tree may have it open still, which would keep its room.
-            fs::File::create(entry.path())?;
-            fs::remove_file(entry.path())?;
+            file.set_len(0)?;
+            if_present(fs::remove_file(entry.path()))?;
         }
     }
     Ok(bytes)

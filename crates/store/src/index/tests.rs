@@ -268,3 +268,21 @@ fn a_sweep_of_several_levels_drops_all_garbage_and_lets_any_number_of_ingestions
     while index.compact(Reach::Step, filter()).unwrap() {}
     compare(&*index.snapshot().unwrap(), &model.lock(), KEYS).unwrap();
 }
+
+#[test]
+fn a_merge_that_runs_out_of_room_spares_the_tables_that_a_snapshot_holds() {
+    use lsm_tree::AbstractTree;
+    let folder = tempfile::tempdir().unwrap();
+    let (index, mut model, mut held) = (open(folder.path()).unwrap(), Model::new(), None);
+    let gather_and_fail = || {
+        for at in 0..2 {
+            ingest(&index, &mut model, [(key(at), Some(vec![1])), (key(9), Some(vec![2]))].into());
+        }
+        held = Some(index.snapshot().unwrap());
+        index.tree.compact(Arc::new(lsm_tree::compaction::PullDown(0, 1)), u64::MAX)?;
+        Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into())
+    };
+    index.merge(filter(), gather_and_fail).unwrap();
+    compare(&*held.take().unwrap(), &model, 10).unwrap();
+    assert_eq!(fs::read_dir(folder.path().join("tables")).unwrap().count(), 1);
+}
