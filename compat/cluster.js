@@ -75,6 +75,7 @@ export class Cluster {
     await once(cluster.#proxy.listen(0, "127.0.0.1"), "listening");
     cluster.url = `http://127.0.0.1:${cluster.#proxy.address().port}`;
     try {
+      await cluster.runnel("cluster", "init", "--deadline", "60s");
       await cluster.wait();
     } catch (error) {
       await cluster.stop();

@@ -142,8 +142,7 @@ async def harm(options, act, folder):
     if act == "relays":
         os.environ["AUDIT_OPERATOR"] = "1"
     cluster = ACTS[act](options, folder, out, random.Random(options.seed))
-    for node in cluster.nodes:
-        node.start()
+    await cluster.found()
     if isinstance(cluster, Members):
         await cluster.prepare_to_grow()
     common = ["--runnel", options.runnel, "--servers", ",".join(cluster.addresses), "--seed", str(options.seed)]

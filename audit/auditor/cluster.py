@@ -90,6 +90,18 @@ class Cluster:
     def addresses(self):
         return [node.address for node in self.nodes]
 
+    async def found(self) -> None:
+        """Starts the nodes on empty folders, and founds their cluster."""
+        for node in self.nodes:
+            node.start()
+        await self.init()
+
+    async def init(self) -> None:
+        command = [self.runnel, "cluster", "init", "--deadline", "60s", "--servers", ",".join(self.addresses)]
+        if "--tls" in (options := self.nodes[0].options):
+            command += ["--tls", options[options.index("--tls") + 1]]
+        await asyncio.to_thread(subprocess.run, command, check=True, stdout=subprocess.DEVNULL)
+
     async def whole(self):
         amiss = await become_whole(self.addresses)
         self.record.expect("nodes", "a healed cluster becomes whole unaided", "", amiss)

@@ -28,7 +28,7 @@ def places(shard):
 
 
 class Members(Cluster):
-    # So many founders keep their command line. The first is the one that could found another cluster when it is emptied.
+    # So many founders keep their command line.
     KEEP_PEERS = 1
 
     def __init__(self, options, folder, record, random):

@@ -68,6 +68,7 @@ class Restores(Cluster):
 
     async def suffer(self) -> None:
         await self.start_nodes(self.nodes)
+        await self.init()
         await self.whole()
         await self.command("topic", "create", TOPIC, "--idle", "never", "--history", "forever", "-s", self.addresses[0])
         self.record.write("era", era=0, source=None)

@@ -28,8 +28,6 @@ type cluster struct {
 	folder    string
 	firstPort int
 	nodes     map[int]*exec.Cmd
-	// lastFounding is the last node that starts with --peers, and not with --join.
-	lastFounding int
 }
 
 func startCluster(t testing.TB) *cluster {
@@ -39,7 +37,7 @@ func startCluster(t testing.TB) *cluster {
 }
 
 func newCluster(t testing.TB) *cluster {
-	c := &cluster{TB: t, folder: t.TempDir(), nodes: make(map[int]*exec.Cmd), lastFounding: 3}
+	c := &cluster{TB: t, folder: t.TempDir(), nodes: make(map[int]*exec.Cmd)}
 	// A UDP socket on the first port of a block reserves the block, as in crates/bench/src/cluster/addresses.rs.
 	until(t, func() bool {
 		c.firstPort = 100 * (101 + rand.N(219))
@@ -61,6 +59,7 @@ func (c *cluster) found() {
 	for node := 1; node <= 3; node++ {
 		c.start(node)
 	}
+	c.run("cluster init --deadline 60s --servers " + c.address(1))
 	c.wait()
 }
 
@@ -75,7 +74,7 @@ func (c *cluster) addresses(lastNode int) (all []string) {
 
 func (c *cluster) start(node int) {
 	place := []string{"--peers", strings.Join(c.addresses(3), ","), "--shards", "6"}
-	if node > c.lastFounding {
+	if node > 3 {
 		place = []string{"--join", strings.Join(c.addresses(node-1), ",")}
 	}
 	c.nodes[node] = exec.Command(program, append([]string{"serve", "--listen", c.address(node), "--data", fmt.Sprint(node)}, place...)...)

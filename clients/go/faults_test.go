@@ -48,11 +48,6 @@ func TestThePromisesHoldThroughLeaderKillsAndAFreeze(t *testing.T) {
 func TestThePromisesHoldWhileAllNodesAreReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	// Unless a founder has been started with --join, only one node is admitted.
-	cluster.kill(3)
-	cluster.lastFounding = 2
-	cluster.start(3)
-	cluster.wait()
 	w := startWorkload(cluster)
 	quiet := must(w.clients[0].Attach(t.Context(), "quiet"))
 	for old := 1; old <= 3; old++ {

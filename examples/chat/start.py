@@ -123,11 +123,15 @@ async def main(port: int, folder: Path) -> None:
         serve = ["serve", "--listen", address, "--peers", peers, "--data", str(folder / f"broker-{n}")]
         commands[f"broker-{n}"] = [os.environ["RUNNEL"], *serve]
 
+    is_new = not any(folder.glob("broker-*/log"))
     async with contextlib.AsyncExitStack() as stack:
         processes = {}
         for name, command in commands.items():
             processes[name] = Process(name, command, folder / f"{name}.log")
             stack.callback(processes[name].kill)
+        if is_new:
+            init = [os.environ["RUNNEL"], "cluster", "init", "--deadline", "60s"]
+            await asyncio.to_thread(subprocess.run, init, check=True, stdout=subprocess.DEVNULL)
         client = await runnel.Client(timeout=60)
         stack.callback(client.abort)
 

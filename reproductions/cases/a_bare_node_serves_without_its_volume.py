@@ -1,7 +1,7 @@
 """A single node with default settings starts while its volume is not mounted. It serves as an empty cluster, and what it takes is lost.
 
 It denies that an acknowledged message exists, and gives that message's position to another, which is gone once the volume is back. With CONTROL=1
-the node has --cluster. The promise (docs/guarantees.md): an acknowledged message is never lost. docs/operations.md has this as a caveat.
+the node has --cluster. The promise (docs/guarantees.md): an acknowledged message is never lost.
 """
 
 import os
@@ -28,6 +28,7 @@ def stop(node):
 
 sh("mkdir volume mnt && mount --bind volume mnt")
 node = serve()
+cli("cluster", "init")
 first = cli("send", "order", "placed").stdout.strip()
 flags = ["--cluster", cli("cluster", "status").stdout.split()[1]] if os.environ.get("CONTROL") else []
 stop(node)

@@ -36,6 +36,7 @@ def stop(node):
 
 seaweed.start()
 node = serve("original")
+subprocess.run([BIN, "cluster", "init"], capture_output=True)
 for words in (
     "cluster set --bucket s3://bucket/history",
     "cluster set --cold-after 1s",

@@ -60,30 +60,28 @@ def free_ports(count: int) -> range:
             return ports
 
 
+def found_cluster(address: str) -> None:
+    """Founds a cluster of a new node and those that it names."""
+    command = [PROGRAM, "cluster", "init", "--deadline", "60s", "--servers", address]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
 class Cluster:
     def __init__(self, folder: Path, shards: int | None = 6) -> None:
         self.servers = [f"127.0.0.1:{port}" for port in free_ports(FOUNDERS)]
         self._folder, self._shards = folder, shards
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
-        self._founding = set(range(1, FOUNDERS + 1))
 
     def start(self, node: int) -> None:
         command = [PROGRAM, "serve", "--listen", self.servers[node - 1]]
         command += ["--data", str(self._folder / f"node-{node}")]
-        if node in self._founding:
+        if node <= FOUNDERS:
             command += ["--peers", ",".join(self.servers[:FOUNDERS])]
             command += ["--shards", str(self._shards)] if self._shards else []
         else:
             command += ["--join", ",".join(self.servers[: node - 1])]
         with open(self._folder / f"node-{node}.log", "ab") as log:
             self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
-
-    def prepare_to_grow(self) -> None:
-        """Restarts the last founder with --join, without which only one node would be admitted."""
-        self.kill(FOUNDERS)
-        self._founding.remove(FOUNDERS)
-        self.start(FOUNDERS)
-        self.wait()
 
     def join(self) -> int:
         """Starts a new node at an address that no node has had, and gives its id."""
@@ -122,6 +120,7 @@ class Cluster:
         try:
             for node in (1, 2, 3):
                 self.start(node)
+            found_cluster(self.servers[0])
             self.wait()
         except BaseException:
             self.__exit__()

@@ -14,7 +14,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
-from cluster import PATIENCE, PROGRAM, free_ports
+from cluster import PATIENCE, PROGRAM, found_cluster, free_ports
 from playwright.async_api import Locator, Page, async_playwright, expect
 
 import runnel
@@ -69,6 +69,7 @@ def small(tmp_path: Path) -> Iterator[Node]:
     ]
     with subprocess.Popen(command) as node:
         try:
+            found_cluster(address)
             subprocess.run([PROGRAM, "cluster", "wait", "--allow-small", "-s", address], check=True)
             yield Node(address, f"http://{http}", node.pid)
         finally:

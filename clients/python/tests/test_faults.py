@@ -204,7 +204,6 @@ async def test_every_promise_holds_while_all_nodes_are_replaced(tmp_path: Path, 
     """The clients are given only the founders' addresses. No fault is recorded, so none excuses anything."""
     path = tmp_path / "run.history"
     with Cluster(tmp_path) as cluster, History(path, clock_tolerance=0) as history:
-        cluster.prepare_to_grow()
         run = Run(cluster, history)
         try:
             load = await run.begin()

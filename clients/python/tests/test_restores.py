@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from cluster import PATIENCE, PROGRAM, free_ports
+from cluster import PATIENCE, PROGRAM, found_cluster, free_ports
 
 import runnel
 from runnel import Code
@@ -18,6 +18,7 @@ class SingleNode:
     def __init__(self, folder: Path) -> None:
         self.address, self._folder = f"127.0.0.1:{free_ports(1)[0]}", folder
         self._start(folder / "first")
+        found_cluster(self.address)
 
     def _start(self, data: Path) -> None:
         command = [PROGRAM, "serve", "--listen", self.address, "--shards", "2", "--data", str(data)]

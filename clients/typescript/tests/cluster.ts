@@ -67,11 +67,15 @@ async function reservePorts(): Promise<void> {
   else reservation.close();
 }
 
+/** Founds a cluster of a new node and those that it names. */
+export async function found(address: string): Promise<void> {
+  await run(PROGRAM, ["cluster", "init", "--deadline", "60s", "--servers", address]);
+}
+
 export class Cluster implements AsyncDisposable {
   readonly folder = mkdtempSync(join(tmpdir(), "runnel-"));
   readonly servers: string[] = [];
   readonly #processes = new Map<number, ChildProcess>();
-  #lastFounding = FOUNDERS;
 
   private constructor(private readonly flags: string[]) {
     process.on("exit", () => this.#processes.forEach((node) => node.kill("SIGKILL")));
@@ -83,6 +87,7 @@ export class Cluster implements AsyncDisposable {
     cluster.servers.sort();
     for (const node of [1, 2, 3]) cluster.start(node);
     try {
+      await found(cluster.servers[0]!);
       await cluster.wait();
     } catch (error) {
       await cluster[Symbol.asyncDispose]();
@@ -99,16 +104,8 @@ export class Cluster implements AsyncDisposable {
     const place = ["--listen", this.servers[node - 1]!, "--data", join(this.folder, `node-${node}`)];
     const founding = ["--peers", this.servers.slice(0, FOUNDERS).join(), ...this.flags];
     const joining = ["--join", this.servers.slice(0, node - 1).join()];
-    const command = ["serve", ...place, ...(node <= this.#lastFounding ? founding : joining)];
+    const command = ["serve", ...place, ...(node <= FOUNDERS ? founding : joining)];
     this.#processes.set(node, spawn(PROGRAM, command, { stdio: "ignore" }));
-  }
-
-  /** Restarts the last founder with --join, without which only one node would be admitted. */
-  async prepareToGrow(): Promise<void> {
-    await this.kill(FOUNDERS);
-    this.#lastFounding = FOUNDERS - 1;
-    this.start(FOUNDERS);
-    await this.wait();
   }
 
   /** Starts a new node at an address that no node has had, and gives its id. */

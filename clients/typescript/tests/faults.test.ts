@@ -121,10 +121,8 @@ interface Scene {
 async function judge(
   promises: number[],
   disturb: (scene: Scene) => Promise<void>,
-  { grows = false } = {},
 ): Promise<void> {
   await using cluster = await Cluster.start();
-  if (grows) await cluster.prepareToGrow();
   const path = join(cluster.folder, "history.jsonl");
   // All clients read one clock.
   using history = new History(path, { clockTolerance: 0, patience: 20_000 });
@@ -218,5 +216,4 @@ test("the promises hold while all nodes are replaced", () =>
         await until(async () => (await client.ready()).members.map(({ id }) => id).join() === "4,5,6");
       }
     },
-    { grows: true },
   ));

@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { Client, connect } from "../dist/index.js";
-import { PATIENCE_MS, PROGRAM, freeAddress, run } from "./cluster.js";
+import { PATIENCE_MS, PROGRAM, found, freeAddress, run } from "./cluster.js";
 
 const patient = { timeout: PATIENCE_MS };
 
@@ -23,6 +23,7 @@ async function singleNode() {
   const start = (data: string) =>
     spawn(PROGRAM, ["serve", "--listen", address, "--shards", "2", "--data", data], { stdio: "ignore" });
   let node = start(first);
+  await found(address);
   const kill = () => node.kill("SIGKILL") && once(node, "exit");
   return {
     address,

@@ -27,12 +27,12 @@ pub struct Config {
     pub data: PathBuf,
     /// All founding nodes, itself included. Empty for a cluster of one.
     pub peers: Vec<String>,
-    /// Nodes of a cluster that it is to be a member of. With any of these it never founds one.
+    /// Nodes of a cluster that it is to be a member of.
     pub join: Vec<String>,
     /// It is its cluster's only node, serves at once, and admits no other. Without `peers` and `join` that is implied.
     /// The comment on `--alone` in `serve.rs` says what that gains, and when it is safe.
     pub alone: bool,
-    /// The id of the only cluster that it may be a member of. With this it never founds one.
+    /// The id of the only cluster that it may be a member of.
     pub cluster_id: Option<u64>,
     /// The `host:port` on which its process serves HTTP, or empty.
     pub http_address: String,

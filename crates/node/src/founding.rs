@@ -1,14 +1,11 @@
-//! How a node with an empty disk finds its cluster, joins one, or helps to found one.
+//! How a node with an empty disk finds its cluster, or joins one.
 //!
-//! A node with `--join` only waits, until it finds its cluster or an operator [founds one](crate::init). With `--peers`,
-//! the first of the peers founds the cluster, and only when every one of them says that it has none.
-//! The description names each founder's disk. So a node that is wiped later is told of the cluster by
-//! any other, sees that its disk is not the one named, and can never found it a second time.
+//! A node never founds a cluster, whatever its command line, because a first start looks just like one without the volume. It
+//! waits until it finds its cluster or an operator [founds one](crate::init).
 //!
 //! A node never takes a description that `--cluster` rules out, or one that it knows to have been replaced.
 //!
 //! A cluster also calls on its members. So a wiped node is found even if all that it names have gone.
-//! [`growth`] sees to it that the founders are not all wiped and able to found while the cluster lives on.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use runnel_cluster::control;
 use runnel_cluster::identity::ClusterIdentity;
 use runnel_proto::frame::{Caller, PREAMBLE_BYTES};
 use runnel_proto::wire::{Cluster, Member};
@@ -32,25 +28,22 @@ use crate::link::Line;
 use crate::{Config, Error, growth, versions};
 
 const PAUSE: Duration = Duration::from_millis(20);
-/// Every founder asks the first, which is thus asked about once in this long however many they are.
-const ASKING: Duration = Duration::from_millis(5);
 /// How many callers a node without a broker answers at once. The oldest makes way for a new one.
 const MAX_ANSWERING: usize = 64;
 const REMIND: Duration = Duration::from_secs(5);
-/// A node listens for this long before it founds anything. Those that share its shards call much sooner.
-const LISTEN_FIRST: Duration = Duration::from_millis(500);
 /// A joiner prefers the cluster that it has named, and gives that so long to answer.
 const NAMED_FIRST: Duration = Duration::from_secs(2);
 
 /// How long a node that names no other waits to be called by a member with a later description.
 const LISTEN_FOR_UPDATE: Duration = Duration::from_secs(1);
 
-const INIT_HINT: &str = "If the cluster has never existed, found it with `runnel cluster init`";
+pub const INIT_HINT: &str = "If the cluster has never existed, found it with `runnel cluster init`. If this node has had \
+                         data, see that its volume is mounted, and restart it";
 
 /// What a node looks for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Aim {
-    /// A cluster that has it as a member, if need be by joining or founding one.
+    /// A cluster that has it as a member, if need be by joining one.
     Belong,
     /// The cluster that it was in, whose description it has lost.
     Remember,
@@ -93,7 +86,6 @@ struct Search<'a> {
     own: &'a Greeting,
     own_ip: IpAddr,
     aim: Aim,
-    may_found: bool,
     started: Instant,
     /// The newest description of the cluster that it is joining.
     newest: Option<Cluster>,
@@ -125,15 +117,11 @@ pub fn find_cluster(
     listener: &TcpListener,
     stop: &AtomicBool,
 ) -> Result<Option<Found>, Error> {
-    let is_founder = aim == Aim::Belong && config.join.is_empty();
-    let may_found = is_founder && config.cluster_id.is_none() && successor.is_none();
-    let peers = if may_found { config.peers.clone() } else { Vec::new() };
     let own = &Greeting {
         disk,
-        peers,
         address: config.address().clone(),
         zone: config.zone.clone(),
-        join: config.join.clone(),
+        join: config.named().cloned().collect(),
         shards: config.shards,
         wanted_id: config.cluster_id.unwrap_or(0),
         ..Greeting::default()
@@ -141,20 +129,8 @@ pub fn find_cluster(
     let own_ip = listener.local_addr()?.ip();
     while_answering(config, own, listener, |Callers { offered, .. }| {
         let (started, trouble) = (Instant::now(), String::new());
-        Search {
-            config,
-            own,
-            own_ip,
-            aim,
-            may_found,
-            started,
-            newest,
-            offered,
-            successor,
-            is_heeded: false,
-            trouble,
-        }
-        .run(is_founder, stop)
+        Search { config, own, own_ip, aim, started, newest, offered, successor, is_heeded: false, trouble }
+            .run(stop)
     })?
 }
 
@@ -231,11 +207,10 @@ fn while_answering<T>(
 }
 
 impl Search<'_> {
-    fn run(mut self, is_founder: bool, stop: &AtomicBool) -> Result<Option<Found>, Error> {
+    fn run(mut self, stop: &AtomicBool) -> Result<Option<Found>, Error> {
         let mut reminded = self.started;
         for round in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
             let found = match self.take_offer()? {
-                None if is_founder => self.found(round)?,
                 None => self.join(round)?,
                 offer => offer,
             };
@@ -261,7 +236,7 @@ impl Search<'_> {
                 reminded = Instant::now();
                 tracing::info!("{}", self.trouble);
             }
-            std::thread::sleep((3 * PAUSE).max(ASKING * self.config.peers.len() as u32));
+            std::thread::sleep(3 * PAUSE);
         }
         Ok(None)
     }
@@ -302,7 +277,7 @@ impl Search<'_> {
             return Ok(None);
         }
         let Some(own) = self.own_member(&offer) else { return Ok(None) };
-        let names_one = !self.config.join.is_empty() && self.config.named().next().is_some();
+        let names_one = self.config.named().next().is_some();
         // Only the founding of a new cluster can have named this disk.
         let names_this_disk = self.own.disk != 0 && own.founding_disk == self.own.disk;
         let is_welcome = match &self.newest {
@@ -316,69 +291,13 @@ impl Search<'_> {
         cluster.members.iter().find(|member| member.address == *self.config.address())
     }
 
-    /// One round of asking the peers.
-    fn found(&mut self, round: usize) -> Result<Option<Cluster>, Error> {
-        let (config, address) = (self.config, self.config.address());
-        let others: Vec<&String> = config.named().collect();
-        let is_first = config.peers.first().is_none_or(|first| first == address);
-        let asked = if is_first { others.clone() } else { vec![others[0], others[round % others.len()]] };
-        let founder = |address: &String, greeting: &Greeting| Member {
-            address: address.clone(),
-            founding_disk: greeting.disk,
-            zone: greeting.zone.clone(),
-            ..Member::default()
-        };
-        let (mut founders, mut silent) = (vec![founder(address, self.own)], Vec::new());
-        for peer in asked {
-            match self.ask(peer, self.own)? {
-                Ok(Greeting { cluster: Some(cluster), .. }) if !self.is_wanted(&cluster)? => {
-                    silent
-                        .push(format!("{peer} is in cluster {:016x}, which is not this node's", cluster.id));
-                }
-                Ok(Greeting { cluster: Some(cluster), .. }) if self.own_member(&cluster).is_some() => {
-                    return Ok(Some(cluster));
-                }
-                Ok(Greeting { cluster: Some(_), .. }) => {
-                    return Err(Error::Config(format!(
-                        "{peer} is in a cluster that has no node at {address}. If that node has been removed, or \
-                         this one is new, give --join {peer} to add it"
-                    )));
-                }
-                Ok(greeting) if greeting.peers.is_empty() => silent.push(format!("{peer} is not a founder")),
-                Ok(greeting) if greeting.peers != config.peers => {
-                    let theirs = greeting.peers.join(",");
-                    return Err(Error::Config(format!("{peer} was given other --peers: {theirs}")));
-                }
-                // A name may still lead to the machine that had it before.
-                Ok(greeting) if founders.iter().any(|founder| founder.founding_disk == greeting.disk) => {
-                    silent.push(format!("{peer} leads to the same node as another of them"));
-                }
-                Ok(greeting) => founders.push(founder(peer, &greeting)),
-                Err(error) => silent.push(format!("{peer}: {error}")),
-            }
-        }
-        if !self.may_found {
-            self.trouble = format!("waiting to hear of its cluster; {}", silent.join("; "));
-            return Ok(None);
-        }
-        self.trouble =
-            format!("waiting for all of --peers to be up, to found a cluster; {}", silent.join("; "));
-        let has_listened = self.started.elapsed() >= LISTEN_FIRST && self.offered.lock().is_none();
-        if !(is_first && silent.is_empty() && has_listened) {
-            return Ok(None);
-        }
-        let shards = config.shards.unwrap_or(control::default_shards(founders.len() as u32));
-        tracing::info!(nodes = founders.len(), shards, "founding a cluster");
-        Ok(Some(control::found(rand::random::<u64>().max(1), founders, shards)))
-    }
-
     /// Asks the next of the nodes that it has been told of or has heard of, to be let in once it knows where.
     fn join(&mut self, round: usize) -> Result<Option<Cluster>, Error> {
         let members = self.newest.iter().flat_map(|cluster| &cluster.members).map(|member| &member.address);
         let leads: Vec<&String> = self.config.named().chain(members).collect();
         let Some(lead) = leads.get(round % leads.len().max(1)).map(|lead| lead.to_string()) else {
             self.trouble =
-                format!("--join names no other node; waiting to be called by a member. {INIT_HINT}");
+                format!("waiting to be called by a member, since it names no other node. {INIT_HINT}");
             return Ok(None);
         };
         let joins = self.newest.as_ref().filter(|_| self.aim == Aim::Belong).map_or(0, |cluster| cluster.id);
@@ -413,6 +332,13 @@ impl Search<'_> {
         }
         if self.own_member(&cluster).is_some() || self.aim != Aim::Belong {
             return Ok(Some(cluster));
+        }
+        if self.config.join.is_empty() {
+            return Err(Error::Config(format!(
+                "the cluster of --peers has no node at {}. If that node has been removed, or this one is new, give \
+                 --join to add it",
+                self.config.address()
+            )));
         }
         if let Some(Member { address, .. }) =
             cluster.members.iter().find(|member| is_wildcard(&member.address))

@@ -35,11 +35,9 @@ pub struct Greeting {
     pub cluster_id: u64,
     #[prost(uint32, tag = "2")]
     pub node: u32,
-    /// From a node that is still looking: its disk, and whom it expects to found a cluster with.
+    /// From a node that is still looking: its disk. Version 7 used tag 4.
     #[prost(fixed64, tag = "3")]
     pub disk: u64,
-    #[prost(string, repeated, tag = "4")]
-    pub peers: Vec<String>,
     /// To a node that is still looking.
     #[prost(message, optional, tag = "5")]
     pub cluster: Option<Cluster>,
@@ -64,7 +62,7 @@ pub struct Greeting {
     pub oldest: u32,
     #[prost(uint32, tag = "15")]
     pub newest: u32,
-    /// From a node that is still looking, for `runnel cluster init`: its `--join` and its `--shards`.
+    /// From a node that is still looking, for `runnel cluster init`: the other nodes that it names, and its `--shards`.
     #[prost(string, repeated, tag = "80")]
     pub join: Vec<String>,
     #[prost(uint32, optional, tag = "81")]

@@ -1,6 +1,6 @@
 //! Founding a cluster on an operator's order, which is `runnel cluster init`.
 //!
-//! An empty disk and silence from the others look the same at a first start as after a disaster. A node with `--join`
+//! An empty disk and silence from the others look the same at a first start as after a disaster. A node
 //! therefore never founds anything, and this order is what tells the two apart. The order lives in no command line and
 //! on no disk, so emptied founders cannot repeat it.
 //!
@@ -41,7 +41,7 @@ struct Founder {
     greeting: Greeting,
 }
 
-/// Founds a cluster of the nodes at `servers` and all those that they name in `--join`. Every one must answer, and none
+/// Founds a cluster of the nodes at `servers` and all those that they name in `--join` or `--peers`. Every one must answer, and none
 /// may have a cluster. `tls` must be a node's credentials. Returns once all founders have the description.
 pub fn init(servers: &[String], tls: Option<&Credentials>, patience: Duration) -> Result<Cluster, InitError> {
     let deadline = Instant::now() + patience;
@@ -120,8 +120,6 @@ fn check_founder(name: &str, greeting: &Greeting) -> Result<(), InitError> {
         "has the damaged disk of a cluster's member".into()
     } else if greeting.wanted_id != 0 {
         format!("was started with --cluster {:016x}, and joins no other cluster", greeting.wanted_id)
-    } else if greeting.join.is_empty() {
-        "was started without --join, and founds a cluster by itself".into()
     } else {
         return Ok(());
     };

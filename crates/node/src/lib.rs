@@ -254,7 +254,7 @@ impl Process<'_> {
             return Err(Error::Foreign(why));
         }
         self.config.vitals.set_cluster_id(Some(cluster.id));
-        growth::check_command_line(self.config, &cluster, &latest, node, identity.had_join)?;
+        growth::check_command_line(self.config, &latest, node, identity.had_join)?;
         if !identity.had_join && !self.config.join.is_empty() {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;
@@ -330,10 +330,19 @@ impl Process<'_> {
             if let Some(id) = self.config.cluster_id.filter(|_| self.config.runs_alone()) {
                 return Err(Error::Config(format!(
                     "the data folder is empty, and a node that runs alone can get cluster {id:016x} from no other. See that \
-                     its volume is mounted, or use `runnel restore`. To found a new cluster, leave out --cluster"
+                     its volume is mounted, or use `runnel restore`. To found a new cluster, leave out --cluster, and run \
+                     `runnel cluster init`"
                 )));
             }
+            let data = self.config.data.display();
+            tracing::warn!("{data} holds no data, so this node waits for a cluster. {}", founding::INIT_HINT);
             let Some(cluster) = self.find_cluster(Aim::Belong, identity.disk)? else { return Ok(None) };
+            // A volume that has been mounted over the folder meanwhile must keep its own identity.
+            if !self.folder.identity().is_ok_and(|it| it.is_some_and(|it| it.disk == identity.disk)) {
+                return Err(Error::Config(format!(
+                    "{data} was replaced while the node waited. Start it again"
+                )));
+            }
             (identity.address, identity.cluster, self.is_new) = (address.clone(), Some(cluster), true);
             self.folder.save_identity(&identity)?;
         }

@@ -80,8 +80,6 @@ pub struct Network {
     was_short_of_buffers: bool,
     own_ip: IpAddr,
     node: NodeId,
-    /// It has been started with `--join`.
-    never_founds: bool,
     runs_alone: bool,
     /// It has been told which cluster it belongs to, so no number of strangers makes it doubt that.
     knows_cluster: bool,
@@ -139,7 +137,6 @@ impl Network {
             was_short_of_buffers: false,
             own_ip,
             node,
-            never_founds: !config.join.is_empty(),
             runs_alone: config.runs_alone(),
             knows_cluster: config.cluster_id.is_some(),
             link_epoch: None,

@@ -79,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = LocalCluster::start(Options {
         http: http_addresses(&args)?,
         data: args.data.as_deref().map(path::absolute).transpose()?,
-        uses_init: true,
+        uses_join: true,
         serve_args: Vec::from_iter((addresses.len() == 1).then(|| "--alone".into())),
         ..Options::at(&broker, addresses)
     })?;

@@ -55,8 +55,8 @@ pub struct Settings {
     /// The node's folder, which is created if it is missing
     #[arg(long, env = "RUNNEL_DATA", value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// Instead of --join: all founding nodes, this one included, in the same order on each. They found a cluster by
-    /// themselves, but one must be restarted with --join before it can grow. Without either flag the node is a cluster of one
+    /// Instead of --join, for a node that never asks to be admitted: all founding nodes, this one included. Without either
+    /// flag the node is a cluster of one. Every new cluster needs `runnel cluster init` once
     #[arg(long, env = "RUNNEL_PEERS", value_name = "A,B,C", value_delimiter = ',')]
     pub peers: Vec<String>,
     /// One or more nodes of the cluster of which this one is to be a member. If that cluster is new, name all of its
@@ -70,7 +70,7 @@ pub struct Settings {
     #[arg(long, env = "RUNNEL_ALONE", value_parser = FalseyValueParser::new())]
     pub alone: bool,
     /// The cluster's id, as `runnel cluster status` shows it. The node then starts on no other cluster's folder, and joins
-    /// or founds no other
+    /// no other
     #[arg(long, env = "RUNNEL_CLUSTER", value_name = "ID")]
     pub cluster: Option<String>,
     /// The rack or availability zone. A shard's replicas are kept in different ones
@@ -301,7 +301,7 @@ impl Settings {
         fallback.insecure &= !has_variable("RUNNEL_INSECURE");
         fallback.alone &= !has_variable("RUNNEL_ALONE");
         fallback.open_metrics &= !has_variable("RUNNEL_OPEN_METRICS");
-        // An empty variable must not hide the file's addresses, or an empty folder would found a cluster of its own.
+        // An empty variable must not hide the file's addresses, or the node would run alone.
         self.advertise.take_if(|address| address.is_empty());
         self.cluster.take_if(|id| id.is_empty());
         self.peers.retain(|address| !address.is_empty());

@@ -65,7 +65,7 @@ pub struct Identity {
     /// A later description, from when its members last changed.
     #[prost(message, optional, tag = "4")]
     pub latest: Option<Cluster>,
-    /// The node has run with `--join`, so its cluster may count on its never founding another.
+    /// The node has run with `--join`, so it may have admitted others.
     #[prost(bool, tag = "5")]
     pub had_join: bool,
     /// Random, and chosen when the folder was blank. Unlike `disk` it is never sent to anybody, since it keeps

@@ -72,9 +72,8 @@ pub struct Options {
     pub as_node: bool,
     /// The nodes ask for access tokens, which [`LocalCluster::token`] makes. This needs `tls` and `as_node`.
     pub asks_for_tokens: bool,
-    /// The founders get `--join`, and `runnel cluster init` founds the cluster, so that it can grow with no restart.
-    /// Otherwise they found it by themselves.
-    pub uses_init: bool,
+    /// The founders get `--join`. Otherwise they get `--peers`, and a single one gets neither.
+    pub uses_join: bool,
 }
 
 impl Options {
@@ -97,7 +96,7 @@ impl Options {
             tls: false,
             as_node: false,
             asks_for_tokens: false,
-            uses_init: false,
+            uses_join: false,
         }
     }
 }
@@ -133,7 +132,6 @@ impl LocalCluster {
         let keeper = Keeper::start(options.data.is_none().then_some(root.as_path()))?;
         let processes = options.addresses.iter().map(|_| None).collect();
         let (founders, switched, retired) = (options.addresses.len(), BTreeSet::new(), BTreeSet::new());
-        let needs_init = options.uses_init;
         let signer = options.asks_for_tokens.then(Signer::generate);
         if let Some(signer) = &signer {
             let mut keys = KeySet::default();
@@ -145,7 +143,7 @@ impl LocalCluster {
             root,
             founders,
             switched,
-            needs_init,
+            needs_init: true,
             retired,
             processes,
             keeper,
@@ -158,7 +156,7 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Tries `runnel cluster init` if the options ask for it. Does nothing once the cluster has been seen to exist.
+    /// Tries `runnel cluster init`. Does nothing once the cluster has been seen to exist.
     pub fn init_if_new(&mut self) -> Result<()> {
         self.needs_init = self.needs_init && Survey::take(self.addresses()).cluster().is_none();
         if self.needs_init {
@@ -176,7 +174,12 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Restarts a founder with `--join`, now and from now on, so that the cluster can grow. Does not wait for it to serve.
+    /// Says that the founders may have been emptied, so that [`Self::init_if_new`] founds another cluster.
+    pub fn forget_cluster(&mut self) {
+        self.needs_init = true;
+    }
+
+    /// Restarts a founder with `--join`, now and from now on, so that a single node can grow. Does not wait for it to serve.
     pub fn switch_to_join(&mut self, node: NodeId, patience: Duration) -> Result<()> {
         self.stop(node, patience)?;
         self.switched.insert(node);
@@ -328,7 +331,7 @@ impl LocalCluster {
         command.arg("--data").arg(self.folder(node));
         if index(node) >= self.founders {
             command.args(["--join", &self.list(self.nodes().filter(|&other| other != node))]);
-        } else if self.options.uses_init || self.switched.contains(&node) {
+        } else if self.options.uses_join || self.switched.contains(&node) {
             command.args(["--join", &self.list(self.all_nodes().take(self.founders))]);
         } else if self.founders > 1 {
             command.args(["--peers", &self.list(self.all_nodes().take(self.founders))]);

@@ -37,7 +37,7 @@ pub fn start_cluster(
         tls: scenario.tls,
         as_node: scenario.access_tokens,
         asks_for_tokens: scenario.access_tokens,
-        uses_init: scenario.all_nodes() > scenario.nodes,
+        uses_join: scenario.all_nodes() > scenario.nodes,
         ..cluster::Options::new(binary, scenario.nodes)?
     })?;
     cluster.wait_until_ready(scenario.limits.patience)?;

@@ -67,16 +67,6 @@ impl Node {
         self.applicant_arrived(applicant);
     }
 
-    /// Like [`Self::handle_join`], but heeded only if it would be the one member that is no founder. Only the control group's
-    /// leader can know that, so the request is not passed on.
-    pub fn handle_first_join(&mut self, address: String, zone: String) {
-        self.note_joiner(&address, String::new());
-        let has_only_founders = self.view.cluster.members.iter().all(|member| member.founding_disk != 0);
-        if has_only_founders && self.controller.applicants.is_empty() && !self.is_describing() {
-            self.applicant_arrived(Applicant { address, zone, member: 0 });
-        }
-    }
-
     pub(super) fn applicant_arrived(&mut self, Applicant { address, zone, member }: Applicant) {
         let Controller { applicants, zones, leads_since, .. } = &mut self.controller;
         if leads_since.is_none() || control::check_applicant(&address, &zone).is_err() {

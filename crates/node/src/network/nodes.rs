@@ -20,7 +20,7 @@ use runnel_proto::{Error, NodeId};
 use super::connection::MAX_BACKLOG_BYTES;
 use super::{Dialled, Network, Party};
 use crate::greeting::Greeting;
-use crate::growth::{self, Admission};
+use crate::growth;
 use crate::link::{self, Line, Link, Outlet};
 use crate::versions;
 
@@ -128,8 +128,7 @@ impl Network {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
             self.send(
                 key,
-                Greeting { cluster, admits: self.admits_any(broker), ..self.greeting(node, broker) }
-                    .to_frame(),
+                Greeting { cluster, admits: !self.runs_alone, ..self.greeting(node, broker) }.to_frame(),
                 broker,
             );
         }
@@ -166,28 +165,15 @@ impl Network {
         true
     }
 
-    /// A joiner asks every member in turn, so it comes to the one that can let it in.
     fn asked_to_admit(&mut self, address: String, zone: String, broker: &mut Node) {
-        let cluster = broker.cluster();
-        if self.admits_any(broker) {
+        if !self.runs_alone {
             broker.handle_join(address, zone);
-        } else if Admission::of(cluster) == Admission::One {
-            broker.handle_first_join(address, zone);
-        } else if let Some(remedy) = growth::remedy(cluster, &address) {
-            if (self.runs_alone || !self.never_founds)
-                && self.complaints.is_due("a node asks to join", self.now)
-            {
+        } else if let Some(remedy) = growth::remedy(broker.cluster(), &address) {
+            if self.complaints.is_due("a node asks to join", self.now) {
                 tracing::warn!("{address} asks to join. {remedy}");
             }
             broker.note_joiner(&address, remedy);
         }
-    }
-
-    fn admits_any(&self, broker: &Node) -> bool {
-        let cluster = broker.cluster();
-        let may_grow = Admission::of(cluster) == Admission::Any
-            || self.never_founds && growth::is_founder(cluster, self.node);
-        may_grow && !self.runs_alone
     }
 
     fn greeting(&self, to: NodeId, broker: &Node) -> Greeting {

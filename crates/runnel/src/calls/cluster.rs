@@ -13,7 +13,7 @@ use crate::units;
 pub enum ClusterCommand {
     /// Found a new cluster, of nodes that have been started with --join
     ///
-    /// The founders are the nodes at --servers and all that those name in --join. Each must be running and empty.
+    /// The founders are the nodes at --servers and all that those name. Each must be running and empty.
     /// Run this once, by hand. In a start-up script it would found a second cluster when the founders lose their disks.
     /// With TLS it needs a node's certificate, so give --tls.
     Init,

@@ -1,4 +1,4 @@
-//! `runnel cluster init`: founds a cluster of nodes that wait with `--join`.
+//! `runnel cluster init`: founds a cluster of nodes that wait on empty folders.
 
 use anyhow::Result;
 use runnel_client::{Code, Error, Failure};

@@ -130,7 +130,7 @@ async fn a_backup_takes_each_shard_s_newest_replica_and_says_when_it_may_be_behi
 #[tokio::test(flavor = "multi_thread")]
 async fn the_folders_of_joined_and_removed_nodes_back_up_a_cluster_that_was_killed_under_load() {
     let (mut cluster, archive) =
-        (Cluster::start_with(3, |options| options.uses_init = true), tempdir().unwrap());
+        (Cluster::start_with(3, |options| options.uses_join = true), tempdir().unwrap());
     let client = cluster.client().await;
     let mut ledger = Ledger::new(&client, "saved").await;
     ledger.write(&client).await;

@@ -39,7 +39,7 @@ async fn one_node_grows_to_three_and_can_then_be_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_first_node_that_is_emptied_and_founds_a_second_cluster_stops_when_the_first_calls() {
+async fn a_first_node_that_is_emptied_and_made_a_second_cluster_stops_when_the_first_calls() {
     let mut cluster = Cluster::start(1);
     cluster.prepare_to_grow(NodeId(1));
     let (first, others) = (NodeId(1), [cluster.join().await, cluster.join().await]);
@@ -47,9 +47,10 @@ async fn a_first_node_that_is_emptied_and_founds_a_second_cluster_stops_when_the
     others.iter().for_each(|&node| cluster.pause(node).unwrap());
     cluster.kill(first).unwrap();
     disk::wipe(&cluster.folder(first)).unwrap();
-    // An operator has taken its --join away again.
+    // An operator has taken its --join away again, and founds a cluster on it.
     let mut as_at_first = runnel(&format!("serve --listen {} --shards 4", cluster.address(first)));
     let alone = Running::start(as_at_first.arg("--data").arg(cluster.folder(first)));
+    found(cluster.address(first)).await;
     until_serving(cluster.address(first)).await;
     others.iter().for_each(|&node| cluster.resume(node).unwrap());
     alone.end().await.failed(1, "another cluster has a member at its address");
@@ -145,6 +146,7 @@ async fn a_node_that_is_to_join_founds_nothing_and_waits_for_its_cluster() {
     let _joiners = [serve(joiner, &all), serve(other, &format!("{all} --peers {other}"))];
     throughout(3 * QUIET, async || assert!(probe(joiner).is_err() && probe(other).is_err())).await;
     let alone = serve(founder, "--shards 2");
+    found(founder).await;
     until_serving(founder).await;
     drop(alone);
     let _founder = serve(founder, &all);

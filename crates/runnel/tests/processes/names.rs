@@ -44,6 +44,7 @@ async fn names_may_resolve_late_and_move_to_other_addresses() {
         throughout(QUIET, async || assert!(probe("127.0.0.1:7401".parse().unwrap()).is_err())).await;
         let others = "127.0.0.2 one.test two.test four.test";
         fs::write(&hosts, format!("{others}\n127.0.0.3 three.test\n")).unwrap();
+        found(PEERS).await;
         let cluster = until_whole(&["127.0.0.2:7401", "127.0.0.2:7402", "127.0.0.3:7403"]).await;
         assert!(cluster.members.iter().map(|member| member.address.as_str()).eq(PEERS.split(',')));
         let client = Client::builder().servers(["one.test:7401"]).deadline(PATIENCE).connect().await.unwrap();
@@ -90,6 +91,7 @@ async fn a_machine_that_wakes_after_it_was_replaced_stops() {
         let old = founder("old", "one", "127.0.0.3", 7401);
         let _two = founder("two", "two", "127.0.0.2", 7402);
         let _three = founder("three", "three", "127.0.0.2", 7403);
+        found(PEERS).await;
         until_whole(&["127.0.0.3:7401", "127.0.0.2:7402", "127.0.0.2:7403"]).await;
 
         old.signal(Signal::STOP);
@@ -147,6 +149,7 @@ async fn a_benchmark_checks_a_certificate_against_the_name_that_its_node_adverti
         run(runnel("certs create one.test").current_dir(&root)).await.ok();
         let _node =
             serve(root.path(), "one", "--listen one.test:7401 --peers one.test:7401 --tls certs/one.test");
+        found(format!("one.test:7401 --tls {}/certs/one.test", root.path().display())).await;
         let mut bench = runnel("bench --servers one.test:7401 --tls-ca certs/ca.pem --scale 0.001");
         bench.args(["agents=2", "warm_up=0s", "measure=1s"].iter().flat_map(|setting| ["--set", setting]));
         bench.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/tokens.toml"));

@@ -153,6 +153,7 @@ impl Trial {
 async fn restart(cluster: &mut Cluster) {
     cluster.nodes().for_each(|node| cluster.start_node(node).unwrap());
     let is_whole = async || {
+        cluster.init_if_new().unwrap();
         let is_whole = cluster.survey().unready().is_none();
         assert_disks_were_trusted(cluster);
         is_whole
@@ -290,13 +291,16 @@ async fn a_node_that_loses_power_at_any_step_of_its_first_start_starts_again() {
             eprintln!("cutting the power with {loss:?} at fsync {number}");
             disk.kill_at_fsync(number);
             cluster.start_node(NODE).unwrap();
+            cluster.forget_cluster();
             let mut has_checkpoint = false;
             let is_due = async || {
+                cluster.init_if_new().unwrap();
                 has_checkpoint = counter(&cluster, NODE, "checkpoints") > 0;
                 was_killed(&mut cluster) || has_checkpoint
             };
             until("the node is killed or has written a checkpoint", is_due).await;
             disk.cut_power(&mut cluster, loss);
+            cluster.forget_cluster();
             restart(&mut cluster).await;
             cluster.client().await.send("chat", "hello").await.unwrap();
             if has_checkpoint {
@@ -310,9 +314,12 @@ async fn a_node_that_loses_power_at_any_step_of_its_first_start_starts_again() {
 async fn a_data_folder_survives_although_the_directories_above_it_were_never_synced() {
     let (disk, _turn) = (VolatileDisk::new(), Turn::wait());
     let address = free_addresses(1).unwrap()[0];
-    let start = async |folder: &str| {
+    let start = async |folder: &str, is_new: bool| {
         let mut serve = runnel(&format!("serve --listen {address} --shards 1 --data"));
         let node = Running::start(serve.arg(disk.root().join(folder)).envs(disk.environment()));
+        if is_new {
+            found(address).await;
+        }
         let is_serving = async || probe(address).is_ok_and(|it| it.status.state() == NodeState::Serving);
         until("the node serves", is_serving).await;
         (node, Client::builder().servers([address.to_string()]).deadline(PATIENCE).connect().await.unwrap())
@@ -321,11 +328,11 @@ async fn a_data_folder_survives_although_the_directories_above_it_were_never_syn
         if exists {
             fs::create_dir_all(disk.root().join(folder)).unwrap();
         }
-        let (node, client) = start(folder).await;
+        let (node, client) = start(folder, true).await;
         let sent = client.send("chat", "hello").await.unwrap();
         drop((node, client));
         disk.lose_unsynced(Loss::Everything);
-        let (_node, client) = start(folder).await;
+        let (_node, client) = start(folder, false).await;
         assert_eq!(positions(&read_all(&client, "chat").await), [sent], "in {folder}");
     }
 }

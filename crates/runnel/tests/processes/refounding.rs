@@ -8,7 +8,7 @@ use std::process::Command;
 
 use runnel_bench::cluster::probe::{Survey, probe};
 use runnel_bench::cluster::{disk, free_addresses};
-use runnel_client::{Client, NodeId};
+use runnel_client::Client;
 
 use crate::harness::isolation::{Namespaces, isolated};
 use crate::harness::program::{Ended, Running, run, runnel};
@@ -116,6 +116,7 @@ async fn assert_nothing_is_acknowledged(addresses: &[SocketAddr]) {
 async fn first_of_a_grown_cluster_is_emptied(network: Namespaces, flags: fn(SocketAddr) -> String) {
     let all = free_addresses(3).unwrap();
     let mut first = [Unit::start(all[0], &flags(all[0]))];
+    found(all[0]).await;
     let client = connect(&all[..1]).await;
     let mut ledger = Ledger::new(&client, "chat").await;
     ledger.write(&client).await;
@@ -150,6 +151,7 @@ async fn all_three_founders_are_drained_and_then_emptied_while_cut_off() {
         let (old, new) = all.split_at(3);
         let start = |&address| Unit::start(address, &format!("--peers {}", list(old)));
         let mut founders: Vec<Unit> = old.iter().map(start).collect();
+        found(old[0]).await;
         let client = connect(old).await;
         let mut ledger = Ledger::new(&client, "chat").await;
         ledger.write(&client).await;
@@ -174,65 +176,72 @@ async fn all_three_founders_are_drained_and_then_emptied_while_cut_off() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn of_newcomers_that_ask_at_once_only_one_is_admitted_until_a_founder_has_join() {
+async fn founders_with_peers_admit_any_number_of_newcomers_without_a_restart() {
     let mut cluster = Cluster::start(3);
     cluster.client().await.set_auto_split(false).await.unwrap();
     for _ in 4..=7 {
         cluster.add_node().unwrap();
     }
-    cluster.until_described("one is admitted", |it| it.members.len() > 3).await;
-    let has_said = async || {
-        (1..=3).map(NodeId).all(|node| std::fs::read_to_string(cluster.log(node)).unwrap().contains(ASKING))
-    };
-    until("the founders say what to do", has_said).await;
-    throughout(3 * QUIET, async || assert_eq!(cluster.description().await.members.len(), 4)).await;
-    cluster.switch_to_join(NodeId(2), PATIENCE).unwrap();
     cluster.until_even(7).await;
 }
 
+async fn all_start_without_their_volumes(count: usize, flags: fn(&[SocketAddr]) -> String) {
+    let (_turn, all) = (Turn::wait(), free_addresses(count).unwrap());
+    let mut units = Vec::from_iter(all.iter().map(|&address| Unit::start(address, &flags(&all))));
+    found(all[0]).await;
+    let client = connect(&all).await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+
+    let volume = |unit: &Unit| unit.folder.path().join("volume");
+    units.iter_mut().for_each(|unit| unit.running = None);
+    for unit in &mut units {
+        std::fs::rename(unit.data(), volume(unit)).unwrap();
+        unit.restart();
+        unit.running.as_mut().unwrap().read_errors_until("see that its volume is mounted");
+    }
+    assert_nothing_is_acknowledged(&all).await;
+
+    // The volumes come while the nodes wait, and the operator takes the wrong advice.
+    for unit in &units {
+        std::fs::remove_dir_all(unit.data()).unwrap();
+        std::fs::rename(volume(unit), unit.data()).unwrap();
+    }
+    let first = units.iter_mut().min_by_key(|unit| unit.address.to_string()).unwrap();
+    let init = Running::start(&mut runnel(&format!("cluster init --deadline 60s --servers {}", all[0])));
+    first.running.take().unwrap().end().await.failed(1, "was replaced while the node waited");
+    drop(init);
+    units.iter_mut().for_each(Unit::restart);
+    ledger.verify(&client).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_member_refuses_a_command_line_that_could_found_another_cluster() {
+async fn a_bare_node_waits_when_its_volume_is_missing() {
+    all_start_without_their_volumes(1, |_| String::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founders_with_peers_wait_when_all_their_volumes_are_missing() {
+    all_start_without_their_volumes(3, |all| format!("--peers {}", list(all))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_refuses_a_command_line_with_which_it_would_run_alone() {
     let _turn = Turn::wait();
     let all = free_addresses(3).unwrap();
     let peers = format!("--peers {}", list(&all));
     let mut founders: Vec<Unit> = all.iter().map(|&address| Unit::start(address, &peers)).collect();
+    found(all[0]).await;
     let until_whole = async || until("it is whole", async || Survey::take(&all).unready().is_none()).await;
     until_whole().await;
 
     let first = &mut founders[0];
     first.running = None;
-    for flags in [String::new(), format!("--peers {}", all[0]), format!("--peers {}", list(&all[..2]))] {
+    for flags in [String::new(), format!("--peers {}", all[0])] {
         run(&mut first.command(&flags)).await.failed(1, &format!("{ASKING}{}`", all[1]));
     }
-    // Others may have been admitted on the strength of this.
-    first.flags = format!("--join {}", all[1]);
     first.restart();
     until_whole().await;
-    first.running = None;
-    run(&mut first.command(&peers)).await.failed(1, "has been started with --join before");
-    first.restart();
-    until_whole().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_only_founder_with_join_is_removed_and_may_not_be_struck_from_the_others_peers() {
-    let mut cluster = Cluster::start(3);
-    let [first, second, third] = [1, 2, 3].map(NodeId);
-    cluster.prepare_to_grow(third);
-    cluster.join().await;
-    cluster.join().await;
-    cluster.run("node remove 3").await.ok();
-    cluster.until_stopped_as_removed(third).await;
-    cluster.retire(third).unwrap();
-    cluster.until_even(4).await;
-
-    // These two could then found a cluster by themselves, while this one lives on without them.
-    cluster.stop(first, PATIENCE).unwrap();
-    let peers = [first, second].map(|node| cluster.address(node));
-    let mut tidied = runnel(&format!("serve --listen {} --peers {}", peers[0], list(&peers)));
-    run(tidied.arg("--data").arg(cluster.folder(first))).await.failed(1, "with which they were founded");
-    cluster.start_node(first).unwrap();
-    cluster.until_even(4).await;
 }
 
 /// Starts nodes that wait for `runnel cluster init`.

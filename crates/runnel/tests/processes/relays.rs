@@ -403,6 +403,7 @@ async fn a_node_whose_name_is_stale_everywhere_is_reached_at_the_address_of_its_
             Running::start(runnel(&words).current_dir(&root))
         };
         let (_one, _two, three) = (serve(1, "127.0.0.11"), serve(2, "127.0.0.12"), serve(3, "127.0.0.13"));
+        found("n1.test:7400").await;
         let wait = async || run(&mut runnel("cluster wait -s n1.test:7400")).await.ok();
         wait().await;
         let builder = Client::builder().servers(["n1.test:7400"]).deadline(PATIENCE);

@@ -380,6 +380,7 @@ async fn a_client_that_is_given_an_id_speaks_to_no_other_cluster_and_passes_over
     let address = free_addresses(1).unwrap()[0];
     let _other =
         Running::start(runnel(&format!("serve --listen {address} --shards 1 --data")).arg(other.path()));
+    found(address).await;
     until_serving(address).await;
 
     let builder = || cluster.builder().cluster_id(id).deadline(PATIENCE);

@@ -33,6 +33,7 @@ async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
         .env("RUNNEL_LISTEN", in_environment.to_string())
         .env("RUNNEL_SHARDS", "3");
     let node = Running::start(&mut command);
+    found(in_flag).await;
     assert_eq!(shards_at(in_flag).await, 3);
     assert!(root.path().join("beside-the-file/log").is_dir());
     node.signal(Signal::HUP);
@@ -112,6 +113,7 @@ async fn a_folder_of_an_earlier_cluster_at_the_same_addresses_is_refused() {
     cluster.kill_all();
     disk::copy(&cluster.folder(node), &earlier_disk).unwrap();
     cluster.nodes().for_each(|node| disk::wipe(&cluster.folder(node)).unwrap());
+    cluster.forget_cluster();
     cluster.start_all();
     let client = cluster.client().await;
     let mut ledger = Ledger::new(&client, "chat").await;
@@ -145,6 +147,7 @@ async fn beyond_loopback_a_node_must_be_secured_or_be_told_that_it_need_not() {
         assert!(!root.path().join("node").exists());
 
         let open = Running::start(&mut serve("--listen 0.0.0.0:7400 --insecure"));
+        found("127.0.0.1:7400").await;
         until_serving("127.0.0.1:7400".parse().unwrap()).await;
         open.signal(rustix::process::Signal::TERM);
         open.end().await.failed(0, "can read and change everything");

@@ -67,10 +67,8 @@ async fn when_all_nodes_stop_and_two_return_everything_names_the_shards_and_the_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_is_not_healthy_while_a_node_waits_to_join_it() {
-    // A cluster that founded itself admits one node, and then no more until a founder has `--join`.
-    let (mut cluster, http) = watched_cluster(3);
-    cluster.join().await;
-    cluster.until_even(4).await;
+    // A node that runs alone admits no other.
+    let (mut cluster, http) = watched_cluster(1);
     until("it is healthy", async || report(&cluster).await["healthy"] == true).await;
     let joiner = cluster.add_node().unwrap();
 
@@ -85,6 +83,9 @@ async fn a_cluster_is_not_healthy_while_a_node_waits_to_join_it() {
     until("the metrics count it", async || Scrape::of(&http).sum("waiting_joiners") > 0.0).await;
 
     cluster.switch_to_join(NodeId(1), PATIENCE).unwrap();
-    cluster.until_even(5).await;
+    cluster.vouch(NodeId(1));
+    assert_eq!(cluster.status(joiner).await.node, joiner.0);
+    cluster.join().await;
+    cluster.until_even(3).await;
     until("it is healthy again", async || report(&cluster).await["healthy"] == true).await;
 }

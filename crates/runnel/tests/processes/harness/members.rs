@@ -37,7 +37,7 @@ impl Cluster {
         until_some("a node answers", async || self.survey_running().cluster().cloned()).await
     }
 
-    /// Restarts a founder with `--join`, without which the cluster would not outgrow its founders.
+    /// Restarts a founder with `--join`, without which a single node admits no other.
     pub fn prepare_to_grow(&mut self, founder: NodeId) {
         self.switch_to_join(founder, PATIENCE).unwrap();
         let description = || probe(self.address(founder)).ok().and_then(|answer| answer.cluster);
@@ -104,6 +104,12 @@ impl Cluster {
         self.until_settled(&format!("{members} nodes share evenly"), |cluster| is_even(cluster, members))
             .await
     }
+}
+
+/// Founds a cluster of the node at an address and all that it names. Further flags may follow the address.
+pub async fn found(address: impl std::fmt::Display) {
+    let words = format!("cluster init --deadline {}s --servers {address}", PATIENCE.as_secs());
+    Running::start(&mut runnel(&words)).end().await.ok();
 }
 
 /// Gives the id of the node at an address, once it serves.

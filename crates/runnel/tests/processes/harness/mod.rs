@@ -25,7 +25,7 @@ pub mod wire;
 
 pub use cluster::{Cluster, Turn};
 pub use ledger::Ledger;
-pub use members::{REMOVED, is_even, until_serving};
+pub use members::{REMOVED, found, is_even, until_serving};
 pub use steps::*;
 pub use traffic::Traffic;
 pub use waiting::*;
