@@ -473,3 +473,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2202](2202-a-slow-uplink-failed-every-backup.md) A slow uplink failed every backup.
 - [2203](2203-a-prune-took-what-a-salvage-needed.md) A prune took what a salvage needed.
 - [2204](2204-a-copy-pruned-its-original.md) A copied folder's prune deleted its original's history.
+- [2020](2020-a-full-disk-cut-tables-that-a-view-held.md) A merge without room cut tables that a view held.
+- [2021](2021-a-node-founded-a-cluster-without-its-volume.md) A node founded an empty cluster when its volume was missing.
