@@ -1,0 +1,42 @@
+"""What earlier releases have stored opens whole, and goes on. `stored_node.py` has recorded it."""
+
+from __future__ import annotations
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import answering, latest
+from model_server import StandIn
+from stored_node import handler_for, node, read_all
+
+from runnel.turns import Turns
+
+
+@pytest.fixture(params=["a6452b6b"])
+def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
+    archive = Path(__file__).parent / "stored" / f"{request.param}.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive], cwd=tmp_path, check=True)
+    return tmp_path
+
+
+async def test_conversations_lists_sessions_and_tasks_open_whole(stored: Path, model: StandIn) -> None:
+    model.script, calls = [["Done."]], []
+    async with node(stored / "data") as client:
+        assert await read_all(client) == json.loads((stored / "read.json").read_text())
+        turns = await Turns.open(client)
+        async with answering(turns, handler_for(os.environ["OPENAI_BASE_URL"], calls)):
+            for leaf, id, text in (
+                ("steps", "ask", "order 7 True ada"),
+                ("openai", "openai", "Let me see. Done."),
+                ("ag-ui", "ag-ui", "Drafted. Published."),
+            ):
+                await turns.reply(f"ada/{leaf}", id, True)
+                await latest(turns, f"ada/{leaf}", status="completed", text=text)
+            for leaf in ("edits", "trimmed", "renamed", "long"):
+                await turns.send(f"ada/{leaf}", "new")
+                await turns.send(f"ada/{leaf}", "a repeat", id="0" if leaf == "long" else "first")
+                await latest(turns, f"ada/{leaf}", status="completed", text="é new")
+        assert calls == ["refund", "resumed run"]
