@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any
 
 import pytest
-from agents import Agent, LocalShellTool, OpenAIChatCompletionsModel, function_tool, handoff
+from agents import Agent, LocalShellTool, OpenAIChatCompletionsModel, RunConfig, function_tool, handoff
 from conftest import PATIENCE, Spawn, answering, latest, until
 from model_server import HANG, StandIn, call
 from openai import AsyncOpenAI
@@ -153,7 +153,13 @@ async def test_a_stop_leaves_nothing_running(turns: Turns, model: StandIn) -> No
         await until(lambda: not model.open_responses)
 
 
-async def test_an_agent_that_is_a_tool_is_one_step(turns: Turns, model: StandIn) -> None:
+@pytest.mark.parametrize("is_model_inherited", [False, True])
+async def test_an_agent_that_is_a_tool_is_one_step(
+    turns: Turns, model: StandIn, is_model_inherited: bool
+) -> None:
+    config = (
+        RunConfig(model=OpenAIChatCompletionsModel("stand-in", AsyncOpenAI())) if is_model_inherited else None
+    )
     inner, outer = Shop(), Shop(needs_approval=True)
     outer.agent.tools.append(inner.agent.as_tool("ask", "Asks the shop", on_stream=lambda _: None))
     model.script = [
@@ -163,7 +169,7 @@ async def test_an_agent_that_is_a_tool_is_one_step(turns: Turns, model: StandIn)
         [call("3", "refund", order=3)],
         ["Outer."],
     ]
-    async with answering(turns, partial(run, outer.agent)):
+    async with answering(turns, partial(run, outer.agent, run_config=config)):
         await turns.send("c", "Refund them")
         await decide(turns, 3, True)
         await latest(turns, status="completed", text="Outer.")

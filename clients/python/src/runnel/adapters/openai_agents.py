@@ -241,9 +241,16 @@ class _Steps:
         return _with(tool, on_invoke_tool=invoke, needs_approval=needs_approval, timeout_seconds=None)
 
     def _model(self, model: Model | str | None) -> Any:
-        if not isinstance(model, Model) or _is_in_tool.get():
+        if not isinstance(model, Model):
             return model
-        return _with(model, stream_response=lambda *args, **options: self._respond(model, args, options))
+
+        def stream_response(*args: Any, **options: Any) -> Any:
+            # A run inside a tool inherits this copy, so only the call can tell whose response it is.
+            if _is_in_tool.get():
+                return model.stream_response(*args, **options)
+            return self._respond(model, args, options)
+
+        return _with(model, stream_response=stream_response)
 
     async def _respond(self, model: Model, args: Any, options: Any) -> AsyncGenerator[Any, None]:
         """Holds a response's last event back until it is stored, so that no tool runs before that."""
