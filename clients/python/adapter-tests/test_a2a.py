@@ -569,3 +569,21 @@ async def test_an_outage_at_the_start_of_a_round_does_not_fail_the_task(
         await send(follow_up)
     assert not failures
     assert (await store.get(asked.id, CONTEXT)).task.status.state == COMPLETED
+
+
+async def test_a_save_waits_out_a_quota_and_a_full_topic_fails_the_task(
+    client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    append, version = client.append, await save(store, task(WORKING))
+    codes = [runnel.Code.QUOTA_EXCEEDED, None, runnel.Code.TOPIC_FULL, None]
+
+    async def refuse(*arguments: Any, **options: Any) -> runnel.Appended:
+        if code := codes.pop(0):
+            raise runnel.Refused(code)
+        return await append(*arguments, **options)
+
+    monkeypatch.setattr(client, "append", refuse)
+    version = await save(store, task(WORKING, "more"), version)
+    with pytest.raises(runnel.Refused, match="TOPIC_FULL"):
+        await save(store, task(FAILED), version)
+    assert (await store.get("task", CONTEXT)).task == task(FAILED, "more")

@@ -12,9 +12,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Waiters } from "./aborts.js";
 import { Client } from "./client.js";
-import { ConditionFailed, Refused, RunnelError, Unknown, ignore } from "./errors.js";
+import { ENGINE } from "./engine.js";
+import { ConditionFailed, Refused, Unknown, ignore } from "./errors.js";
 import * as limits from "./limits.js";
 import type { AppendOptions, Appended, Followed, Outgoing } from "./streams.js";
+import { isTransient } from "./transient.js";
 import { type Message, Position, millisFrom } from "./values.js";
 import type { Cluster, Topic } from "./wire/cluster.js";
 
@@ -28,7 +30,7 @@ const HEARTBEATS = 4;
 const MAX_PIECE = 256 * 1024;
 /** More than the headers of one message take. */
 const HEADER_BYTES = 32;
-/** A writer's pause before it repeats an append that an outage has ended. */
+/** The longest pause before an append is repeated. A longer one would let readers take its writer for dead. */
 const RETRY_MS = 100;
 
 export interface CreateResumableStreamContextOptions {
@@ -184,10 +186,12 @@ export class ResumableStreamContext {
     const pace = { heartbeatMs: abandonAfter / HEARTBEATS, maxPiece, patienceMs: expires };
     const written = writePieces(channel, created.end, makeStream, pace, ended.signal);
     // The writer reads its own channel. That tells it of a stop, and gives its caller only text that others see too.
-    const pieces = readPieces(channel, { after: created.end, abandonAfter });
+    const own = { after: created.end, abandonAfter, isWriting: true };
+    void written.then(() => (own.isWriting = false));
+    const pieces = readPieces(channel, own);
     const { stream, drained } = drain(pieces);
     // An outage ends that reader but not the writer, which then learns of a stop from its next append.
-    const watched = drained.then((error) => (isOutage(error) ? written : undefined));
+    const watched = drained.then((error) => (isTransient(error) ? written : undefined));
     const finished = Promise.all([written, watched.then(() => ended.abort())]);
     waitUntil?.(finished);
     return stream;
@@ -216,13 +220,19 @@ async function checkTopic({ client, topic }: Channel, expires: number): Promise<
 /**
  * Appends regardless of what becomes of other appends. The client refuses a send behind one that was refused, but here
  * those come from unrelated requests that share the client, and each append has its own condition.
+ *
+ * It waits out transient refusals, for up to the client's timeout.
  */
 async function append(channel: Channel, messages: Outgoing[], options: AppendOptions): Promise<Appended> {
+  const deadline = performance.now() + channel.client[ENGINE].settings.timeout;
   for (;;) {
     try {
       return await channel.client.append(channel.name, messages, { ...options, topic: channel.topic });
     } catch (error) {
-      if (!(error instanceof Refused && error.code === "EARLIER_SEND_REFUSED")) throw error;
+      if (!(error instanceof Refused)) throw error;
+      if (error.code === "EARLIER_SEND_REFUSED") continue;
+      if (!isTransient(error) || performance.now() > deadline) throw error;
+      await sleep(Math.min(error.retryAfter ?? RETRY_MS, RETRY_MS));
     }
   }
 }
@@ -230,7 +240,7 @@ async function append(channel: Channel, messages: Outgoing[], options: AppendOpt
 /** Yields a stream's text, from the answer to a first follow or from a known position, until its channel is closed. */
 async function* readPieces(
   channel: Channel,
-  start: Followed | { after: Position; abandonAfter: number },
+  start: Followed | { after: Position; abandonAfter: number; isWriting: boolean },
   signal?: AbortSignal,
 ): AsyncGenerator<string, void> {
   const { client, name, topic } = channel;
@@ -257,10 +267,16 @@ async function* readPieces(
     if (error) throw new StreamEndedError(error as StreamEndedError["reason"]);
     if (answer.isFinished) return;
     emptyAnswers = answer.messages.length ? 0 : emptyAnswers + 1;
-    if (emptyAnswers >= HEARTBEATS) {
+    if (emptyAnswers >= HEARTBEATS && !("isWriting" in start && start.isWriting)) {
       // The expected position settles a race with a writer that is only late, and with other readers.
       const ending = { body: "", headers: { [ERROR]: "abandoned" } };
-      await append(channel, [ending], { close: true, expectedLast: after }).catch(ignoreUnmetCondition);
+      await client.append(name, [ending], { topic, close: true, expectedLast: after }).catch((error) => {
+        // What has refused this append may be holding up the writer too, so the writer gets more time.
+        const mayPass =
+          isTransient(error) || (error instanceof Refused && error.code === "EARLIER_SEND_REFUSED");
+        const isInTime = (emptyAnswers - HEARTBEATS) * wait < client[ENGINE].settings.timeout;
+        if (!(mayPass && isInTime)) ignoreUnmetCondition(error);
+      });
     }
     [after, generation, answer] = [answer.nextAfter, answer.generation, undefined];
   }
@@ -316,7 +332,7 @@ async function appendDespiteOutage(
       // Only the writer adds a message without closing the channel, so this one is an earlier try's.
       const found = error instanceof ConditionFailed ? error.appended : undefined;
       if (mayBeStored && found && !found.closed && found.end.compare(next) === 0) return next;
-      if (!isOutage(error) || performance.now() > deadline) throw error;
+      if (!isTransient(error) || performance.now() > deadline) throw error;
       mayBeStored ||= error instanceof Unknown;
     }
     await sleep(RETRY_MS);
@@ -423,11 +439,6 @@ function header(message: Message | undefined, name: string): string | undefined 
 function ignoreAbsence(error: unknown): undefined {
   if (error instanceof Refused && ["NO_SUCH_CHANNEL", "NOT_HELD"].includes(error.code)) return undefined;
   throw error;
-}
-
-function isOutage(error: unknown): boolean {
-  const codes = ["UNAVAILABLE", "DEADLINE", "OVERLOADED", "SESSION_FORGOTTEN"];
-  return error instanceof RunnelError && codes.includes(error.code);
 }
 
 function ignoreUnmetCondition(error: unknown): undefined {

@@ -4,7 +4,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { once } from "node:events";
 import { after, test } from "node:test";
 
-import { Unknown, connect } from "../dist/index.js";
+import { Refused, Unknown, connect } from "../dist/index.js";
 import { createResumableStreamContext } from "../dist/resumable-stream.js";
 import { LocalCluster } from "../dist/testing.js";
 import { PATIENCE_MS, PROGRAM, until } from "./cluster.js";
@@ -247,3 +247,18 @@ for (const isStored of [false, true]) {
     equal(await textOf(stream), " more");
   });
 }
+
+test("a transient refusal delays a writer, and neither aborts its model nor abandons its stream", async (t) => {
+  const append = client.append.bind(client);
+  const codes = ["QUOTA_EXCEEDED", "DISK_FULL", "TOKEN_EXPIRED"] as const;
+  let calls = 0;
+  t.mock.method(client, "append", (...[name, messages, options]: Parameters<typeof append>) => {
+    const code = JSON.stringify(messages).includes("abandoned") ? undefined : codes[calls++ % 4];
+    return code ? Promise.reject(new Refused(code)) : append(name, messages, options);
+  });
+  const [model, hasty] = [new Model(), createResumableStreamContext({ client, abandonAfter: 40 })];
+  const stream = await hasty.createNewResumableStream("refused", model.make);
+  await say(model, stream, "one ");
+  model.finish("two");
+  equal(await textOf(stream), "two");
+});

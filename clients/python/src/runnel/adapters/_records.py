@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import hashlib
 import random
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import Literal, TypeVar
@@ -18,6 +19,7 @@ from typing import Literal, TypeVar
 from .._client import Client
 from .._errors import Refused
 from .._limits import NEVER, Duration, millis
+from .._transient import is_transient
 from .._values import ChannelInfo, Message, Position
 from ..wire.cluster_pb2 import Cluster, Topic
 from ..wire.codes import Code
@@ -33,6 +35,8 @@ HEADER_BYTES = 64
 CONCURRENT_READS = 32
 # A writer that has lost a race pauses for up to this many seconds, so that two cannot keep colliding.
 MAX_RACE_PAUSE = 0.05
+# After a transient refusal that names no delay, a writer pauses for so many seconds.
+REFUSAL_PAUSE = 0.2
 # The refusals of a read which say that the channel is gone, or has been deleted and made again.
 GONE = (Code.NO_SUCH_CHANNEL, Code.NOT_HELD)
 
@@ -179,6 +183,8 @@ class RecordLog:
     async def _append_parts(
         self, parts: list[tuple[bytes, dict[str, str]]], after: Position | Literal["any"], close: bool
     ) -> Position:
+        """Waits out transient refusals, for up to the client's timeout."""
+        deadline = time.monotonic() + self.client._engine.settings.timeout
         while True:
             try:
                 appended = await self.client.append(
@@ -192,10 +198,13 @@ class RecordLog:
                 )
                 return appended.end
             except Refused as error:
-                # The refused append was an unrelated request's, and says nothing about this one's condition.
-                if error.code != Code.EARLIER_SEND_REFUSED:
+                pause = error.retry_after or REFUSAL_PAUSE
+                if error.code == Code.EARLIER_SEND_REFUSED:
+                    # The refused append was an unrelated request's, and says nothing about this one.
+                    pause = 0
+                elif not is_transient(error) or time.monotonic() + pause > deadline:
                     raise
-                await asyncio.sleep(0)
+            await asyncio.sleep(pause)
 
     async def _records(self, messages: AsyncIterator[Message]) -> AsyncIterator[Record]:
         async for message in messages:

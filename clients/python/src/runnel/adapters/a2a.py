@@ -53,6 +53,7 @@ from google.protobuf.message import DecodeError
 from .._client import Client
 from .._errors import ConditionFailed, Refused, Unknown
 from .._limits import Duration
+from .._transient import is_transient
 from .._values import Position
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
@@ -61,16 +62,7 @@ __all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
 
 # How many running tasks a store remembers. Saving one that it has forgotten costs a snapshot.
 MAX_REMEMBERED_TASKS = 10_000
-# A round's load or save that ends with one of these is repeated, after a pause of so many seconds.
-OUTAGES = (
-    Code.UNAVAILABLE,
-    Code.DEADLINE,
-    Code.SESSION_FORGOTTEN,
-    Code.OVERLOADED,
-    Code.DISK_FULL,
-    Code.UNAUTHENTICATED,
-    Code.TOKEN_EXPIRED,
-)
+# A round's load or save that has a transient failure is repeated, after a pause of so many seconds.
 OUTAGE_PAUSE = 0.5
 # In the `state` of a call that sends a message: the `id` of the asyncio task that serves the call.
 _SERVING_TASK = "runnel.serving_task"
@@ -141,7 +133,7 @@ class RunnelTaskStore(VersionedTaskStore):
                 self._conflicted.append(log.channel)
             raise
         except Refused as error:
-            if error.code == Code.LIMIT_REACHED:
+            if error.code in (Code.LIMIT_REACHED, Code.TOPIC_FULL) and not is_transient(error):
                 await _fail_without_record(log, expected, task.status.state)
             raise
 
@@ -184,7 +176,7 @@ class RunnelTaskStore(VersionedTaskStore):
             try:
                 return await _load(self._log(task_id, context))
             except (Refused, Unknown) as error:
-                if error.code not in OUTAGES or not is_for_round:
+                if not is_transient(error) or not is_for_round:
                     raise
             await asyncio.sleep(OUTAGE_PAUSE)
 
@@ -306,7 +298,7 @@ async def _append_after(
         except (Refused, Unknown) as error:
             may_be_stored = may_be_stored or isinstance(error, Unknown)
             task_may_exist = may_be_stored or expected != Position()
-            if error.code not in OUTAGES or not task_may_exist:
+            if not is_transient(error) or not task_may_exist:
                 raise
             await asyncio.sleep(OUTAGE_PAUSE)
 
