@@ -20,6 +20,11 @@ from runnel.adapters.claude import RunnelSessionStore
 from runnel.testing import LocalCluster
 
 
+@pytest.fixture(autouse=True)
+def no_retries_in_the_background(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("runnel.adapters.claude.RETRY_PAUSE", 3600, raising=False)
+
+
 def empty_store(client: runnel.Client) -> RunnelSessionStore:
     return RunnelSessionStore(client, prefix=uuid.uuid4().hex)
 
@@ -642,3 +647,66 @@ async def test_a_subagent_s_failed_batch_follows_the_result_of_a_parallel_call(
         await store.append(subagent, [last])
     await store.append(KEY, [message("2", "1")])
     assert await store.load(subagent) == [*stored, last]
+
+
+@pytest.mark.parametrize("parent", ["1", "2"])
+async def test_a_load_writes_the_batches_that_were_given_up_or_fails(
+    parent: str, client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail(*_: Any, **__: Any) -> None:
+        raise runnel.Unknown(runnel.Code.DEADLINE)
+
+    store = empty_store(client)
+    messages = [message("1"), message("2", "1"), message("3", parent), message("4", "3")]
+    await store.append(KEY, messages[:2])
+    for each in messages[2:]:
+        await give_up(store, client, [each])
+    with monkeypatch.context() as patch, pytest.raises(runnel.Unknown):
+        patch.setattr(client, "append", fail)
+        await store.load(KEY)
+    assert await store.load(KEY) == messages
+
+
+async def test_a_session_whose_only_batch_was_given_up_is_listed(client: runnel.Client) -> None:
+    await give_up(store := empty_store(client), client, [message("1")])
+    assert len(await store.list_sessions(KEY["project_key"])) == 1
+
+
+async def test_a_batch_that_was_given_up_reaches_other_servers_unasked(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel.adapters.claude.RETRY_PAUSE", 0.01, raising=False)
+    store, other = (RunnelSessionStore(client, prefix="unasked") for _ in range(2))
+    await store.append(KEY, [message("1")])
+    end = (await client.read(store._channel(KEY), topic="streams")).end
+    await give_up(store, client, [message("2", "1")])
+    await client.follow(store._channel(KEY), end, wait=30, topic="streams")
+    assert await other.load(KEY) == [message("1"), message("2", "1")]
+
+
+async def test_a_session_that_lacks_a_dropped_batch_is_not_resumed(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel.adapters.claude.MAX_FAILED_BYTES", 1)
+    store, messages = empty_store(client), [message("1"), message("2", "1")]
+    await store.append(KEY, messages[:1])
+    await give_up(store, client, messages[1:])
+    with pytest.raises(runnel.Refused, match="lacks a batch"):
+        await store.load(KEY)
+    await store.append(KEY, messages)
+    assert await store.load(KEY) == messages
+
+
+async def test_each_part_of_a_batch_waits_out_a_quota(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    append, count = client.append, itertools.count()
+
+    async def refuse_every_other(*arguments: Any, **options: Any) -> runnel.Appended:
+        if next(count) % 2:
+            raise runnel.Refused(runnel.Code.QUOTA_EXCEEDED)
+        return await append(*arguments, **options)
+
+    monkeypatch.setattr(client, "append", refuse_every_other)
+    await (store := empty_store(client)).append(KEY, batch := [message("1") | {"text": "x" * 2_500_000}])
+    assert await store.load(KEY) == batch

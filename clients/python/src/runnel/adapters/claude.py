@@ -13,7 +13,6 @@ import json
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, unquote
@@ -31,6 +30,7 @@ from claude_agent_sdk import (
 from .._client import Client
 from .._errors import ConditionFailed, Refused, Unknown
 from .._limits import Duration
+from .._transient import is_transient
 from .._values import ChannelInfo, Position
 from ..wire.codes import Code
 from ._records import Record, RecordLog, digest, list_channels, pause_after_race, read_each
@@ -41,17 +41,22 @@ __all__ = ["RunnelSessionStore"]
 MAX_REMEMBERED_TRANSCRIPTS = 50_000
 # A store keeps failed batches of about this many bytes in all, to write them with the ones that follow them.
 MAX_FAILED_BYTES = 64 * 2**20
+# It also tries them again after so many seconds, since the session's next run may be on another server.
+RETRY_PAUSE = 2.0
 
 
 @dataclass(frozen=True)
 class _FailedBatch:
     """A batch with messages whose append has raised. The SDK may give it up, and go on with the next."""
 
+    key: SessionKey
     entries: list[SessionStoreEntry]
     uuids: set[str]
     size: int
     # The life of the session's main transcript at that time, if the store knew of one.
     session_life: int | None
+    # The last message that the store knew its transcript to have. After a rewind, that is not its parent.
+    follows: str | None
 
 
 class RunnelSessionStore(SessionStore):
@@ -86,9 +91,15 @@ class RunnelSessionStore(SessionStore):
         self._compactions: dict[str, set[str]] = {}
         # For each of those channels, the parent of the first message that was refused since its loss.
         self._missing: dict[str, str] = {}
+        # For each of those channels, the last message that was loaded or written.
+        self._last_messages: dict[str, str] = {}
         # Each channel's failed batches, oldest first, and the sum of all their sizes.
         self._failed: dict[str, list[_FailedBatch]] = {}
         self._failed_bytes = 0
+        # What will try them again, or is doing so.
+        self._retry: asyncio.TimerHandle | asyncio.Task[None] | None = None
+        # For each channel whose failed batches were too large to keep, the `uuid` of one of their messages.
+        self._dropped: dict[str, str] = {}
 
     async def append(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
         """Stores a batch whole or not at all, and returns once it is synced on 2 of 3 replicas."""
@@ -104,31 +115,67 @@ class RunnelSessionStore(SessionStore):
             if not (isinstance(error, Refused) and error.code == Code.NO_SUCH_CHANNEL):
                 self._keep_failed(key, entries)
             raise
-        if failed := self._failed.get(log.channel):
-            written = _uuids_of(entries_to_write)
-            self._set_failed(log.channel, [batch for batch in failed if not batch.uuids <= written])
+        self._forget_failed(log.channel, _uuids_of(entries_to_write))
         if self._failed and key.get("subpath") is None:
-            subagents = [each for each in self._failed if each.startswith(self._subkeys_prefix(key))]
-            await read_each(lambda channel: self._write_failed(key, channel), subagents)
+            # A subagent that has finished has no later batch. This one is stored, so it must not fail.
+            await self._try_failed_under(self._subkeys_prefix(key))
 
-    async def _write_failed(self, main: SessionKey, channel: str) -> None:
-        """Writes a subagent's failed batches, since a subagent that has finished has no later one."""
-        key: SessionKey = {**main, "subpath": unquote(channel.rpartition("/")[2])}
-        # The main transcript's batch is stored, so it must not fail. Its next one tries these again.
-        with suppress(Refused, Unknown):
+    def _failed_under(self, prefix: str) -> list[str]:
+        return [channel for channel in self._failed if channel.startswith(prefix)]
+
+    def _forget_failed(self, channel: str, uuids: set[str]) -> None:
+        self._set_failed(channel, [each for each in self._failed.get(channel, []) if not each.uuids <= uuids])
+
+    def _retry_later(self) -> None:
+        async def retry() -> None:
+            try:
+                before = self._failed_bytes
+                is_worth_repeating = bool(await self._try_failed_under("")) or self._failed_bytes != before
+            finally:
+                self._retry = None
+            if is_worth_repeating and self._failed:
+                self._retry_later()
+
+        def begin() -> None:
+            self._retry = asyncio.create_task(retry())
+
+        self._retry = self._retry or asyncio.get_running_loop().call_later(RETRY_PAUSE, begin)
+
+    async def _try_failed_under(self, prefix: str) -> Refused | Unknown | None:
+        """Writes the failed batches of the channels whose names begin so. Gives any transient failure."""
+
+        async def attempt(channel: str) -> Refused | Unknown | None:
+            try:
+                await self._write_failed(channel)
+            except (Refused, Unknown) as error:
+                return error if is_transient(error) else None
+            return None
+
+        return next(filter(None, await read_each(attempt, self._failed_under(prefix))), None)
+
+    async def _write_failed(self, channel: str) -> None:
+        """Writes a transcript's failed batches, unless their session has gone, or gone on without them."""
+        if channel not in self._failed:
+            return
+        async with self._locks.setdefault(channel, asyncio.Lock()):
             for batch in self._failed.get(channel, []):
-                is_same_session = batch.session_life in (None, self._lives.get(self._channel(main)))
-                if (
-                    is_same_session
-                    and await self._continues_transcript(channel, batch)
-                    and batch in self._failed.get(channel, [])
-                ):
-                    await self.append(key, batch.entries)
+                _, end = await self._log(self._main_channel(batch.key)).last()
+                if batch.session_life in (None, end.life):
+                    if not await self._continues_transcript(channel, batch):
+                        continue
+                    try:
+                        await self._append(self._log(channel), batch.key, batch.entries)
+                    except Refused as error:
+                        if error.code != Code.NO_SUCH_CHANNEL:
+                            raise
+                        # A subagent's parent may be in a batch that has yet to be written.
+                        continue
+                self._forget_failed(channel, batch.uuids)
 
     async def _continues_transcript(self, channel: str, batch: _FailedBatch) -> bool:
-        """The SDK reads a subagent back from its last message, so an old batch would hide later ones."""
+        """The SDK reads a transcript back from its last message, so an old batch would hide later ones."""
         stored = list(filter(_is_message, _entries_in(await self._log(channel).replay())))
-        known = {*batch.uuids, *map(_parent_of, batch.entries)}
+        known = {batch.follows, *batch.uuids, *map(_parent_of, batch.entries)}
         # The results of parallel calls each descend from their own call, so one may lie after the parent.
         while len(stored) > 1 and stored[-1]["uuid"] not in known and _is_tool_result(stored[-1]):
             stored.pop()
@@ -164,6 +211,7 @@ class RunnelSessionStore(SessionStore):
                 if self._lives.get(log.channel) == remembered:
                     self._note_successor(log.channel, parent, entries)
                     self._remember(log.channel, written.life if first or life is not None else None)
+                    self._note_last_message(log.channel, entries)
                 return
 
     def _with_failed_parents(self, channel: str, entries: list[SessionStoreEntry]) -> list[SessionStoreEntry]:
@@ -177,11 +225,13 @@ class RunnelSessionStore(SessionStore):
         channel = self._channel(key)
         uuids, failed = _uuids_of(filter(_is_message, entries)), self._failed.get(channel, [])
         if uuids and all(batch.uuids != uuids for batch in failed):
-            main = self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
-            batch = _FailedBatch(list(entries), uuids, len(repr(entries)), self._lives.get(main))
+            life, follows = self._lives.get(self._main_channel(key)), self._last_messages.get(channel)
+            batch = _FailedBatch(key.copy(), list(entries), uuids, len(repr(entries)), life, follows)
             self._set_failed(channel, [*failed, batch])
+            self._retry_later()
         while self._failed_bytes > MAX_FAILED_BYTES:
             oldest = next(iter(self._failed))
+            self._dropped[oldest] = min(self._failed[oldest][-1].uuids)
             self._set_failed(oldest, [])
             self._successors.setdefault(oldest, set())
 
@@ -192,8 +242,14 @@ class RunnelSessionStore(SessionStore):
             self._failed_bytes += sum(batch.size for batch in batches)
 
     async def load(self, key: SessionKey) -> list[SessionStoreEntry] | None:
-        """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error."""
+        """Gives each `uuid` once, because the SDK repeats a batch whose append has raised an error.
+
+        It first writes the session's failed batches, or fails. A run without them would lose them.
+        """
         log = self._log(self._channel(key))
+        await self._write_failed(log.channel)
+        if key.get("subpath") is None:
+            await read_each(self._write_failed, self._failed_under(self._subkeys_prefix(key)))
         # A load that ended after a later one would overwrite what that one has found.
         async with self._load_locks.setdefault(log.channel, asyncio.Lock()):
             return await self._load(log)
@@ -209,6 +265,11 @@ class RunnelSessionStore(SessionStore):
                     continue
                 seen.add(uuid)
             entries.append(entry)
+        if records and log.channel in self._dropped and self._dropped[log.channel] not in seen:
+            why = "lacks a batch that could be neither stored nor kept"
+            advice = "store the whole with `import_session_to_store`, or delete it"
+            raise Refused(Code.NOT_HELD, f"the transcript {log.channel!r} {why}; {advice}")
+        self._dropped.pop(log.channel, None)
         # The old session may have begun a new life that has no message, so the key then stays marked as gone.
         found = records[0].position.life if records else None
         is_remnant = bool(records) and _is_remnant(records[-1])
@@ -216,6 +277,7 @@ class RunnelSessionStore(SessionStore):
         if records and (any(map(_is_message, entries)) or expected == found):
             self._remember(log.channel, found)
             self._note_successor(log.channel, None, entries)
+            self._note_last_message(log.channel, entries)
             if compactions := _uuids_of(filter(_is_compaction, entries)):
                 self._compactions[log.channel] = compactions
         elif self._lives.get(log.channel) == life:
@@ -232,6 +294,9 @@ class RunnelSessionStore(SessionStore):
                 return False
             return last is not None and _is_remnant(last)
 
+        # `continue_conversation` takes the latest session, which a failed batch may decide.
+        if error := await self._try_failed_under(self._sessions_prefix(project_key)):
+            raise error
         channels = await self._list(self._sessions_prefix(project_key))
         return [
             {"session_id": _last_segment(each), "mtime": each.active_at_ms}
@@ -269,6 +334,7 @@ class RunnelSessionStore(SessionStore):
         ):
             await self._log(channel).delete()
             self._set_failed(channel, [])
+            self._dropped.pop(channel, None)
             if channel in self._lives:
                 self._remember(channel, None)
 
@@ -276,8 +342,7 @@ class RunnelSessionStore(SessionStore):
         """Only a subagent's first message may have a parent, which must be stored in the main transcript."""
         if parent is None or key.get("subpath") is None:
             return parent is not None
-        main = self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
-        return parent not in _uuids_of(_entries_in(await self._log(main).replay()))
+        return parent not in _uuids_of(_entries_in(await self._log(self._main_channel(key)).replay()))
 
     def _begins_fork(
         self, channel: str, first: SessionStoreEntry | None, entries: list[SessionStoreEntry]
@@ -309,6 +374,10 @@ class RunnelSessionStore(SessionStore):
         if known is not None and (parent is None or parent in known):
             known |= _uuids_of(entries)
 
+    def _note_last_message(self, channel: str, entries: list[SessionStoreEntry]) -> None:
+        if last := next(filter(_is_message, reversed(entries)), None):
+            self._last_messages[channel] = last["uuid"]
+
     def _remember(self, channel: str, life: int | None) -> None:
         if self._lives.get(channel) not in (None, life):
             self._successors[channel] = set()
@@ -320,6 +389,10 @@ class RunnelSessionStore(SessionStore):
             self._successors.pop(oldest, None)
             self._compactions.pop(oldest, None)
             self._missing.pop(oldest, None)
+            self._last_messages.pop(oldest, None)
+
+    def _main_channel(self, key: SessionKey) -> str:
+        return self._channel({"project_key": key["project_key"], "session_id": key["session_id"]})
 
     def _channel(self, key: SessionKey) -> str:
         if (subpath := key.get("subpath")) is None:
