@@ -200,3 +200,64 @@ async def test_a_run_that_does_not_finish_fails_its_turn(turns: Turns, ending: l
     async with answering(turns, partial(ag_ui.run, agent)):
         await turns.send("c", "Hello")
         assert "secret" not in str(await latest(turns, status="failed", text="Half"))
+
+
+async def test_a_cancel_applies_only_to_the_question_that_it_answers(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        for name in ("first", "second"):
+            yield str(await turn.wait(name))
+
+    async def cancel(name: str) -> None:
+        resume = [core.ResumeEntry(interrupt_id=f"a/{name}", status="cancelled")]
+        messages = [core.UserMessage(id="a", content="?")]
+        await ag_ui.respond(
+            turns, "c", core.RunAgentInput(thread_id="c", run_id="r", messages=messages, resume=resume)
+        )
+
+    await turns.send("c", "?", id="a")
+    async with answering(turns, answer):
+        await latest(turns, status="waiting")
+    await turns.reply("c", "a", True, name="first")
+    with pytest.raises(HTTPException, match="409"):
+        await cancel("first")
+    async with answering(turns, answer):
+        await latest(turns, status="waiting", text="True")
+    with pytest.raises(HTTPException, match="409"):
+        await cancel("first")
+    for _ in range(2):
+        await cancel("second")
+        await latest(turns, status="stopped")
+
+
+async def test_a_large_run_is_stored_at_its_interrupt_and_not_repeated(turns: Turns) -> None:
+    snapshots, runs = [{"document": '"é' * 50_000, "edit": edit} for edit in range(12)], []
+
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        runs.append(bool(input.resume))
+        for snapshot in [] if input.resume else snapshots:
+            yield core.StateSnapshotEvent(snapshot=snapshot)
+        asking = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason="tool_call")])
+        yield core.RunFinishedEvent(thread_id="c", run_id="r", outcome=None if input.resume else asking)
+
+    async with answering(turns, partial(ag_ui.run, agent)):
+        id = await turns.send("c", "Edit it")
+        await latest(turns, status="waiting")
+        await turns.reply("c", id, True)
+        turn = await latest(turns, status="completed")
+    assert [part["event"]["snapshot"] for part in turn["parts"]] == snapshots and runs == [False, True]
+
+
+async def test_a_token_may_be_half_of_an_emoji(turns: Turns, page: FrontEnd) -> None:
+    has_first_half = asyncio.Event()
+
+    async def answer(_: Turn) -> AsyncIterator[str | Part]:
+        yield {"type": "note", "text": "\ud83d"}
+        yield "Hi \ud83d"
+        await has_first_half.wait()
+        yield "\ude00"
+
+    async with answering(turns, answer):
+        page.start(message="hi")
+        await page.gets("TEXT_MESSAGE_CONTENT")
+        has_first_half.set()
+        assert await page.messages() == [("user", "hi"), ("assistant", "Hi 😀")]

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 import pytest
-from cluster import PATIENCE, Cluster, until
+from cluster import PATIENCE, Cluster, free_ports, until
 from fastapi import FastAPI
 from turns_kit import SUSPENSION, Device, Gate, Spawn, group_of, server, serving, statuses, writers_of
 
@@ -332,3 +332,36 @@ async def test_the_first_chunk_goes_at_once_and_the_next_ones_together(
     spawn(turns.serve(answer, flush_interval=10 * PATIENCE, deadline=10 * PATIENCE))
     await device.sees(await turns.send("c", "?"), status="completed")
     assert [event["text"] for event in device.events if event["type"] == "text"] == ["first", "." * 20]
+
+
+async def test_a_stored_step_has_its_usage(turns: Turns, spawn: Spawn, device: Device) -> None:
+    is_stored = asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        if turn.attempt == 1:
+            turn.add_usage(tokens=1)
+            yield "word"
+            await device.sees("a", text="word")
+        await turn.step("model", lambda: turn.add_usage(tokens=20))
+        is_stored.set()
+        await asyncio.sleep(3600 if turn.attempt == 1 else 0)
+
+    dying = spawn(turns.serve(answer, flush_interval=3600, deadline=60))
+    await turns.send("c", "?", id="a")
+    await is_stored.wait()
+    dying.cancel()
+    spawn(turns.serve(answer))
+    assert (await device.sees("a", status="completed"))["usage"] == {"tokens": 21}
+
+
+async def test_writes_that_wait_for_each_other_keep_their_own_deadlines(clean_loop: None) -> None:
+    client = runnel.Client(f"127.0.0.1:{free_ports(1)[0]}", timeout=1)
+    turns = Turns(client, "turns")
+    # One after the other, these would take five minutes.
+    calls = asyncio.gather(
+        *(turns.send("c", "?") for _ in range(300)), turns.stop("c"), return_exceptions=True
+    )
+    try:
+        assert all(isinstance(each, runnel.Refused) for each in await asyncio.wait_for(calls, 60))
+    finally:
+        await client.close()

@@ -50,7 +50,7 @@ impl Engine {
     pub fn call(&mut self, call: u64, made_at: Instant, time: u64, request: &[u8]) {
         self.io.queues().time_of_day = (made_at, time);
         let (io, control) = (self.io.clone(), Watched::default());
-        let work = request::begin(&io, &self.registry, call, control.clone(), request);
+        let work = request::begin(&io, &self.registry, call, made_at, control.clone(), request);
         let (task, handle) = abortable(work);
         self.running.insert(call, (handle, control));
         let outcome = task.map(|ended| ended.unwrap_or_else(|_| Ok("null".into())));
@@ -134,8 +134,8 @@ impl Engine {
     fn carry_out(&mut self, machine: &mut Machine, now: Instant, request: Request) {
         let (id, deadline) = (self.io.new_number(), now + self.io.timeout);
         match request {
-            Request::Call(operation, wait, answerer) => {
-                self.calls.insert(machine.aside(id, |it| it.call(now, deadline + wait, operation)), answerer);
+            Request::Call(operation, deadline, answerer) => {
+                self.calls.insert(machine.aside(id, |it| it.call(now, deadline, operation)), answerer);
             }
             Request::CallHold(hold, operation, answerer) => {
                 self.calls

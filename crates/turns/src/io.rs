@@ -16,6 +16,7 @@ use runnel_proto::wire::{Append, Appended, ChannelInfo, Cluster, Follow, Followe
 use runnel_proto::{Code, Error, Position, ShardId};
 
 use crate::json::Object;
+use crate::patience::Patience;
 use crate::watched::{Watched, lock};
 
 /// What the engine tells its host.
@@ -39,8 +40,8 @@ pub enum Event {
 pub type Answerer = oneshot::Sender<Outcome<Reply>>;
 
 pub enum Request {
-    /// The duration is added to the client's timeout.
-    Call(Operation, Duration, Answerer),
+    /// The instant is the call's deadline.
+    Call(Operation, Instant, Answerer),
     CallHold(HoldId, HoldOperation, Answerer),
     Fail(HoldId, String, Answerer),
     Release(HoldId),
@@ -64,6 +65,8 @@ pub struct Io {
     queues: Arc<Mutex<Queues>>,
     pub began: Instant,
     pub timeout: Duration,
+    /// The deadline that all calls through this handle share. Without one, each has the timeout to itself.
+    pub shared_deadline: Option<Instant>,
 }
 
 pub fn refused(code: Code, why: impl Into<String>) -> Failure {
@@ -104,7 +107,17 @@ impl Io {
         let (requests, events, timers) = Default::default();
         let queues =
             Queues { now, time_of_day: (now, 0), requests, events, timers, last_number: Io::FIRST_NUMBER };
-        Io { queues: Arc::new(Mutex::new(queues)), began: now, timeout }
+        Io { queues: Arc::new(Mutex::new(queues)), began: now, timeout, shared_deadline: None }
+    }
+
+    /// A handle whose calls all end by this deadline.
+    pub fn ending_by(&self, deadline: Instant) -> Io {
+        Io { shared_deadline: Some(deadline), ..self.clone() }
+    }
+
+    /// That of a call which is made now.
+    pub fn deadline(&self) -> Instant {
+        self.shared_deadline.unwrap_or_else(|| self.now() + self.timeout)
     }
 
     pub fn queues(&self) -> MutexGuard<'_, Queues> {
@@ -157,14 +170,14 @@ impl Io {
     }
 
     pub fn call(&self, operation: Operation) -> Pending {
-        self.ask(|answerer| Request::Call(operation, Duration::ZERO, answerer))
+        self.ask(|answerer| Request::Call(operation, self.deadline(), answerer))
     }
 
     pub fn follow(&self, channel: Channel, follow: Follow) -> BoxFuture<'static, Outcome<Box<Followed>>> {
-        let wait = Duration::from_millis(follow.wait.into());
+        let deadline = self.deadline() + Duration::from_millis(follow.wait.into());
         expecting!(
             Followed,
-            self.ask(|answerer| Request::Call(Operation::Follow(channel, follow), wait, answerer))
+            self.ask(|answerer| Request::Call(Operation::Follow(channel, follow), deadline, answerer))
         )
         .boxed()
     }
@@ -179,20 +192,17 @@ impl Io {
     }
 
     /// An unmet condition is a refusal. The engine's appends come from unrelated callers, so they are not pipelined,
-    /// and each waits out an overload by itself.
+    /// and each waits out a transient refusal by itself, until its deadline.
     pub async fn append(&self, channel: Channel, append: Append) -> Outcome<Appended> {
-        let (deadline, mut pause) = (self.now() + self.timeout, Duration::from_millis(20));
-        loop {
-            match self.call(Operation::Append(channel.clone(), Box::new(append.clone()))).await {
-                Err(Failure::Refused(error))
-                    if error.code() == Code::Overloaded && self.now() + pause < deadline => {}
-                outcome => match outcome?.check_verdict(!append.messages.is_empty())? {
-                    Reply::Appended(appended) => return Ok(appended),
-                    _ => return Err(Failure::unfitting_answer()),
-                },
-            }
-            self.sleep(pause).await;
-            pause = Duration::from_secs(1).min(2 * pause);
+        self.ending_by(self.deadline()).append_patiently(channel, append).await
+    }
+
+    /// Like [`append`](Self::append), but only a shared deadline ends the wait.
+    pub async fn append_patiently(&self, channel: Channel, append: Append) -> Outcome<Appended> {
+        let call = || self.call(Operation::Append(channel.clone(), Box::new(append.clone())));
+        match Patience::new(self).repeat(call).await?.check_verdict(!append.messages.is_empty())? {
+            Reply::Appended(appended) => Ok(appended),
+            _ => Err(Failure::unfitting_answer()),
         }
     }
 

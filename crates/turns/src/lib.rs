@@ -16,6 +16,7 @@ mod conversation;
 mod engine;
 mod io;
 mod json;
+mod patience;
 mod request;
 mod server;
 mod topic;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
-use runnel_client_core::Outcome;
+use runnel_client_core::{Instant, Outcome};
 use runnel_proto::Code;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,7 @@ enum Op {
     Send(writes::Message),
     Stop(writes::Stop),
     Reply(writes::Reply),
+    Cancel(writes::Cancel),
     Rename { conversation: String, title: String },
     Read(watch::Read),
     Watch(watch::Watch),
@@ -62,6 +63,7 @@ pub fn begin(
     io: &Io,
     registry: &Arc<Mutex<Registry>>,
     call: u64,
+    made_at: Instant,
     control: Watched<Control>,
     request: &[u8],
 ) -> BoxFuture<'static, Outcome<String>> {
@@ -76,12 +78,21 @@ pub fn begin(
             .boxed();
         }
     };
-    let topic = Topic::new(io.clone(), registry.clone(), topic, max_bytes);
+    let io = match op {
+        // A conversation's writes wait for each other, and that wait must count. The other calls take as many steps
+        // as their data needs, and end at the first that fails.
+        Op::Send(_) | Op::Stop(_) | Op::Reply(_) | Op::Cancel(_) | Op::Rename { .. } => {
+            io.ending_by(made_at + io.timeout)
+        }
+        _ => io.clone(),
+    };
+    let topic = Topic::new(io, registry.clone(), topic, max_bytes);
     match op {
         Op::Open(open) => task(topic.open(open)),
         Op::Send(message) => task(writes::send(topic, message)),
         Op::Stop(stop) => task(writes::stop(topic, stop)),
         Op::Reply(reply) => task(writes::reply(topic, reply)),
+        Op::Cancel(cancel) => task(writes::cancel(topic, cancel)),
         Op::Rename { conversation, title } => task(writes::rename(topic, conversation, title)),
         Op::Read(read) => watch::read(topic, read).boxed(),
         Op::Watch(request) => task(watch::watch(topic, call, control, request)),

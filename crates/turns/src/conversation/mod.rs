@@ -164,9 +164,7 @@ impl Conversation {
                 turn.resume(resumed);
                 has_changed = true;
             }
-            if let Some(usage) = record.get("usage") {
-                turn.usage = usage;
-            }
+            turn.take_usage(&record);
             for part in Part::all_in(&record) {
                 fresh.push(part);
             }

@@ -19,12 +19,12 @@ use super::{Conversation, GONE, Want, index};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
 use crate::topic::{Topic, check_conversation, check_label};
-use crate::transcript::size_of_message;
+use crate::transcript::{Status, size_of_message};
 use crate::watched::lock;
 
 /// After other records have got in first this often, a writer no longer requires the last position.
 pub const MAX_RACES: u32 = 3;
-/// A send that keeps losing races with other records is refused after this long.
+/// A send that keeps losing races with other records is refused within this long.
 const MAX_RACING: Duration = Duration::from_secs(10);
 /// A repeated reply is recognised while its turn is among this many of the latest.
 const REPLIED_TURNS: u64 = 8;
@@ -67,7 +67,16 @@ pub struct Reply {
     value: Json,
 }
 
+/// Stops a turn in answer to the wait that has this `name`.
+#[derive(Deserialize)]
+pub struct Cancel {
+    conversation: String,
+    id: String,
+    name: String,
+}
+
 /// One client's writes to a conversation run one at a time, and so keep their order. Dropping this lets the next run.
+/// An earlier write has an earlier deadline, so none waits beyond its own.
 struct Ticket {
     topic: Topic,
     key: (String, String),
@@ -171,7 +180,9 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     check_label("a turn's id", &message.id)?;
     let ticket = Ticket::wait(&topic, &message.conversation).await?;
     let mut conversation = Conversation::new(&topic, &message.conversation);
-    let (deadline, mut races) = (topic.io.now() + MAX_RACING, 0);
+    // The refusal must come ahead of the call's deadline, at which the outcome would be unknown.
+    let racing = MAX_RACING.min(topic.io.deadline().saturating_duration_since(topic.io.now()).mul_f32(0.9));
+    let (deadline, mut races) = (topic.io.now() + racing, 0);
     let stored = loop {
         if races > MAX_RACES && topic.io.now() > deadline {
             let why = format!(
@@ -269,6 +280,31 @@ pub async fn reply(topic: Topic, Reply { conversation, id, name, value }: Reply)
     let taken = conversation.transcript.find(&id).and_then(|turn| turn.replies.get(&name));
     let parse = |json: &Json| serde_json::from_str::<Value>(json.get()).map_err(|_| json.clone());
     taken.filter(|taken| parse(taken) == parse(&value)).map(drop).ok_or_else(not_waiting)
+}
+
+/// Refused with `NOT_AVAILABLE` unless the turn ends at this wait, or has ended at it.
+pub async fn cancel(topic: Topic, Cancel { conversation, id, name }: Cancel) -> Outcome<()> {
+    let _ticket = Ticket::wait(&topic, &conversation).await?;
+    let not_waiting =
+        || refused(Code::NotAvailable, format!("the turn {id:?} is not waiting for this reply"));
+    loop {
+        let conversation = Conversation::loaded(&topic, &conversation, Want::Last(REPLIED_TURNS)).await?;
+        let turn = conversation.transcript.find(&id).ok_or_else(not_waiting)?;
+        if turn.wait.as_ref().is_none_or(|wait| wait.name != name) {
+            let is_repeat = matches!(turn.status, Status::Stopped | Status::Interrupted)
+                && !turn.replies.contains_key(&name);
+            return is_repeat.then_some(()).ok_or_else(not_waiting);
+        }
+        let record = outgoing(Object::of_type("stop").with("id", &id));
+        let append = Append {
+            // Otherwise a reply could get in first, and the stop would end what that has approved.
+            expected_last: Some(conversation.transcript.position),
+            ..conversation.waking(Some(record), Wake { through: turn.seq, also: 0, keeps_failures: false })
+        };
+        if unless(&[Code::WrongPosition], conversation.append(append).await)?.is_some() {
+            return Ok(());
+        }
+    }
 }
 
 pub async fn rename(topic: Topic, name: String, title: String) -> Outcome<()> {

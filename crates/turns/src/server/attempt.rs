@@ -140,7 +140,7 @@ impl Worker<'_> {
             });
             let records = self.loan.news_after(self.conversation.transcript.position);
             match race(own.map(Ok), records.map(|news| news.map(|()| News::Records))).await? {
-                News::Records => self.conversation.catch_up().await?,
+                News::Records => self.catch_up_patiently().await?,
                 News::Step((record, done)) => {
                     match record {
                         Some(record) => self.record(record, Append::default()).await?,
@@ -192,9 +192,11 @@ async fn write_output(
             let (messages, form) =
                 (vec![outgoing(record)], closed.then(|| Form { closed, ..Form::default() }));
             let append = Append { mode: Mode::Existing.into(), messages, form, ..Append::default() };
-            let appended =
-                unless(&[Code::ChannelClosed, Code::NoSuchChannel], io.append(output.clone(), append).await)?
-                    .ok_or_else(|| refused(Code::Displaced, "another worker has taken the turn over"))?;
+            let appended = unless(
+                &[Code::ChannelClosed, Code::NoSuchChannel],
+                io.append_patiently(output.clone(), append).await,
+            )?
+            .ok_or_else(|| refused(Code::Displaced, "another worker has taken the turn over"))?;
             if let Some(time) = asked_at.take_if(|_| has_chunks) {
                 let millis = io.time().saturating_sub(time);
                 server.topic.with_metrics(|metrics| metrics.count_first_token(millis));

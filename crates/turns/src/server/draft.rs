@@ -18,7 +18,7 @@ use crate::watched::Watched;
 /// A worker and each watcher hold a running answer in memory. This is enough for 100,000 parts of 300 bytes.
 const MAX_ANSWER_BYTES: usize = 32 << 20;
 /// What a record with a piece of an answer needs for its other fields, apart from the usage.
-const PIECE_OVERHEAD: usize = 96;
+const PIECE_OVERHEAD: usize = 112;
 const MAX_USAGE_BYTES: usize = 4 << 10;
 const MAX_REASON_BYTES: usize = 1 << 10;
 
@@ -84,6 +84,8 @@ pub struct Draft {
     pub resumed: Option<Resumed>,
     unsent_resumed: Option<Resumed>,
     pub usage: Usage,
+    /// How often this attempt has added to the usage.
+    usage_version: u64,
     is_usage_unsent: bool,
     pub steps: VecDeque<Step>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
@@ -140,6 +142,7 @@ impl Draft {
             resumed: None,
             unsent_resumed: None,
             usage: turn.usage.clone(),
+            usage_version: 0,
             is_usage_unsent: false,
             steps: VecDeque::new(),
             ending: None,
@@ -205,6 +208,8 @@ impl Draft {
             Note::EndStep { name, result } => {
                 let record =
                     Object::of_type("step").with("id", &self.id).with("name", name).with("result", result);
+                // The step never runs again, so its usage must not wait for the output's next record.
+                let record = if self.usage_version > 0 { self.with_usage(record) } else { record };
                 check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
                 return Ok(Some(self.add_step(Some(record))));
             }
@@ -255,7 +260,12 @@ impl Draft {
         check_size("a turn's usage", encode(&usage).len(), usage_bytes(self.max_record_bytes))
             .inspect_err(|failure| self.fail(failure.error()))?;
         (self.usage, self.is_usage_unsent) = (usage, true);
+        self.usage_version += 1;
         Ok(())
+    }
+
+    fn with_usage(&self, record: Object) -> Object {
+        record.with("usage", &self.usage).with("usage_version", self.usage_version)
     }
 
     pub fn has_news(&self) -> bool {
@@ -273,8 +283,10 @@ impl Draft {
     /// The output's next records, of which there is at least one.
     pub fn take_news(&mut self) -> Vec<Object> {
         let sent = std::mem::replace(&mut self.sent, self.answer.mark());
-        let mut first = (Object::default().with_some("resumed", self.unsent_resumed.take()))
-            .with_some("usage", std::mem::take(&mut self.is_usage_unsent).then_some(&self.usage));
+        let mut first = Object::default().with_some("resumed", self.unsent_resumed.take());
+        if std::mem::take(&mut self.is_usage_unsent) {
+            first = self.with_usage(first);
+        }
         let pieces = self.answer.pieces_since(sent, piece_bytes(self.max_record_bytes));
         pieces.iter().map(|piece| std::mem::take(&mut first).with_answer(piece)).collect()
     }

@@ -28,6 +28,7 @@ use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, Want, index, removal};
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
+use crate::patience::Patience;
 use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Status, Turn, Usage};
 use crate::watched::lock;
 
@@ -43,22 +44,20 @@ const HANDOVERS: &[Code] = &[
     Code::Deadline,
     Code::Closed,
 ];
-/// These errors mean that the cluster is in trouble. Failing the loan for them would park innocent conversations, so
-/// it is suspended for a while instead.
-const SETBACKS: &[Code] = &[
-    Code::Overloaded,
-    Code::DiskFull,
-    Code::TopicFull,
-    Code::QuotaExceeded,
-    Code::LimitReached,
-    Code::TooManyChannels,
-    Code::Damaged,
-    Code::SessionForgotten,
-];
 const SETBACK: Duration = Duration::from_secs(1);
 /// A turn that is older than so many milliseconds at an attempt's end is listed again, so that the index of its folder
 /// does not expire long before it.
 const RELIST_AFTER: u64 = 60_000;
+
+/// Whether the cluster is in trouble, or a topic at its limit. Failing the loan for that would park innocent
+/// conversations, so it is suspended for a while instead.
+fn is_setback(failure: &Failure) -> bool {
+    failure.error().is_transient()
+        || matches!(
+            failure.code(),
+            Code::TopicFull | Code::LimitReached | Code::TooManyChannels | Code::Damaged
+        )
+}
 
 /// Keeps a loan alive.
 pub(super) struct Pulse<'a> {
@@ -80,7 +79,12 @@ impl Pulse<'_> {
             let mut pause = self.loan.io.sleep(self.deadline / 4);
             poll_fn(|context| {
                 while let Poll::Ready(Some(outcome)) = extensions.poll_next_unpin(context) {
-                    Outcome::map(outcome, drop)?;
+                    match outcome {
+                        // The next beat repeats it.
+                        Err(Failure::Refused(error))
+                            if error.is_transient() && !HANDOVERS.contains(&error.code()) => {}
+                        outcome => drop(outcome?),
+                    }
                 }
                 pause.poll_unpin(context).map(Outcome::Ok)
             })
@@ -99,7 +103,10 @@ impl Pulse<'_> {
             let lost = self.loan.news_after(Position::new(u64::MAX, 0));
             self.loan.io.within(self.deadline / 4, lost).await.transpose()?;
         }
-        self.loan.call(HoldOperation::Extend(self.deadline)).await.map(drop)
+        Patience::new(&self.loan.io)
+            .repeat(|| self.loan.call(HoldOperation::Extend(self.deadline)))
+            .await
+            .map(drop)
     }
 }
 
@@ -290,7 +297,7 @@ impl Worker<'_> {
         let message = outgoing(record);
         let end = self.append(Append { messages: vec![message.clone()], ..conditions }).await?;
         if end != self.conversation.transcript.position.next() {
-            return self.conversation.catch_up().await;
+            return self.catch_up_patiently().await;
         }
         let (position, time) = (Some(end), self.loan.io.time());
         self.conversation.transcript.apply(&Message {
@@ -302,10 +309,22 @@ impl Worker<'_> {
         Ok(())
     }
 
+    pub(super) async fn catch_up_patiently(&mut self) -> Outcome<()> {
+        let mut patience = Patience::new(&self.loan.io);
+        while let Err(failure) = self.conversation.catch_up().await {
+            patience.wait_out(failure).await?;
+        }
+        Ok(())
+    }
+
+    /// Once the handler has begun, giving up would run it again. So its records wait for as long as the loan lasts.
     async fn append(&mut self, append: Append) -> Outcome<Position> {
         let producer = Some(Producer { id: LOAN_PRODUCER.into(), epoch: self.token(), seq: self.next_seq });
-        let appended =
-            self.conversation.append(Append { mode: Mode::Existing.into(), producer, ..append }).await?;
+        let append = Append { mode: Mode::Existing.into(), producer, ..append };
+        let appended = match self.handler {
+            Some(_) => self.loan.io.append_patiently(self.conversation.channel(), append).await?,
+            None => self.conversation.append(append).await?,
+        };
         self.next_seq += 1;
         Ok(appended.end.unwrap_or_default())
     }
@@ -317,8 +336,11 @@ impl Worker<'_> {
             && record.bytes() <= self.max_record_bytes
         {
             // Readers can do without it, and the commit that follows may make room.
-            let outcome = unless(&[Code::ChannelClosed], self.record(record, Append::default()).await);
-            unless(SETBACKS, outcome)?;
+            match unless(&[Code::ChannelClosed], self.record(record, Append::default()).await) {
+                Err(failure) if !is_setback(&failure) => return Err(failure),
+                Err(Failure::Unknown(error)) => return Err(Failure::Unknown(error)),
+                _ => {}
+            }
         }
         Ok(())
     }
@@ -365,7 +387,7 @@ impl Worker<'_> {
         if self.loan.is_lost() || HANDOVERS.contains(&code) {
             return;
         }
-        if SETBACKS.contains(&code) {
+        if is_setback(&failure) {
             tracing::warn!("putting off the conversation {name:?}: {failure}");
             _ = self.loan.call(HoldOperation::Suspend(Suspension::For(SETBACK))).await;
         } else {

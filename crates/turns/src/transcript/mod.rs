@@ -196,6 +196,7 @@ impl Transcript {
             "step" => {
                 let turn = Some(self.turn_mut(current?)).filter(|turn| turn.status == Status::Running)?;
                 turn.steps.entry(record.get("name")?).or_insert(record.get("result")?);
+                turn.take_usage(record);
             }
             "reply" => changed.push(self.reply(current?, record, time)?),
             "title" => (self.summary.title, self.summary.title_seq) = (title_in(record), self.position.seq),
@@ -274,7 +275,7 @@ impl Transcript {
             turn.answer.push(part);
         }
         turn.recorded = turn.answer.mark();
-        turn.usage = record.get("usage").unwrap_or_default();
+        (turn.usage, turn.usage_version) = (record.get("usage").unwrap_or_default(), 0);
         turn
     }
 

@@ -86,6 +86,8 @@ pub struct Turn {
     /// Kept only while the turn is unfinished.
     pub steps: BTreeMap<String, Json>,
     pub usage: Usage,
+    /// How many of the running attempt's additions `usage` includes.
+    pub usage_version: u64,
     pub error: Option<Reason>,
     pub created_at: u64,
     pub started_at: Option<u64>,
@@ -122,6 +124,7 @@ impl Turn {
             replies: BTreeMap::new(),
             steps: BTreeMap::new(),
             usage: Usage::new(),
+            usage_version: 0,
             error: None,
             created_at: message.time,
             started_at: None,
@@ -134,6 +137,14 @@ impl Turn {
         self.resumed = Some(resumed);
         if resumed == Resumed::Restarted {
             (self.answer, self.recorded) = Default::default();
+        }
+    }
+
+    /// Takes the usage so far from a step or from a record of the output, which are read in no fixed order.
+    pub fn take_usage(&mut self, record: &Fields) {
+        let version = record.get("usage_version").unwrap_or(0);
+        if let Some(usage) = record.get("usage").filter(|_| version >= self.usage_version) {
+            (self.usage, self.usage_version) = (usage, version);
         }
     }
 

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import itertools
+import json
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from datetime import datetime
+from functools import partial
 from typing import Any
 
 from ag_ui.core import BaseEvent, RunAgentInput
@@ -19,6 +21,8 @@ Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
 
 # These mean something by themselves, so each is kept as a part. Other events only frame what parts hold.
 KEPT_EVENTS = ("STATE_SNAPSHOT", "STATE_DELTA", "ACTIVITY_SNAPSHOT", "ACTIVITY_DELTA", "CUSTOM")
+# A run's parts are stored in steps of at most so many characters of JSON. Escaping can double those.
+PIECE_CHARACTERS = 256 << 10
 
 
 async def run(
@@ -38,7 +42,7 @@ async def run(
     for number in itertools.count(1):
         name = f"run-{number}"
         if name in turn.steps:
-            for part in turn.steps[name]["parts"]:
+            for part in _stored_parts(turn, name):
                 yield part
         else:
             request = {
@@ -61,12 +65,31 @@ async def run(
                 raise RuntimeError("the agent's events have ended without RUN_FINISHED")
             if not reader.interrupts:
                 return
-            await turn.step(name, reader.summary)
-        parts += turn.steps[name]["parts"]
+            await _store_run(turn, name, reader.merged_parts(), reader.interrupts)
+        parts += _stored_parts(turn, name)
         resume = [
             await _resolve(turn, f"interrupt-{number}-{index}", interrupt, approval_timeout)
             for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
         ]
+
+
+async def _store_run(turn: Turn, name: str, parts: list[Part], interrupts: list[dict[str, Any]]) -> None:
+    """Large parts go ahead in pieces. Those name their attempt, since one that dies may leave some behind."""
+    text, stored = json.dumps(parts), dict[str, Any](interrupts=interrupts)
+    if len(text) <= PIECE_CHARACTERS:
+        stored["parts"] = parts
+    else:
+        for start in range(0, len(text), PIECE_CHARACTERS):
+            stored.setdefault("pieces", []).append(piece := f"{name}-{turn.attempt}-{start}")
+            await turn.step(piece, partial(str, text[start : start + PIECE_CHARACTERS]))
+    await turn.step(name, lambda: stored)
+
+
+def _stored_parts(turn: Turn, name: str) -> list[Part]:
+    stored = turn.steps[name]
+    if "parts" in stored:
+        return list(stored["parts"])
+    return list(json.loads("".join(turn.steps[piece] for piece in stored["pieces"])))
 
 
 async def _resolve(turn: Turn, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:
@@ -114,12 +137,12 @@ class _Reader:
         self._parts += (parts := [*self._parts_of(event)])
         return parts
 
-    def summary(self) -> dict[str, Any]:
+    def merged_parts(self) -> list[Part]:
         parts: list[Part] = []
         for kind, group in itertools.groupby(self._parts, lambda part: part["type"]):
             run, is_text = [*group], kind in ("text", "reasoning")
             parts += [{"type": kind, "text": "".join(part["text"] for part in run)}] if is_text else run
-        return {"parts": parts, "interrupts": self.interrupts}
+        return parts
 
     def _parts_of(self, event: Any) -> Iterator[Part]:
         kind = event.type.value

@@ -9,13 +9,13 @@ from typing import Any
 from urllib.parse import quote, unquote
 
 from ag_ui import core
-from ag_ui.encoder import EventEncoder
 from fastapi import HTTPException
 from fastapi.responses import StreamingResponse
 from pydantic import TypeAdapter
 
 from .._errors import Error
 from ..turns import Event, Part, Turns, TurnState, WhenBusy
+from ..turns._link import encode
 from ..turns.fastapi import _EVENT_HEADERS, _http_errors
 from . import _parts
 
@@ -38,7 +38,7 @@ async def respond(
         for entry in input.resume or []:
             id, _, name = entry.interrupt_id.partition("/")
             if entry.status == "cancelled":
-                await turns.stop(conversation, unquote(id))
+                await turns._cancel(conversation, unquote(id), name)
             else:
                 await turns.reply(
                     conversation, unquote(id), {} if entry.payload is None else entry.payload, name=name
@@ -48,24 +48,28 @@ async def respond(
     return StreamingResponse(body, media_type="text/event-stream", headers=_EVENT_HEADERS)
 
 
+def _encode(event: core.BaseEvent) -> str:
+    """AG-UI's own encoder refuses half of a surrogate pair, which a model's token can be."""
+    return f"data: {encode(event.model_dump(mode='json', by_alias=True)).decode()}\n\n"
+
+
 async def _stream(turns: Turns, conversation: str, run: _Run) -> AsyncIterator[str]:
-    encode = EventEncoder().encode
-    yield encode(core.RunStartedEvent(**run.ids))
+    yield _encode(core.RunStartedEvent(**run.ids))
     try:
         async with contextlib.aclosing(turns.watch(conversation, last=1)) as events:
             async for event in events:
                 if event["type"] == "snapshot":
                     turn = run.find(event["turns"]) or run.find(await turns.read(conversation))
                     if turn is None:
-                        yield encode(core.RunErrorEvent(message="the turn has been deleted", code="deleted"))
+                        yield _encode(core.RunErrorEvent(message="the turn has been deleted", code="deleted"))
                         return
                     event = {"type": "turn", "turn": turn}
                 # A comment keeps a silent connection open.
-                yield "".join(map(encode, run.take(event))) or ":\n\n"
+                yield "".join(map(_encode, run.take(event))) or ":\n\n"
                 if run.has_ended:
                     return
     except Error as error:
-        yield encode(core.RunErrorEvent(message=str(error), code="unavailable"))
+        yield _encode(core.RunErrorEvent(message=str(error), code="unavailable"))
 
 
 class _Run:

@@ -134,6 +134,10 @@ class Turns:
             NotWaiting, self._link.ask("reply", conversation=conversation, id=id, name=name, value=value)
         )
 
+    async def _cancel(self, conversation: str, id: str, name: str) -> None:
+        """Stops a turn in answer to one of its waits. It raises `NotWaiting` if that has had a reply."""
+        await _raising(NotWaiting, self._link.ask("cancel", conversation=conversation, id=id, name=name))
+
     async def read(
         self, conversation: str, *, last: int | None = None, before: str | None = None
     ) -> builtins.list[TurnState]:
