@@ -4,13 +4,16 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import ssl
 import subprocess
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
 from pathlib import Path
 
+import aiohttp
 import pytest
-from cluster import PATIENCE, PROGRAM, Cluster
-from turns_kit import statuses
+from cluster import PATIENCE, PROGRAM, Cluster, free_ports, until
+from turns_kit import background, statuses
 
 import runnel
 from runnel import Code
@@ -146,3 +149,83 @@ async def test_a_server_without_admin_protects_the_topics_of_an_earlier_release(
                 await Turns.open(client)
             assert sum(topic.holds_turns for topic in await ops.admin.topics()) == marked
     assert "could not mark" not in caplog.text
+
+
+def client_of_turns(cluster: Cluster, flags: str) -> runnel.Client:
+    token = command(f"token create {flags} --topic turns --topic turns.output")
+    return runnel.Client(cluster.servers, token=token, timeout=PATIENCE)
+
+
+async def completed(turns: Turns, name: str, count: int = 1) -> None:
+    async def has_come() -> bool:
+        return await statuses(turns, name) == count * ["completed"]
+
+    await until(has_come)
+
+
+async def test_only_a_token_with_consume_reads_steps_and_headers(
+    guarded: Cluster, clean_loop: None, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await turn.step("look up", lambda: "secret result")
+        yield "No."
+
+    async def reads(flags: str) -> AsyncIterator[str]:
+        async with client_of_turns(guarded, flags) as client:
+            assert (await Turns(client, "turns").read("ada/1"))[0]["text"] == "No."
+            yield repr((await client.read("ada/1", topic="turns")).messages)
+            yield repr((await client.follow("ada/1", topic="turns")).messages)
+        token = command(f"token create {flags} --topic turns").strip()
+        async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {token}"}) as http:
+            for query in ("", "&live=long-poll", "&format=messages", "&format=messages&live=long-poll"):
+                url = f"https://{address}/v1/topics/turns/ada/1?offset=-1{query}"
+                async with http.get(url, ssl=ssl.create_default_context(cafile="certs/ca.pem")) as response:
+                    yield await response.text()
+
+    async def check() -> None:
+        seen = [text async for text in reads("ada --read --prefix ada/")]
+        assert not [text for text in seen if "No." not in text or "secret" in text]
+        seen = [text async for text in reads("auditor --consume --group audit")]
+        assert all("secret result" in text for text in seen) and "secret header" in seen[0]
+
+    def restart() -> None:
+        for node in (1, 2, 3):
+            guarded.kill(node)
+            with monkeypatch.context() as patch:
+                if node == 1:
+                    patch.setenv("RUNNEL_HTTP", address)
+                guarded.start(node)
+        guarded.wait()
+
+    address = f"127.0.0.1:{free_ports(1)[0]}"
+    restart()
+    async with client_of_turns(guarded, "ops --admin") as ops, background() as spawn:
+        spawn((turns := await Turns.open(ops)).serve(answer))
+        await turns.send("ada/1", "Refund it", headers={"key": "secret header"})
+        await completed(turns, "ada/1")
+    await check()
+    # The records now come from the disk.
+    restart()
+    await check()
+
+
+async def test_a_quota_delays_a_turn_s_records_and_repeats_nothing(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    runs: list[int] = []
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        for number in range(12):
+            await turn.step(str(number), partial(runs.append, number))
+            yield f"{number} "
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-messages-per-second 5") as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await completed(turns, "c")
+        assert ((await turns.read("c"))[0]["attempt"], runs) == (1, list(range(12)))

@@ -125,6 +125,11 @@ impl Grants {
         Err(forbidden_in_group(group, scope))
     }
 
+    /// Whether they grant `consume` in at least one group.
+    pub fn consumes_in_any_group(&self, scope: Scope) -> bool {
+        self.all.iter().any(|it| it.allows(Action::Consume, it.group.as_ref().map(String::as_bytes), scope))
+    }
+
     /// Whether no quota and no share of the disks applies. That is so for the cluster's operators, unless their token has a quota.
     #[inline]
     pub fn is_unlimited(&self) -> bool {

@@ -7,6 +7,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use runnel_auth::{Action, Scope};
+use runnel_client::wire::Payer;
 use runnel_client::{Bytes, Channel};
 use runnel_proto::name;
 
@@ -73,8 +74,14 @@ impl Asked {
             _ => self.caller.check(action, scope)?,
         }
         let channel = Channel::new(self.name.clone()).in_topic(self.topic.clone());
-        // A read stores nothing, and live readers share a follow only if their channels are equal.
-        Ok(match self.caller.payer().filter(|_| action != Action::Read) {
+        let payer = match action {
+            // A read stores nothing, and live readers share a follow only if their channels are equal. So it names no
+            // subject, and only tells the leader to keep back what in a conversation is for its handlers.
+            Action::Read => (!self.caller.consumes_in_any_group(scope))
+                .then(|| Payer { name: "any reader".into(), ..Payer::default() }),
+            _ => self.caller.payer(),
+        };
+        Ok(match payer {
             Some(payer) => channel.on_behalf_of(&payer),
             None => channel,
         })

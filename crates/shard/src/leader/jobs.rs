@@ -48,7 +48,9 @@ impl Leading<'_> {
                     {
                         answer::Kind::Refused(not_held(first, end))
                     }
-                    Ok(messages) => answer::Kind::Page(Page { messages, end: Some(end) }),
+                    Ok(messages) => {
+                        answer::Kind::Page(Page { messages: reply_to.visible(messages), end: Some(end) })
+                    }
                     Err(missing) => {
                         let slot = self.cx.state.table.peek(Key { topic, name: &name });
                         if missing != Missing::Gone

@@ -43,6 +43,7 @@ mod rate_limit;
 mod reads;
 mod recalls;
 mod recount;
+mod redaction;
 mod reply_to;
 mod restamp;
 mod rights;

@@ -124,7 +124,7 @@ fn begin_read(
         cx.answer(
             reply_to.connection,
             reply_to.number,
-            answer::Kind::Page(Page { messages, end: Some(end) }),
+            answer::Kind::Page(Page { messages: reply_to.visible(messages), end: Some(end) }),
         );
         return Ok(());
     }

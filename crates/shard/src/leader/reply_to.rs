@@ -12,6 +12,8 @@ pub struct ReplyTo {
     pub generation: u64,
     pub number: u64,
     pub deadline: Deadline,
+    /// Whether the answer's messages must be [redacted](super::redaction).
+    pub is_redacted: bool,
 }
 
 /// Names a follow.
