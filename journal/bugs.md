@@ -475,3 +475,14 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2204](2204-a-copy-pruned-its-original.md) A copied folder's prune deleted its original's history.
 - [2020](2020-a-full-disk-cut-tables-that-a-view-held.md) A merge without room cut tables that a view held.
 - [2021](2021-a-node-founded-a-cluster-without-its-volume.md) A node founded an empty cluster when its volume was missing.
+- [2400](2400-one-refusal-restarted-a-turn.md) One refusal restarted a turn.
+- [2401](2401-one-refusal-cut-a-resumable-stream-off.md) One refusal cut a resumable stream off.
+- [2402](2402-one-refusal-left-a-task-working.md) One refusal left a task working.
+- [2403](2403-an-outage-dropped-an-exchange-of-a-session.md) An outage dropped an exchange of a session.
+- [2404](2404-a-stored-step-lost-its-usage.md) A stored step lost its usage.
+- [2405](2405-an-inner-agents-answer-replaced-an-approved-call.md) An inner agent's answer replaced an approved call.
+- [2406](2406-a-user-read-the-results-of-steps.md) A user read the results of steps.
+- [2407](2407-a-late-cancel-stopped-an-approved-call.md) A late cancel stopped an approved call.
+- [2408](2408-a-long-run-failed-instead-of-asking.md) A long run failed instead of asking.
+- [2409](2409-a-split-emoji-broke-an-ag-ui-stream.md) A split emoji broke an AG-UI stream.
+- [2410](2410-calls-of-turns-outlasted-their-timeout.md) Calls of turns outlasted their timeout.
