@@ -486,3 +486,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2408](2408-a-long-run-failed-instead-of-asking.md) A long run failed instead of asking.
 - [2409](2409-a-split-emoji-broke-an-ag-ui-stream.md) A split emoji broke an AG-UI stream.
 - [2410](2410-calls-of-turns-outlasted-their-timeout.md) Calls of turns outlasted their timeout.
+- [2000](2000-a-transfer-spliced-two-exports.md) A replica was built from two exports, and silently lost channels.

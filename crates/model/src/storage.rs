@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use runnel_proto::wire::erasure_status::{Obstacle, Stage};
-use runnel_proto::{Position, ShardId, id, wire};
+use runnel_proto::{NodeId, Position, ShardId, id, wire};
 
 use crate::backup::BackupRead;
 use crate::channel::{Extent, Key, Run};
@@ -398,6 +398,8 @@ pub struct List {
 pub struct Export {
     /// The space.
     pub space: SpaceId,
+    /// The receiver. It pulls one transfer of a space at a time, so its next one ends the last.
+    pub to: NodeId,
     /// Random, and chosen by the receiver.
     pub transfer: u64,
     /// From 0.

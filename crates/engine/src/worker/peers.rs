@@ -92,9 +92,10 @@ fn pull_arrived(replica: Option<&Shard>, from: NodeId, pull: Chunk, cx: &mut Con
             let Some(job) = cx.local.jobs.expect_export(replica.shard, from, transfer, number) else {
                 return;
             };
-            cx.local
-                .jobs
-                .push(Job::Export(job, Export { space: replica.state.space, transfer, chunk: number }));
+            cx.local.jobs.push(Job::Export(
+                job,
+                Export { space: replica.state.space, to: from, transfer, chunk: number },
+            ));
         }
         None => cx.send(from, Kind::Chunk(Chunk { shard, transfer, number, ..Chunk::default() })),
     }

@@ -1,7 +1,7 @@
 //! The bytes of a transfer's chunk. They come from the network, so nothing in them is trusted.
 //!
 //! ```text
-//! chunk  crc32 (4, little-endian) | transfer | number | item*
+//! chunk  crc32 (4, little-endian) | follows | number | item*
 //! item   5 | piece of the summary       first of all, if the summary is larger than a chunk
 //!        0 | summary, or its last piece
 //!        1 | session | outcomes
@@ -10,6 +10,9 @@
 //!        6 | life | seq | unread | message      of a record that comes later
 //!        4                              last of all
 //! ```
+//!
+//! `follows` is the [`digest`] of the chunk before, or the transfer's id in chunk 0. A sender that has restarted, or has
+//! forgotten an export, begins another under the same id. So only the digests show that all chunks are of one export.
 
 use bytes::Bytes;
 use runnel_model::channel::Key;
@@ -29,13 +32,18 @@ pub enum Item<'a> {
     End,
 }
 
+/// Stands for a chunk and, since that has its predecessor's digest, for all chunks before it.
+pub fn digest(chunk: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(chunk)
+}
+
 /// A chunk that is being filled.
 pub struct ChunkWriter(Vec<u8>);
 
 impl ChunkWriter {
-    pub fn new(transfer: u64, number: u64) -> ChunkWriter {
+    pub fn new(follows: u64, number: u64) -> ChunkWriter {
         let mut bytes = vec![0; 4];
-        bytes.number(transfer);
+        bytes.number(follows);
         bytes.number(number);
         ChunkWriter(bytes)
     }
@@ -91,7 +99,7 @@ impl ChunkWriter {
 
 /// A chunk that has passed its checksum.
 pub struct Chunk<'a> {
-    pub transfer: u64,
+    pub follows: u64,
     pub number: u64,
     items: Reader<'a>,
 }
@@ -102,7 +110,7 @@ impl<'a> Chunk<'a> {
         if u32::from_le_bytes(items.array()?) != crc32fast::hash(items.0) {
             return Err(Malformed);
         }
-        Ok(Chunk { transfer: items.number()?, number: items.number()?, items })
+        Ok(Chunk { follows: items.number()?, number: items.number()?, items })
     }
 
     pub fn next_item(&mut self) -> Result<Option<Item<'a>>, Malformed> {
@@ -167,7 +175,7 @@ mod tests {
             let mut encoded = writer.finish().to_vec();
 
             let mut chunk = Chunk::verify(&encoded).unwrap();
-            prop_assert_eq!((chunk.transfer, chunk.number), (transfer, number));
+            prop_assert_eq!((chunk.follows, chunk.number), (transfer, number));
             prop_assert!(std::iter::from_fn(|| chunk.next_item().unwrap()).eq(items));
 
             let bit = bit.index(encoded.len() * 8);

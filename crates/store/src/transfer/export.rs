@@ -25,10 +25,10 @@ use runnel_model::ids::{LogTime, SpaceId, TopicId};
 use runnel_model::message::{Address, Location};
 use runnel_model::storage::Export;
 use runnel_model::summary::Summary;
-use runnel_proto::Position;
+use runnel_proto::{NodeId, Position};
 
 use super::checklist::Checklist;
-use super::chunk::{ChunkWriter, Item};
+use super::chunk::{ChunkWriter, Item, digest};
 use super::scan::{Found, Rider, Scan};
 use crate::catalog::Catalog;
 use crate::error::{Error, Fault};
@@ -38,8 +38,9 @@ use crate::ledger::View;
 use crate::parts::Parts;
 use crate::read::{self, Finder};
 
-/// Beyond this, the one that was asked for longest ago is forgotten.
-const MAX_EXPORTS: usize = 64;
+/// So many exports are remembered that have made their last chunk. One that is still sending makes way for no other, or
+/// many transfers could restart each other for ever. Those are at most one for each space and receiver.
+const MAX_ENDED: usize = 64;
 /// An export is forgotten when nothing was asked of it for a whole period of this length.
 const PERIOD_MS: LogTime = 30_000;
 /// What is passed over counts this much towards a chunk's size, so that each chunk's work is bounded.
@@ -72,11 +73,20 @@ struct Table {
 }
 
 struct Open {
-    id: (SpaceId, u64),
+    space: SpaceId,
+    to: NodeId,
+    transfer: u64,
     asked_in_period: bool,
     /// Its checkpoint reflects every entry before this.
     replay_from: Address,
     progress: Arc<Mutex<Progress>>,
+}
+
+impl Open {
+    fn is_sending(&self) -> bool {
+        // One that is locked is making a chunk.
+        self.progress.try_lock().is_none_or(|it| it.source.is_some())
+    }
 }
 
 struct Progress {
@@ -95,7 +105,8 @@ impl Exports {
         if export.chunk == progress.count
             && let Some(mut source) = progress.source.take()
         {
-            let mut chunk = ChunkWriter::new(export.transfer, export.chunk);
+            let follows = if export.chunk == 0 { export.transfer } else { digest(&progress.latest) };
+            let mut chunk = ChunkWriter::new(follows, export.chunk);
             match source.fill(parts, &self.scan, self.chunk_bytes(parts, &source), &mut chunk)? {
                 Filled::Chunk => progress.source = Some(source),
                 Filled::LastChunk => chunk.push(Item::End),
@@ -109,9 +120,7 @@ impl Exports {
 
     /// See [`CHUNKS_IN_FLIGHT`].
     fn chunk_bytes(&self, parts: &Parts, source: &Source) -> usize {
-        // One that is locked is making a chunk.
-        let is_sending = |open: &&Open| open.progress.try_lock().is_none_or(|it| it.source.is_some());
-        let sending = self.table.lock().open.iter().filter(is_sending).count();
+        let sending = self.table.lock().open.iter().filter(|open| open.is_sending()).count();
         let found = match &source.stage {
             Stage::Scanning(rider) => rider.inbox_bytes(),
             _ => 0,
@@ -122,19 +131,29 @@ impl Exports {
     }
 
     fn find_or_begin(&self, parts: &Parts, export: &Export) -> Option<Arc<Mutex<Progress>>> {
-        let (id, open) = ((export.space, export.transfer), &mut self.table.lock().open);
-        let (progress, replay_from) = match open.iter().position(|open| open.id == id) {
+        let (&Export { space, to, transfer, chunk }, open) = (export, &mut self.table.lock().open);
+        let has_same_ends = |open: &Open| (open.space, open.to) == (space, to);
+        let known = open.iter().position(|open| has_same_ends(open) && open.transfer == transfer);
+        let (progress, replay_from) = match known {
             Some(at) => open.remove(at).map(|open| (open.progress, open.replay_from))?,
-            None if export.chunk == 0 => {
+            None if chunk == 0 => {
                 let view = parts.ledger.view();
                 let replay_from = view.catalog.replay_from();
-                let source = Some(Source::new(view, export.space)?);
+                let (source, mut ended) = (Some(Source::new(view, space)?), 0..MAX_ENDED);
+                open.retain(|open| !has_same_ends(open) && (open.is_sending() || ended.next().is_some()));
                 (Arc::new(Mutex::new(Progress { source, count: 0, latest: Bytes::new() })), replay_from)
             }
             None => return None,
         };
-        open.truncate(MAX_EXPORTS - 1);
-        open.push_front(Open { id, asked_in_period: true, replay_from, progress: progress.clone() });
+        let asked_in_period = true;
+        open.push_front(Open {
+            space,
+            to,
+            transfer,
+            asked_in_period,
+            replay_from,
+            progress: progress.clone(),
+        });
         Some(progress)
     }
 
@@ -142,7 +161,7 @@ impl Exports {
     pub fn log_wanted_from(&self, catalog: &Catalog) -> Option<Address> {
         let Table { open, unfollowed, .. } = &*self.table.lock();
         let is_followed = |space| catalog.summaries.contains_key(space) && !unfollowed.contains(space);
-        open.iter().filter(|open| is_followed(&open.id.0)).map(|open| open.replay_from).min()
+        open.iter().filter(|open| is_followed(&open.space)).map(|open| open.replay_from).min()
     }
 
     /// Whether no export is under way or has been lately.

@@ -23,7 +23,7 @@ use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::limits::MAX_NAME_BYTES;
 
-use super::chunk::{Chunk, Item};
+use super::chunk::{self, Chunk, Item};
 use super::locations::Locations;
 use crate::catalog::{self, Catalog};
 use crate::contents::{self, Label};
@@ -55,7 +55,8 @@ pub struct Imports {
 
 struct Import {
     space: SpaceId,
-    transfer: u64,
+    /// Of the last chunk that has been taken.
+    digest: u64,
     next_chunk: u64,
     /// The pieces of the summary that have come, until the last one makes it whole.
     summary_pieces: Vec<u8>,
@@ -97,8 +98,8 @@ struct Tombstone {
 }
 
 impl Imports {
-    /// See [`runnel_model::storage::Import`]. A chunk that fails its checksum or comes out of
-    /// turn changes nothing. After any other refusal the space can only be given up.
+    /// See [`runnel_model::storage::Import`]. A chunk that fails its checksum or does not follow
+    /// the last changes nothing. After any other refusal the space can only be given up.
     pub fn store(
         &self,
         parts: &Parts,
@@ -108,14 +109,12 @@ impl Imports {
         let Ok(mut chunk) = Chunk::verify(bytes) else { return Ok(Err(Malformed)) };
         let mut imports = self.open.lock();
         let import = match imports.remove(&space) {
-            Some(import) if (import.transfer, import.next_chunk) == (chunk.transfer, chunk.number) => {
-                Ok(import)
-            }
+            Some(import) if (import.digest, import.next_chunk) == (chunk.follows, chunk.number) => Ok(import),
             Some(import) => {
                 imports.insert(space, import);
                 Err(Malformed)
             }
-            None if chunk.number == 0 && is_unused(parts, space)? => Ok(Import::new(space, chunk.transfer)),
+            None if chunk.number == 0 && is_unused(parts, space)? => Ok(Import::new(space)),
             None => Err(Malformed),
         };
         let Ok(mut import) = import else { return Ok(Err(Malformed)) };
@@ -235,11 +234,11 @@ fn is_unused(parts: &Parts, space: SpaceId) -> Result<bool, Error> {
 }
 
 impl Import {
-    fn new(space: SpaceId, transfer: u64) -> Import {
+    fn new(space: SpaceId) -> Import {
         let (summary_pieces, summary, channel, writes, haul, records, tombstones) = Default::default();
         Import {
             space,
-            transfer,
+            digest: 0,
             next_chunk: 0,
             summary_pieces,
             summary,
@@ -274,7 +273,7 @@ impl Import {
 
     /// Gathers a chunk's items, and says whether it was the last. The chunk lies in `owner`.
     fn take(&mut self, chunk: &mut Chunk, owner: &Bytes) -> Result<bool, Malformed> {
-        self.next_chunk += 1;
+        (self.next_chunk, self.digest) = (self.next_chunk + 1, chunk::digest(owner));
         while let Some(item) = chunk.next_item()? {
             match item {
                 _ if self.summary.is_none() => self.take_summary(item)?,

@@ -51,7 +51,10 @@ fn neither_a_short_history_is_sorted_nor_a_log_that_is_being_exported() {
         let mut rig = interleaved(&Drive::new(0), history);
         allow_sorting(&mut rig);
         if is_exported {
-            let export = Job::Export(JobId(0), Export { space: SPACE, transfer: 1, chunk: 0 });
+            let export = Job::Export(
+                JobId(0),
+                Export { space: SPACE, to: runnel_proto::NodeId(2), transfer: 1, chunk: 0 },
+            );
             assert!(matches!(run(&rig.store, export), Ok(Done::Exported(_, Some(_)))));
         }
         tidy(&rig.store).unwrap();

@@ -7,6 +7,7 @@ use runnel_model::codec::Malformed;
 use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Export, Import, Job, JobId, Missing, Read, Saved};
 use runnel_model::summary::Summary;
+use runnel_proto::NodeId;
 use runnel_proto::wire::Group;
 use runnel_store::memory::Drive;
 use runnel_store::{Error, Options, Store};
@@ -19,8 +20,12 @@ use crate::rig::{HISTORY, Rig, SPACE, TINY, counter, random, read_messages, run,
 const COPY: SpaceId = SpaceId(20);
 
 fn export(store: &Store, transfer: u64, chunk: u64) -> Option<Bytes> {
+    export_to(NodeId(2), store, transfer, chunk)
+}
+
+fn export_to(to: NodeId, store: &Store, transfer: u64, chunk: u64) -> Option<Bytes> {
     let mut done = Vec::new();
-    store.run(Job::Export(JobId(0), Export { space: SPACE, transfer, chunk }), &mut done).unwrap();
+    store.run(Job::Export(JobId(0), Export { space: SPACE, to, transfer, chunk }), &mut done).unwrap();
     done.retain(|done| !matches!(done, Done::DamagedMessages(_)));
     let Ok([Done::Exported(_, chunk)]) = <[Done; 1]>::try_from(done) else { panic!("not exported") };
     chunk
@@ -245,6 +250,39 @@ fn a_chunk_can_be_had_again_until_the_next_is_or_the_transfer_is_abandoned() {
 }
 
 #[test]
+fn no_chunk_is_joined_to_one_of_an_export_that_the_sender_has_forgotten() {
+    let mut rig = source(0);
+    let earlier = export_all(&rig.store);
+    for _ in 0..2 {
+        rig.send("long", 200);
+        rig.wait(60_000);
+        rig.checkpoint().unwrap();
+    }
+    let later = export_all(&rig.store);
+    assert!(earlier.len().min(later.len()) > 3);
+    for seam in 1..earlier.len().min(later.len()) {
+        let copy = Drive::new(0).open(TINY).unwrap().store;
+        assert!(earlier[..seam].iter().all(|chunk| import(&copy, SPACE, chunk).unwrap().is_ok()));
+        assert!(import(&copy, SPACE, &later[seam]).unwrap().is_err(), "chunk {seam} is taken");
+        import_all(&copy, SPACE, &earlier[seam..]).unwrap();
+    }
+}
+
+#[test]
+fn hundreds_of_exports_that_are_asked_for_in_turns_all_end_whole() {
+    let (rig, mut pulled) = (source(0), vec![Vec::new(); 300]);
+    for chunk in 0.. {
+        for (node, chunks) in (2..).zip(&mut pulled) {
+            chunks.extend(export_to(NodeId(node), &rig.store, node.into(), chunk as u64));
+        }
+        if pulled.iter().all(|chunks| chunks.len() <= chunk) {
+            break;
+        }
+    }
+    pulled.iter().for_each(|chunks| assert_whole(&rig, chunks));
+}
+
+#[test]
 fn a_chunk_out_of_turn_or_for_a_used_space_is_refused() {
     let rig = source(0);
     let chunks = export_all(&rig.store);
@@ -454,7 +492,7 @@ fn interleaved(rig: &Rig) -> std::sync::Arc<Store> {
 
 /// Adds a space's next chunk to those that it has given, and says whether there was one.
 fn pull(store: &Store, space: SpaceId, chunks: &mut Vec<Bytes>) -> bool {
-    let export = Export { space, transfer: 1, chunk: chunks.len() as u64 };
+    let export = Export { space, to: NodeId(2), transfer: 1, chunk: chunks.len() as u64 };
     let Ok(Done::Exported(_, chunk)) = run(store, Job::Export(JobId(0), export)) else {
         panic!("not exported")
     };
