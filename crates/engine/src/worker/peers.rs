@@ -49,7 +49,7 @@ impl Worker {
             }
             Kind::Chunk(chunk) => {
                 if let Some(replica) = shards.touch(ShardId(chunk.shard)) {
-                    replica.chunk_arrived(chunk, &mut cx);
+                    replica.chunk_arrived(from, chunk, &mut cx);
                 }
             }
             Kind::Pull(pull) => pull_arrived(shards.get(ShardId(pull.shard)), from, pull, &mut cx),

@@ -45,7 +45,7 @@ pub use local::Local;
 pub use outbox::{NodeEvent, Outbox};
 pub use peers::{Peer, Peers};
 pub use probes::RELAY_TIMEOUT;
-pub use pulls::{PullState, Pulls};
+pub use pulls::{LastChunk, PullState, Pulls};
 pub use quotas::Quotas;
 pub use read_pace::{Deadline, ReadPace};
 pub use relay::Relay;

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
 const MAX_PULLS: usize = 64;
@@ -26,6 +27,14 @@ pub enum PullState {
         received_bytes: u64,
         expected_bytes: u64,
     },
+}
+
+/// How far the link from a sender has got. All of its chunks share that, so they wait for each other.
+#[derive(Clone, Copy)]
+pub struct LastChunk {
+    /// `None` if nobody was waiting for it any more.
+    pub asked_at: Option<Instant>,
+    pub arrived_at: Instant,
 }
 
 /// A node's count of its pulls.

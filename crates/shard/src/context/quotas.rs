@@ -3,6 +3,7 @@
 //! Disk room and subjects' quotas are spent by every call, so each worker counts those by itself, and the node adds
 //! them up in control steps. The rest is spent so seldom that all workers keep it behind one lock.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use runnel_model::config::TICK;
@@ -10,7 +11,7 @@ use runnel_model::ids::SpaceId;
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 
-use super::{DiskRoom, Pulls, Shared, Tabs};
+use super::{DiskRoom, LastChunk, Pulls, Shared, Tabs};
 
 /// What a worker's shards may spend of the node's limits.
 #[derive(Default)]
@@ -27,6 +28,7 @@ struct Common {
     /// When a shard may next hand over its leadership, unless it must go.
     next_handover_at: Instant,
     pulls: Pulls,
+    last_chunks: BTreeMap<NodeId, LastChunk>,
     /// When the chunks of planned moves that have come so far would have come at the permitted rate.
     moves_paid_at: Instant,
 }
@@ -74,6 +76,15 @@ impl Quotas {
     /// Takes the node's new count of the pulls.
     pub fn recount_pulls(&mut self, pulls: Pulls) {
         self.common.lock().pulls = pulls;
+    }
+
+    pub fn note_chunk(&mut self, from: NodeId, chunk: LastChunk) {
+        self.common.lock().last_chunks.insert(from, chunk);
+    }
+
+    /// The latest chunk that has come from a node, for any shard.
+    pub fn last_chunk(&self, from: NodeId) -> Option<LastChunk> {
+        self.common.lock().last_chunks.get(&from).copied()
     }
 
     /// Counts a chunk of a planned move, and says when the one after it may be asked for.

@@ -22,7 +22,7 @@ use runnel_proto::{NodeId, ShardId};
 use super::Shard;
 use super::message_repair::MessageRepair;
 use crate::consensus::Vote;
-use crate::context::{Context, NodeEvent, PullState, Purpose};
+use crate::context::{Context, LastChunk, NodeEvent, PullState, Purpose};
 use crate::state::State;
 
 /// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
@@ -86,6 +86,20 @@ impl Transfer {
     pub fn offered(&mut self, node: NodeId, is_leader: bool, now: Instant) {
         if self.needed.is_none_or(|(source, _)| source == node) || is_leader && self.pull.is_none() {
             self.needed = Some((node, now));
+        }
+    }
+
+    /// A chunk is not overdue while those ahead of it are still coming. To ask for it again, or to begin anew, would only
+    /// lengthen the queue, until no transfer could end.
+    fn wait_behind(&mut self, last: LastChunk) {
+        if let Some(pull) = &mut self.pull
+            && let Some(asked_at) = pull.asked_at
+            // The sender's disk may answer pulls a little out of order.
+            && last.asked_at.is_none_or(|theirs| theirs <= asked_at + REPEAT)
+        {
+            pull.progress_at = pull.progress_at.max(last.arrived_at);
+            pull.ask_at =
+                pull.ask_at.max(last.arrived_at + (2 * last.arrived_at.since(asked_at)).min(TIMEOUT / 2));
         }
     }
 
@@ -179,6 +193,9 @@ impl Shard {
                 self.demand.underestimate = least.saturating_sub(self.demand.catch_up.shard_bytes);
             }
         }
+        if let Some(last) = transfer.pull.as_ref().and_then(|pull| cx.quotas.last_chunk(pull.from)) {
+            transfer.wait_behind(last);
+        }
         transfer.needed.take_if(|(_, at)| now >= *at + SILENCE);
         let source = transfer.source();
         // A transfer outlives a change of leader, for as long as its source goes on answering.
@@ -231,12 +248,15 @@ impl Shard {
         self.state.saved_index() != 0 && !self.repair.is_damaged
     }
 
-    pub fn chunk_arrived(&mut self, chunk: Chunk, cx: &mut Context) {
+    pub fn chunk_arrived(&mut self, from: NodeId, chunk: Chunk, cx: &mut Context) {
         let is_next = |pull: &&mut Pull| {
             (pull.id, pull.chunk) == (chunk.transfer, chunk.number) && pull.importing.is_none()
         };
         let may_have_last_copy = !self.has_vote() && !self.repair.is_damaged;
-        let Some(pull) = self.transfer.pull.as_mut().filter(is_next) else { return };
+        let pull = self.transfer.pull.as_mut().filter(is_next);
+        let asked_at = pull.as_ref().and_then(|pull| pull.asked_at);
+        cx.quotas.note_chunk(from, LastChunk { asked_at, arrived_at: cx.now });
+        let Some(pull) = pull else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
                 self.transfer.repeat_after = 2 * (cx.now - pull.asked_at.take().unwrap_or(cx.now));
@@ -390,11 +410,51 @@ mod tests {
             let pull = replica.transfer.pull.as_mut().unwrap();
             pull.noted = Some(Address::default());
             let chunk = Chunk { shard: 1, transfer: pull.id, number, data: Bytes::from_static(b"x") };
-            replica.chunk_arrived(chunk, &mut fixture.context());
+            replica.chunk_arrived(NodeId(1), chunk, &mut fixture.context());
             let job = replica.transfer.pull.as_ref().unwrap().importing.unwrap();
             replica.imported(job, Ok(None), &mut fixture.context());
         }
         assert_eq!(pulls, 12);
+    }
+
+    /// 60 shards pull five chunks each over one link, which carries a chunk in 300 ms. It loses the answer to one pull.
+    #[test]
+    fn many_transfers_over_one_narrow_link_all_end() {
+        let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 60);
+        let mut fixture = Fixture::new(NodeId(3), cluster, Instant::ZERO);
+        let mut replicas =
+            Vec::from_iter((1..=60).map(|id| Shard::empty(ShardId(id), &mut fixture.context())));
+        let (mut link, mut pulls) = (std::collections::VecDeque::new(), 0);
+        for tick in 1..20_000 {
+            replicas.retain(|replica| replica.transfer.pull.as_ref().is_none_or(|pull| pull.chunk < 5));
+            for replica in &mut replicas {
+                replica.out_of_reach(NodeId(1), 9, &mut fixture.context());
+                replica.tend_transfer(&mut fixture.context());
+                if let Some(pull) = replica.transfer.take_due_pull(fixture.now) {
+                    let (shard, data) = (replica.shard.0, Bytes::from_static(b"x"));
+                    pulls += 1;
+                    link.extend((pulls != 70).then_some(Chunk {
+                        shard,
+                        transfer: pull.id,
+                        number: pull.chunk,
+                        data,
+                    }));
+                }
+            }
+            if let Some(chunk) = link.pop_front_if(|_| tick % 12 == 0)
+                && let Some(replica) = replicas.iter_mut().find(|replica| replica.shard.0 == chunk.shard)
+            {
+                replica.transfer.pull.iter_mut().for_each(|pull| pull.noted = Some(Address::default()));
+                replica.chunk_arrived(NodeId(1), chunk, &mut fixture.context());
+                if let Some(job) = replica.transfer.pull.as_ref().and_then(|pull| pull.importing) {
+                    replica.imported(job, Ok(None), &mut fixture.context());
+                }
+            }
+            fixture.now += runnel_model::config::TICK;
+            fixture.context().quotas.recount_pulls(Default::default());
+        }
+        assert_eq!(replicas.len(), 0, "these have not ended after {pulls} pulls");
+        assert!(pulls < 2 * 60 * 5, "{pulls} pulls");
     }
 
     #[test]
