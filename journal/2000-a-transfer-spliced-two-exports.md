@@ -30,6 +30,8 @@ receiver, and a receiver's next transfer replaces its last. Only exports that ha
 - A repair's copies are whole messages with their own checksums and positions.
 - A listing goes on from a name, and promises no snapshot.
 
+The first version broke restores of shards above one chunk, whose loader makes chunks too. An existing test of restores showed that.
+
 **Cost.** Each side hashes every chunk once more. A sender may have more than 64 exports under way, each with a checklist of up to 8 MiB. The protocol between nodes has changed.
 
 **Tests.** `no_chunk_is_joined_to_one_of_an_export_that_the_sender_has_forgotten` and `hundreds_of_exports_that_are_asked_for_in_turns_all_end_whole`.

@@ -487,3 +487,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2409](2409-a-split-emoji-broke-an-ag-ui-stream.md) A split emoji broke an AG-UI stream.
 - [2410](2410-calls-of-turns-outlasted-their-timeout.md) Calls of turns outlasted their timeout.
 - [2000](2000-a-transfer-spliced-two-exports.md) A replica was built from two exports, and silently lost channels.
+- [2001](2001-nothing-compared-replicas.md) Nothing could show that a shard's replicas differ.

@@ -42,6 +42,7 @@ from .members import Members
 from .outages import Crowded, Outages, Relays
 from .pool import Pools
 from .record import Record, load
+from .replicas import compare_replicas
 from .secured import Secured
 from .splits import suffer_and_split
 from .upheavals import Upheavals
@@ -164,6 +165,7 @@ async def harm(options, act, folder):
         for recorder in recorders:
             recorder.stdin.close()
         await asyncio.wait_for(asyncio.gather(*(r.wait() for r in recorders)), RECORDER_TIMEOUT)
+        await compare_replicas(cluster)
         await cluster.conclude()
     finally:
         os.environ.pop("AUDIT_KEYS", None)

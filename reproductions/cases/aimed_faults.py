@@ -6,6 +6,7 @@ from checker import TOPICS, judge_record
 from cluster import ip
 from links import both_ways, host
 from recorder import BALANCED_HOST
+from replicas import end_and_compare
 from verdict import judge, require, say
 
 MODE, SEED, CHANNELS = os.environ.get("MODE", "topics"), int(os.environ.get("SEED", 1)), int(os.environ.get("CHANNELS", 90))
@@ -57,6 +58,7 @@ async def main():
     else:
         require(record and counts["B3 a send follows all that was seen before it"] > 200, "The recorder failed, or too few sends succeeded.")
         require(not (missed := mode.unnoticed_plants()), f"These rules had nothing to judge, or did not notice their plants: {missed}.")
+        end_and_compare(cluster)
     judge(not problems, f"Mode {MODE}: " + ("; ".join(problems) or f"{sum(counts.values())} checks held, and every plant was noticed."))
 
 asyncio.run(main())

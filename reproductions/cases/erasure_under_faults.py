@@ -10,6 +10,7 @@ from links import Links
 from machine import Machine
 from nemesis import USUAL, PowerNemesis
 from probes import connect
+from replicas import end_and_compare
 from verdict import judge, require, say
 from volatile_disk import VolatileDisk
 
@@ -212,6 +213,7 @@ async def main() -> None:
         damage = [line for line in cluster.log(node, 10**6).splitlines() if "damage" in line.lower()]
         check("no node finds damage", not damage, damage[:3])
     await erase_on_schedule(users, streams[-1])
+    end_and_compare(cluster)
     for rule, count in counts.items():
         print(f"    {count:>7} {rule}")
     if violations or cluster.crashes:

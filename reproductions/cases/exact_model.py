@@ -14,6 +14,7 @@ from machine import Machine
 from nemesis import USUAL, PowerNemesis
 from probes import connect
 from runnel import Position
+from replicas import end_and_compare
 from verdict import judge, require, say
 from volatile_disk import VolatileDisk
 
@@ -516,6 +517,7 @@ async def main():
             print(f"    {time_of:.2f} for {span:.1f} s: {words}")
     else:
         require(counts["append", "ok"] > 1000 and counts["list", "ok"] and counts["loan", "ok"], "Too few calls succeeded.")
+        end_and_compare(cluster)
     judge(not violations, f"The model disagreed about {dict(collections.Counter(violations))}." if violations else
           f"All {sum(counts.values())} outcomes fitted the model, through {len(nemesis.history)} faults.")
 

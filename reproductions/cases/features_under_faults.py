@@ -11,6 +11,7 @@ from links import Links
 from machine import Machine
 from nemesis import USUAL, PowerNemesis
 from numbered import TIMEOUT, HttpStream, Numbered, check, counts, is_over, rest, violations
+from replicas import end_and_compare
 from verdict import judge, require, say
 from volatile_disk import VolatileDisk
 
@@ -272,6 +273,7 @@ async def main() -> None:
             print(f"    {time.monotonic() - began:.1f} s ago, for {span:.1f} s: {words}")
         judge(False, f"Violated: {dict(violations)}.")
     require(splits and len(run.backups) > 1, "No split or no backup succeeded among the faults.")
+    end_and_compare(cluster)
     judge(True, f"{sum(it.acknowledged for it in run.channels)} messages were right, through {len(nemesis.faults)} faults, "
                 f"{splits} splits, {len(run.backups)} backups and {len(run.purged)} erasures.")
 

@@ -8,6 +8,7 @@
 //!   answers the [queries](runnel_model::backup).
 //! - [`verify`] and [`prune`]: upkeep.
 //! - [`plan`] and [`restore`]: a backup to the data folders of a new cluster.
+//! - [`compare_folders`]: whether the replicas in stopped data folders are equal.
 //! - [`run_cold`] and [`prune_bucket`]: the bucket of [cold history](runnel_model::cold), whose packs are like a backup's.
 //!
 //! Every call blocks, so none may be made from an asynchronous task. `docs/backups.md` is the operator's guide.
@@ -15,6 +16,7 @@
 mod archive;
 mod backup;
 mod cold;
+mod comparison;
 mod cut;
 mod draft;
 mod error;
@@ -23,6 +25,7 @@ pub mod format;
 mod objects;
 mod online;
 mod pack;
+mod replay;
 mod restore;
 mod sealing;
 mod selection;
@@ -42,6 +45,7 @@ pub use cold::{
     Bucket, ColdFolder, ExtentCache, PackCensus, PruneBucketOptions, PrunedPacks, cold_failure, open_extent,
     prune_bucket, run_cold, try_bucket,
 };
+pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDisks, compare_folders};
 pub use draft::{BackupOptions, Taken};
 pub use error::Error;
 pub use online::{Progress, RunningCluster, back_up_cluster};

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use runnel_engine::offline::{LogOutline, StoppedNode};
-use runnel_model::storage::{Checkpoint, Done, Job, Mark};
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
@@ -15,6 +14,7 @@ use runnel_store::{Identity, Opened, Options, SpaceReader, StoppedFolder};
 use tempfile::TempDir;
 
 use crate::Error;
+use crate::replay::{Replay, outline_logs};
 
 /// The index is read in order, so a small cache is enough. There is one for each folder.
 const INDEX_CACHE_BYTES: u64 = 8 << 20;
@@ -41,7 +41,7 @@ impl Source {
     }
 
     /// The folder's store in a new scratch folder, and its replicas.
-    fn open(&self) -> Result<(Opened, StoppedNode, TempDir), Error> {
+    pub fn open(&self) -> Result<(Opened, StoppedNode, TempDir), Error> {
         let failed = Error::folder(&self.path);
         let Identity { disk, address, cluster, latest, .. } = self.folder.identity().map_err(&failed)?;
         let member = cluster.iter().flat_map(|it| &it.members).find(|member| member.address == address);
@@ -94,56 +94,20 @@ impl<'a> Gathered<'a> {
     }
 
     fn compare_logs(sources: &[Source]) -> Result<Gathered<'a>, Error> {
-        let (mut descriptions, mut logs) = (Vec::<Cluster>::new(), BTreeMap::<_, Vec<_>>::new());
-        for source in sources {
-            let (_, StoppedNode { cluster, replicas, .. }, _) = source.open()?;
-            if let Some(first) = descriptions.first().filter(|first| first.id != cluster.id) {
-                let (one, other) = (sources[0].path.display(), source.path.display());
-                return Err(Error::Refused(format!(
-                    "{one} is of cluster {:016x}, and {other} of cluster {:016x}. A backup is of one cluster",
-                    first.id, cluster.id
-                )));
-            }
-            descriptions.push(cluster);
-            for replica in replicas {
-                logs.entry(replica.shard).or_default().push(replica.log);
-            }
-        }
-        let cluster = descriptions.into_iter().max_by_key(Cluster::recency).expect("there is a source");
+        let (cluster, logs) = outline_logs(sources.iter().map(|it| Ok((it.path.as_path(), it.open()?.1))))?;
         Ok(Gathered { cluster, logs, copies: BTreeMap::new(), scratch: Vec::new() })
     }
 
     fn apply_logs(&mut self, source: &'a Source, now: u64) -> Result<(), Error> {
-        let failed = Error::folder(&source.path);
-        let (Opened { store, mut buffer, mut writer, .. }, node, scratch) = source.open()?;
+        let (opened, node, scratch) = source.open()?;
         self.scratch.push(scratch);
-        let spaces = node.replicas.iter().map(|replica| replica.space()).collect();
-        let mut checkpoint = Checkpoint { spaces, next_space: node.next_space, ..Checkpoint::default() };
-        let mut applied = Vec::new();
-        for mut replica in node.replicas {
-            let (shard, space) = (replica.shard, replica.space());
-            let (logs, placed) = (&self.logs[&shard], self.cluster.shard(shard));
-            let (Some(newest), Some(placed)) = (LogOutline::newest_usable(logs), placed) else { continue };
-            let Some(last) = replica.follow(newest, &mut buffer) else { continue };
-            let committed = newest.surely_committed(logs, placed);
-            if let Some(batch) = buffer.seal(Mark::default()) {
-                writer.write(batch).map_err(&failed)?;
-            }
-            let mut done = Vec::new();
-            store.run(Job::Load(space, replica.wanted()), &mut done).map_err(&failed)?;
-            let Some(Done::Loaded(_, records)) = done.pop() else { unreachable!("a load gives records") };
-            let unreadable =
-                |_| failed(runnel_store::Error::Unreadable(format!("a record of shard {shard}")));
-            let changes = replica
-                .apply(committed, last, &records, now, &mut checkpoint.next_space)
-                .map_err(unreadable)?;
-            applied.extend(changes.iter().map(|it| (it.fork.map_or(shard, |fork| fork.shard), it.space)));
-            checkpoint.spaces.extend(changes[1..].iter().map(|child| child.space));
-            checkpoint.changes.extend(changes);
-        }
-        store.run(Job::Checkpoint(checkpoint), &mut Vec::new()).map_err(&failed)?;
-        for (shard, space) in applied {
-            let reader = store.read_space(space).expect("it has just had a checkpoint");
+        let replay = Replay {
+            cluster: &self.cluster,
+            logs: &self.logs,
+            last_index: |newest, _| newest.end().index,
+            now,
+        };
+        for (shard, _, reader) in replay.apply(opened, node).map_err(Error::folder(&source.path))? {
             self.copies.entry(shard).or_default().push(ShardCopy { folder: &source.path, reader });
         }
         Ok(())

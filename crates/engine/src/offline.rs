@@ -122,6 +122,15 @@ impl LogOutline {
         known.chain(on_majority).max().unwrap_or(0)
     }
 
+    /// The last index of this log, which is the newest of `logs`, that all copies can be brought to. Those that end before
+    /// another's checkpoint don't count.
+    pub fn common_end(&self, logs: &[LogOutline]) -> u64 {
+        let copies = logs.iter().filter(|log| log.has_copy());
+        let spans = copies.filter_map(|log| Some((log.ends[0].index, log.shared_with(self)?)));
+        let checkpoint = spans.clone().map(|(first, _)| first).max().unwrap_or(0);
+        spans.map(|(_, last)| last).filter(|&last| last >= checkpoint).min().unwrap_or(checkpoint)
+    }
+
     /// The most up-to-date of one shard's logs that some copy can be brought to the end of.
     pub fn newest_usable(logs: &[LogOutline]) -> Option<&LogOutline> {
         let is_usable = |log: &&LogOutline| log.has_copy() || logs.iter().any(|other| other.can_adopt(log));

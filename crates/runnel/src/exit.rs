@@ -16,7 +16,7 @@ pub const HELP: &str = "Exit status:
   5  `serve`: the node has been removed from its cluster, or has been replaced by another machine, a restore or a salvage";
 
 const REFUSED: u8 = 3;
-const UNKNOWN: u8 = 4;
+pub const UNKNOWN: u8 = 4;
 /// Apart from other errors, so that what restarts a node can be told not to.
 const REMOVED: u8 = 5;
 /// What a shell reports for any other program whose reader has gone: 128 and SIGPIPE.

@@ -5,6 +5,7 @@ mod backup;
 mod calls;
 mod certs;
 mod check;
+mod compare;
 mod demo;
 mod dev;
 mod exit;
@@ -36,6 +37,8 @@ enum Command {
     Serve(Box<serve::Args>),
     /// Convert a stopped node's data folder from disk format 2
     Migrate(migrate::Args),
+    /// Check that the replicas in stopped nodes' folders are equal
+    Compare(compare::Args),
     /// Back up a running cluster or stopped nodes' folders, or list, verify and prune backups
     Backup(backup::BackupArgs),
     /// Found a new cluster from a backup, offline
@@ -67,6 +70,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dev(args) => dev::run(args)?,
         Command::Serve(args) => serve::run(*args)?,
         Command::Migrate(args) => migrate::run(args)?,
+        Command::Compare(args) => return compare::run(args),
         Command::Backup(args) => return backup::back_up(args),
         Command::Restore(args) => backup::restore(args)?,
         Command::Certs(args) => certs::run(args)?,

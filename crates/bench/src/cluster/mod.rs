@@ -7,6 +7,7 @@
 //! unless several were joining at once.
 
 mod addresses;
+mod comparison;
 pub mod disk;
 mod keeper;
 pub mod probe;

@@ -158,7 +158,7 @@ impl Survey {
         })
     }
 
-    fn leading(&self) -> BTreeMap<ShardId, (NodeId, &ReplicaStatus)> {
+    pub(super) fn leading(&self) -> BTreeMap<ShardId, (NodeId, &ReplicaStatus)> {
         let mut claims: Vec<_> = self
             .statuses()
             .flat_map(|status| status.replicas.iter().map(|replica| (NodeId(status.node), replica)))

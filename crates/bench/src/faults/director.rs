@@ -78,7 +78,7 @@ pub struct Director {
     /// The cluster has been seen to be whole since the last fault. Shards may be moving.
     pub(super) whole: bool,
     next_survey: Moment,
-    pub(super) damaged: Option<NodeId>,
+    pub damaged: Option<NodeId>,
     /// The nodes whose disks have had a fault since the cluster was last whole.
     pub(super) rebuilding: BTreeSet<NodeId>,
     pub(super) changes: Changes,

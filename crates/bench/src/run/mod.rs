@@ -136,7 +136,23 @@ pub fn measure(scenario: Scenario, options: Options) -> Result<Measurements> {
         Ok(measurements)
     });
     let watched = watchers.map_or(Ok(()), Watchers::stop);
-    let Conductor { director, mut display, .. } = conductor;
+    let Conductor { mut director, mut display, .. } = conductor;
+    let outcome = outcome.and_then(|mut measurements| {
+        // A run that has failed already may have no whole cluster left.
+        if let Some(director) =
+            director.as_mut().filter(|_| !plan.of_nodes.is_empty() && measurements.tally.violations == 0)
+        {
+            display.show("comparing", 0, 1, "replicas".into());
+            machine::pin_thread(&[&cores.brokers[..], &cores.generator].concat())?;
+            let wrong = director.cluster.end_and_compare(
+                &std::env::current_exe()?,
+                director.damaged,
+                stage.scenario.limits.patience,
+            )?;
+            wrong.into_iter().for_each(|violation| measurements.tally.violation_of_cluster(violation));
+        }
+        Ok(measurements)
+    });
     if let (Some(director), Brokers::Local { logs: Some(folder), .. }) = (director, &options.brokers) {
         keep_logs(&director.cluster, folder)
             .with_context(|| format!("copying logs to {}", folder.display()))?;

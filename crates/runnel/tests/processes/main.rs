@@ -19,6 +19,7 @@ mod closure;
 mod cold_history;
 mod commands;
 #[cfg(target_os = "linux")]
+mod comparing;
 mod connections;
 mod console;
 mod copies;

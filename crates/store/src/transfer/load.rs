@@ -8,7 +8,7 @@ use runnel_model::ids::SpaceId;
 use runnel_model::storage::{Done, Import, Job, JobId};
 use runnel_model::summary::Summary;
 
-use super::chunk::{ChunkWriter, Item};
+use super::chunk::{ChunkWriter, Item, digest};
 use crate::error::Error;
 use crate::store::Store;
 
@@ -56,7 +56,8 @@ impl<'a> Loader<'a> {
 
     fn store_chunk(&mut self) -> Result<(), Error> {
         self.chunks += 1;
-        let chunk = std::mem::replace(&mut self.chunk, ChunkWriter::new(0, self.chunks)).finish();
+        let chunk = std::mem::replace(&mut self.chunk, ChunkWriter::new(0, 0)).finish();
+        self.chunk = ChunkWriter::new(digest(&chunk), self.chunks);
         let import = Import { space: self.space, replaces: SpaceId(0), may_have_last_copy: false, chunk };
         let mut done = Vec::new();
         self.store.run(Job::Import(JobId(0), import), &mut done)?;
