@@ -118,10 +118,7 @@ interface Scene {
 }
 
 /** Runs the load during a disturbance. The history must pass, and have put these numbered promises to the test. */
-async function judge(
-  promises: number[],
-  disturb: (scene: Scene) => Promise<void>,
-): Promise<void> {
+async function judge(promises: number[], disturb: (scene: Scene) => Promise<void>): Promise<void> {
   await using cluster = await Cluster.start();
   const path = join(cluster.folder, "history.jsonl");
   // All clients read one clock.
@@ -199,21 +196,18 @@ test("the promises hold through leader kills, a frozen leader, takeovers and sus
 
 // The clients are given only the founders' addresses. No fault is recorded, so none excuses anything.
 test("the promises hold while all nodes are replaced", () =>
-  judge(
-    [1, 2, 4, 5],
-    async ({ cluster, work, a, b }) => {
-      await using quiet = await a.attach("quiet");
-      for (const old of [1, 2, 3]) {
-        await work.progress();
-        const node = await cluster.join();
-        await until(async () => (await a.admin.describe()).lastNode === node);
-        await cluster.remove(old);
-      }
-      // A hold that was idle all along has moved too.
-      const position = await b.send("quiet", "hello");
-      deepEqual((await quiet.next({ signal: AbortSignal.timeout(PATIENCE_MS) })).position, position);
-      for (const client of work.clients) {
-        await until(async () => (await client.ready()).members.map(({ id }) => id).join() === "4,5,6");
-      }
-    },
-  ));
+  judge([1, 2, 4, 5], async ({ cluster, work, a, b }) => {
+    await using quiet = await a.attach("quiet");
+    for (const old of [1, 2, 3]) {
+      await work.progress();
+      const node = await cluster.join();
+      await until(async () => (await a.admin.describe()).lastNode === node);
+      await cluster.remove(old);
+    }
+    // A hold that was idle all along has moved too.
+    const position = await b.send("quiet", "hello");
+    deepEqual((await quiet.next({ signal: AbortSignal.timeout(PATIENCE_MS) })).position, position);
+    for (const client of work.clients) {
+      await until(async () => (await client.ready()).members.map(({ id }) => id).join() === "4,5,6");
+    }
+  }));
