@@ -129,6 +129,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
     if let Ok(Some(Identity { address, cluster: Some(first), latest: Some(latest), .. })) = folder.identity()
         && let Some(node) = member_at(&first, &address).filter(|&node| latest.has_removed(node))
     {
+        folder.finish_deleting_data()?;
         return Err(Error::Removed(node));
     }
     if let Some(why) = folder.why_superseded()? {
@@ -266,6 +267,7 @@ impl Process<'_> {
             );
         }
         let (listener, folder) = (self.listener.try_clone()?, &self.folder);
+        let epoch = latest.epoch;
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
@@ -280,7 +282,7 @@ impl Process<'_> {
                 }
             }
         };
-        let (ended, superseded, has_replicas) = std::thread::scope(|scope| {
+        let (ended, superseded, has_replicas, has_served) = std::thread::scope(|scope| {
             std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
             let (config, cluster) = (self.config, cluster.clone());
             let ended =
@@ -288,10 +290,17 @@ impl Process<'_> {
             self.is_new &= !membership.has_served;
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
             self.proven_mark = membership.proven_mark;
-            let outcome = (ended, membership.superseded.take(), membership.has_replicas);
+            let outcome =
+                (ended, membership.superseded.take(), membership.has_replicas, membership.has_served);
             self.known = Some(membership.end());
             io::Result::Ok(outcome)
         })?;
+        // No erasure reaches this folder any more. But one that has not served may be a copy that somebody keeps, and a salvage
+        // removes nodes whose data no other has.
+        let is_same_epoch = self.known.as_ref().is_some_and(|known| known.epoch == epoch);
+        if matches!(ended, Err(Error::Removed(_))) && has_served && is_same_epoch {
+            folder.delete_data()?;
+        }
         match superseded {
             Some(Superseded::Contradicted) if self.is_replaced(&cluster, node)? => {
                 return Err(Error::Replaced(self.config.address().clone()));

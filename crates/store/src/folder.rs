@@ -40,6 +40,8 @@ const SUPERSEDED_IN_FORMAT_5: &str = "undone";
 const REPLACED: &str = "replaced";
 /// An empty file, which is set aside together with the data. That place is then never deleted.
 const IRREPLACEABLE: &str = "irreplaceable";
+/// An empty file, while a node that has been removed deletes its data.
+const DELETING: &str = "deleting";
 const SET_ASIDE: &str = "set-aside";
 /// In [`SET_ASIDE`]. While it exists, a move is unfinished.
 const MOVING: &str = "moving";
@@ -292,6 +294,24 @@ impl Folder {
         fs::remove_dir_all(self.set_aside()?)?;
         // It stays if it has older places.
         let _ = fs::remove_dir(self.path.join(SET_ASIDE));
+        Ok(())
+    }
+
+    /// Deletes the index and the log, and keeps the identity. Every part of the store must have been dropped first.
+    pub fn delete_data(&self) -> Result<(), Error> {
+        self.create_mark(DELETING)?;
+        self.finish_deleting_data()
+    }
+
+    /// Finishes a [`Folder::delete_data`] that was interrupted, if there was one.
+    pub fn finish_deleting_data(&self) -> Result<(), Error> {
+        if self.path.join(DELETING).try_exists()? {
+            for name in [LOG, INDEX] {
+                if_present(fs::remove_dir_all(self.path.join(name)))?;
+            }
+            sync_directory(&self.path)?;
+            fs::remove_file(self.path.join(DELETING))?;
+        }
         Ok(())
     }
 

@@ -63,6 +63,10 @@ async fn a_node_is_drained_undrained_and_removed_and_another_takes_its_address()
     let removed = cluster.run(&format!("node remove {address} --json")).await.json();
     assert_eq!(removed, json!({ "outcome": "ok", "node": 2 }));
     cluster.until_stopped_as_removed(node).await;
+    assert!(
+        ["log", "index"].iter().all(|part| !cluster.folder(node).join(part).exists()),
+        "no erasure reaches it"
+    );
     run(&mut cluster.command(node)).await.failed(REMOVED, "node 2 has been removed");
     cluster.run("node remove 2").await.failed(REFUSED, "removed already");
 
