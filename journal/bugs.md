@@ -488,3 +488,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2410](2410-calls-of-turns-outlasted-their-timeout.md) Calls of turns outlasted their timeout.
 - [2000](2000-a-transfer-spliced-two-exports.md) A replica was built from two exports, and silently lost channels.
 - [2001](2001-nothing-compared-replicas.md) Nothing could show that a shard's replicas differ.
+- [2205](2205-trimmed-turns-outlasted-an-erase.md) Trimmed turns outlasted an erase.
+- [2206](2206-frequent-orders-starved-an-erasure.md) Frequent orders starved an erasure.
+- [2207](2207-one-pack-held-up-moves-and-erasure.md) One bad pack stopped a shard's moves, and a slow bucket an erasure.
+- [2208](2208-trimmed-turns-filled-a-quota.md) Trimmed turns filled a quota.
+- [2209](2209-aged-cold-messages-filled-a-limit.md) Aged cold messages filled a limit.
+- [2210](2210-a-missing-pack-undid-a-shorter-history.md) A missing pack undid a shorter history.
+- [2211](2211-a-hung-bucket-blocked-http-reads.md) A hung bucket blocked HTTP reads from the disks.
+- [2212](2212-a-second-damaged-pack-was-not-named.md) A second damaged pack was not named.
+- [2213](2213-a-removed-node-kept-deleted-data.md) A removed node kept deleted data.

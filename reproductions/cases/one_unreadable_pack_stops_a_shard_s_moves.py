@@ -73,7 +73,8 @@ require(packs(), "Nothing has moved.")
 unreadable |= packs()
 run("send", "-t", "chat", "new", "hello")
 run("consume", "-t", "chat", "new", "-n", "1")
-run("cluster", "erase")
+# This takes a checkpoint too. An erase would rightly wait for the pack, whose key opens a trimmed turn.
+run("cluster", "prune-bucket", "--dry-run")
 run("cluster", "set", "--cold-after", "100ms")
 end = time.time() + 45
 while packs() == unreadable and time.time() < end:

@@ -6,6 +6,9 @@
 //! 3. Each replica adds the extent to its channel's record. From the next checkpoint on, its store treats those messages as gone.
 //! 4. A read that starts among them [gets their extents](Read::find_extents), and is passed to the bucket's threads.
 //!
+//! An extent is **cut** when its first messages have died and others live. Its key must stay, so the dead ones can't be erased until a
+//! pack has **resealed** the others under a new key. After a pass that has resealed all cut extents, the leader logs `Resealed`.
+//!
 //! A failure at any step leaves at most a pack that no record names. No node deletes a pack. An operator's prune does, if no record
 //! names it and [none ever will](Summary::has_decided). `docs/cold-history.md` is the operator's guide.
 
@@ -208,9 +211,19 @@ impl OwnedKey {
     }
 }
 
-/// Writes at most one pack, of the next channels that have messages due.
+/// What goes into a pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PackKind {
+    /// Messages from the disk that are due.
+    Move,
+    /// The living parts of cut extents.
+    Reseal,
+}
+
+/// Writes at most one pack, of the next channels that have something for it.
 #[derive(Debug)]
 pub struct PackOrder {
+    pub kind: PackKind,
     pub space: SpaceId,
     /// The pack's name, but for its checksum.
     pub pack: PackId,
@@ -231,6 +244,8 @@ pub struct Packed {
     pub last: Option<OwnedKey>,
     /// How many records it has looked at.
     pub records: u32,
+    /// Whether it has left a cut extent as it was.
+    pub has_left_cut: bool,
 }
 
 #[derive(Debug)]

@@ -78,6 +78,10 @@ pub enum Command<'a> {
         number: u64,
         cold_after: u64,
     },
+    /// Every extent that was cut before this time has been replaced.
+    Resealed(LogTime),
+    /// The stamp that has this message counts so many bytes of messages that have been trimmed.
+    Discount(Key<'a>, Position, u64),
     /// The limits that a topic has reached in the whole cluster.
     Full(TopicId, Full),
     /// Whether a replica's disk is nearly full from here on.
@@ -183,6 +187,8 @@ mod tag {
     pub const ON_BEHALF_OF: u8 = 60;
     pub const ARCHIVE: u8 = 70;
     pub const PACKED: u8 = 71;
+    pub const RESEALED: u8 = 72;
+    pub const DISCOUNT: u8 = 73;
     /// The tags from this one to [`FARTHEST_SEND`] are sends whose previous call lies 1, 2 and so on below their number.
     pub const NEAREST_SEND: u8 = 96;
     pub const FARTHEST_SEND: u8 = 127;
@@ -298,6 +304,16 @@ impl<'a> Command<'a> {
                 out.string(key.name);
                 out.number(life);
                 out.string(extent);
+            }
+            Command::Resealed(time) => {
+                out.push(tag::RESEALED);
+                out.number(time);
+            }
+            Command::Discount(key, message, bytes) => {
+                out.push(tag::DISCOUNT);
+                out.number(key.topic.0);
+                out.string(key.name);
+                [message.life, message.seq, bytes].into_iter().for_each(|number| out.number(number));
             }
             Command::Packed { number, cold_after } => {
                 out.push(tag::PACKED);
@@ -436,6 +452,12 @@ impl<'a> Command<'a> {
                 let (life, extent) = (reader.number()?, reader.string()?);
                 return ColdExtent::decode(&mut Reader(extent)).map(|_| Command::Archive(key, life, extent));
             }
+            tag::RESEALED => return Ok(Command::Resealed(reader.number()?)),
+            tag::DISCOUNT => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                let message = Position::new(reader.number()?, reader.number()?);
+                return Ok(Command::Discount(key, message, reader.number()?));
+            }
             tag::PACKED => {
                 return Ok(Command::Packed { number: reader.number()?, cold_after: reader.number()? });
             }
@@ -486,7 +508,7 @@ impl<'a> Command<'a> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
-            Command::Archive(key, ..) => Some(key),
+            Command::Archive(key, ..) | Command::Discount(key, ..) => Some(key),
             Command::Abandon(key, ..) | Command::Acquit(key, ..) | Command::Redate(key, _) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
@@ -723,6 +745,8 @@ mod tests {
                 Command::ForgetEras(TopicId(small), small),
                 Command::Restamp(key, Position::new(a, b), c, Extent { messages: b, bytes: a }),
                 Command::Restamped(TopicId(small), small),
+                Command::Resealed(a),
+                Command::Discount(key, Position::new(a, b), c),
                 Command::DiskFull(a % 2 == 0),
                 Command::EnterGeneration,
                 Command::Redate(key, a),

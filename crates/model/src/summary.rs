@@ -107,6 +107,9 @@ pub struct Summary {
     pub has_cold: bool,
     #[prost(message, optional, tag = "71")]
     pub last_pack: Option<LastPack>,
+    /// No living extent has a message that died before this time.
+    #[prost(uint64, tag = "72")]
+    pub resealed_before: LogTime,
 }
 
 /// A summary remembers so many doubts about the time. Beyond that, the two that are most alike become one.

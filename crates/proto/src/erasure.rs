@@ -18,10 +18,17 @@ impl Cluster {
         }
     }
 
-    /// The time before which deaths are due for erasure at `now`: the start of the period, or an operator's later request.
-    pub fn erasure_cutoff(&self, now: u64) -> u64 {
+    /// The time before which deaths are due for erasure at `now`: the start of the period, or a later request of an operator.
+    pub fn erasure_cutoff(&self, requested: u64, now: u64) -> u64 {
         let scheduled = now - now % (self.erasure_limit() / 2);
-        if self.erase_before <= now { scheduled.max(self.erase_before) } else { scheduled }
+        if requested <= now { scheduled.max(requested) } else { scheduled }
+    }
+
+    /// A time that, within a second, is as late as any node's cutoff. A node may be working on a request that a later one has
+    /// replaced here, so every second counts while that one has yet to come due.
+    pub fn latest_erasure_cutoff(&self, now: u64) -> u64 {
+        let requested = if self.erase_before <= now { self.erase_before } else { now - now % 1_000 };
+        self.erasure_cutoff(requested, now)
     }
 }
 
@@ -33,9 +40,9 @@ mod tests {
     #[test]
     fn the_cutoff_is_the_later_of_the_period_and_a_request_that_has_come_due() {
         let cluster = Cluster { erase_within: 20_000, erase_before: 35_000, ..Cluster::default() };
-        let cutoffs = [29_999, 34_999, 35_000, 40_000].map(|now| cluster.erasure_cutoff(now));
+        let cutoffs = [29_999, 34_999, 35_000, 40_000].map(|now| cluster.erasure_cutoff(35_000, now));
         assert_eq!(cutoffs, [20_000, 30_000, 35_000, 40_000]);
-        assert_eq!(Cluster { erase_within: NEVER, ..cluster }.erasure_cutoff(1 << 50), 35_000);
-        assert_eq!(Cluster::default().erasure_cutoff(13 * 3_600_000), 12 * 3_600_000);
+        assert_eq!(Cluster { erase_within: NEVER, ..cluster }.latest_erasure_cutoff(1 << 50), 35_000);
+        assert_eq!(Cluster::default().latest_erasure_cutoff(13 * 3_600_000), 12 * 3_600_000);
     }
 }

@@ -924,6 +924,7 @@ export interface ChannelInfo {
   unreadSince: bigint;
   form: Form | undefined;
   suspendedWithoutGroupsUntil: bigint;
+  lastCold: Position | undefined;
   generation: bigint;
 }
 
@@ -6254,6 +6255,7 @@ function createBaseChannelInfo(): ChannelInfo {
     unreadSince: 0n,
     form: undefined,
     suspendedWithoutGroupsUntil: 0n,
+    lastCold: undefined,
     generation: 0n,
   };
 }
@@ -6316,6 +6318,9 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
         );
       }
       writer.uint32(104).uint64(message.suspendedWithoutGroupsUntil);
+    }
+    if (message.lastCold !== undefined) {
+      Position.encode(message.lastCold, writer.uint32(1762).fork()).join();
     }
     if (message.generation !== 0n) {
       if (BigInt.asUintN(64, message.generation) !== message.generation) {
@@ -6451,6 +6456,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.suspendedWithoutGroupsUntil = reader.uint64() as bigint;
+            continue;
+          }
+          case 220: {
+            if (tag !== 1762) {
+              break;
+            }
+
+            message.lastCold = Position.decode(reader, reader.uint32());
             continue;
           }
           case 30: {

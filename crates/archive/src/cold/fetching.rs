@@ -18,7 +18,7 @@ use crate::Error;
 use crate::pack::open_blob;
 
 /// The most extents that one read has requests for at once.
-const CONCURRENT_EXTENTS: usize = 16;
+pub const CONCURRENT_EXTENTS: usize = 16;
 
 /// Moves `read` through its extents, and empties it if it needs nothing more. After an error, its first extent is the one that
 /// has failed.

@@ -46,29 +46,28 @@ pub trait Bucket {
     }
 }
 
-/// Runs a node's job. A failure comes with its cause, for the node's log.
+/// Runs a node's job. It comes with the causes of what has failed, for the node's log.
 pub fn run_cold(
     id: JobId,
     work: ColdWork,
     store: &Store,
     bucket: &dyn Bucket,
     cache: &ExtentCache,
-) -> (Done, Option<Error>) {
-    let failed = cold_failure(id, &work);
-    match work {
-        ColdWork::Pack(order) => match packing::pack(&order, store, bucket) {
-            Ok(packed) => (Done::Packed(id, Some(packed)), None),
-            Err(error) => (failed, Some(error)),
-        },
+) -> (Done, Vec<Error>) {
+    let (failed, mut errors) = (cold_failure(id, &work), Vec::new());
+    let result = match work {
+        ColdWork::Pack(order) => {
+            packing::pack(&order, store, bucket, &mut errors).map(|packed| Done::Packed(id, Some(packed)))
+        }
         ColdWork::Fetch(mut read) => match fetching::fetch(&mut read, bucket, cache) {
-            Ok(()) => (Done::Fetched(id, Ok(read)), None),
             Err(error @ Error::Damaged { .. }) => {
-                let missing = fetching::judge_absence(&read, store);
-                (Done::Fetched(id, Err(missing)), Some(error))
+                errors.push(error);
+                Ok(Done::Fetched(id, Err(fetching::judge_absence(&read, store))))
             }
-            Err(error) => (failed, Some(error)),
+            fetched => fetched.map(|()| Done::Fetched(id, Ok(read))),
         },
-    }
+    };
+    (result.map_err(|error| errors.push(error)).unwrap_or(failed), errors)
 }
 
 /// The result of a job that can't get at the bucket.

@@ -2,13 +2,16 @@
 //!
 //! A message is **due** when every group has read it and it is older than `cold_after`. A channel gets an extent if it has been quiet
 //! for as long, or if a whole one is due. An extent ends where a step of the topic's history does, so that it dies as a whole.
+//!
+//! A pack that moves messages reads nothing from the bucket, and one that reseals lets go of the checkpoint before it does.
 
 use runnel_model::backup::{MessageRange, MessageRanges, Messages, Page, StoredChannel, Wanted};
 use runnel_model::channel::Record;
 use runnel_model::codec::Reader;
-use runnel_model::cold::{ColdExtent, NewExtent, OwnedKey, PackOrder, Packed, turns_cold};
+use runnel_model::cold::{ColdExtent, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
 use runnel_model::ids::{LogTime, TopicId};
 use runnel_model::message::Stored;
+use runnel_proto::Position;
 use runnel_proto::wire::Topic;
 use runnel_store::{SpaceReader, Store};
 use zstd::bulk::Compressor;
@@ -27,30 +30,107 @@ const MAX_EXTENTS_PER_CHANNEL: usize = 1_024;
 /// A channel's first extents may be of any size. Each further one needs a 1,024th of a whole one more than the last, so
 /// that a trickle of messages does not use them up.
 const FREE_EXTENTS: usize = 16;
+/// A pack reseals at most so many extents, since each takes a request, and its shard's next move waits meanwhile.
+const MAX_RESEALED_PER_PACK: usize = 256;
 
-pub fn pack(order: &PackOrder, store: &Store, bucket: &dyn Bucket) -> Result<Packed, Error> {
-    let Some(reader) = store.read_space(order.space) else { return Ok(Packed::default()) };
-    let (bytes, packed) = Default::default();
-    let mut packer = Packer { order, bucket, reader, compressor: compressor(), bytes, packed };
-    packer.packed.last = packer.fill()?;
-    // An upload may hang, and the checkpoint keeps old tables of the index.
-    let Packer { reader, bytes, mut packed, .. } = packer;
+/// Adds to `passed_over` why each extent that it has failed to reseal can't be read.
+pub fn pack(
+    order: &PackOrder,
+    store: &Store,
+    bucket: &dyn Bucket,
+    passed_over: &mut Vec<Error>,
+) -> Result<Packed, Error> {
+    let Some(reader) = store.read_space(order.space) else {
+        return Ok(Packed { has_left_cut: order.kind == PackKind::Reseal, ..Packed::default() });
+    };
+    let writer =
+        PackWriter { bucket, compressor: compressor(), bytes: Vec::new(), packed: Packed::default() };
+    let mut packer = Packer { order, reader, writer, cut: Vec::new() };
+    packer.writer.packed.last = packer.fill()?;
+    // The bucket may hang, and the checkpoint keeps old tables of the index.
+    let Packer { reader, mut writer, cut, .. } = packer;
     drop(reader);
-    if !bytes.is_empty() {
-        let pack = order.pack.of(&bytes);
-        bucket.put(pack, bytes)?;
-        packed.extents.iter_mut().for_each(|new| new.extent.pack = pack);
-    }
-    Ok(packed)
+    writer.reseal(cut, order.now, passed_over);
+    writer.upload(order.pack)
 }
 
 struct Packer<'a> {
     order: &'a PackOrder,
-    bucket: &'a dyn Bucket,
     reader: SpaceReader,
+    writer: PackWriter<'a>,
+    cut: Vec<CutExtent>,
+}
+
+/// An extent that is to be resealed.
+struct CutExtent {
+    channel: OwnedKey,
+    /// Its oldest living message.
+    first_alive: Position,
+    extent: ColdExtent,
+}
+
+impl CutExtent {
+    fn living_part(&self, messages: &[u8], now: LogTime) -> Result<Draft, Error> {
+        let (mut reader, mut draft) =
+            (Reader(messages), Draft::new(&self.channel, self.first_alive.seq, now));
+        for seq in self.extent.first..=self.extent.last() {
+            let (time, content) =
+                Messages::take(&mut reader).map_err(|_| fetching::malformed(&self.extent))?;
+            if seq >= self.first_alive.seq {
+                draft.push(time, content);
+            }
+        }
+        Ok(draft)
+    }
+}
+
+struct PackWriter<'a> {
+    bucket: &'a dyn Bucket,
     compressor: Compressor<'static>,
     bytes: Vec<u8>,
     packed: Packed,
+}
+
+impl PackWriter<'_> {
+    fn add(&mut self, channel: &OwnedKey, life: u64, draft: Draft) -> ColdExtent {
+        let key = self.bucket.new_key();
+        let sealed = seal_blob(key, &draft.messages, &mut self.compressor);
+        let extent =
+            ColdExtent { offset: self.bytes.len() as u32, length: sealed.len() as u32, key, ..draft.extent };
+        self.bytes.extend_from_slice(&sealed);
+        self.packed.extents.push(NewExtent { channel: channel.clone(), life, extent });
+        extent
+    }
+
+    fn reseal(&mut self, mut cut: Vec<CutExtent>, now: LogTime, passed_over: &mut Vec<Error>) {
+        while !cut.is_empty() {
+            let batch = Vec::from_iter(cut.drain(..cut.len().min(fetching::CONCURRENT_EXTENTS)));
+            let fetched = self.bucket.get(&Vec::from_iter(batch.iter().map(|it| it.extent)));
+            for (old, messages) in batch.iter().zip(fetched) {
+                match messages.and_then(|messages| old.living_part(&messages, now)) {
+                    Ok(draft) => _ = self.add(&old.channel, old.first_alive.life, draft),
+                    Err(error) => {
+                        // Each further request to a pack that hangs would take its whole time.
+                        if !matches!(error, Error::Damaged { .. }) {
+                            cut.retain(|other| other.extent.pack != old.extent.pack);
+                        }
+                        self.packed.has_left_cut = true;
+                        passed_over.push(error);
+                    }
+                }
+            }
+        }
+    }
+
+    fn upload(self, name: PackId) -> Result<Packed, Error> {
+        let PackWriter { bucket, bytes, mut packed, .. } = self;
+        if !bytes.is_empty() {
+            let pack = name.of(&bytes);
+            bucket.put(pack, bytes)?;
+            packed.extents.iter_mut().for_each(|new| new.extent.pack = pack);
+        }
+        Ok(packed)
+    }
 }
 
 /// An extent that is being gathered.
@@ -91,7 +171,9 @@ impl Packer<'_> {
         let (first_topic, cold_after) = (done.topic.0, self.order.cold_after);
         let topics = summary.topics.iter().map(|eras| eras.topic());
         let mut previous: Option<&Topic> = None;
-        for topic in topics.filter(|topic| topic.id >= first_topic && turns_cold(topic, cold_after)) {
+        // A topic whose messages no longer move may still have some in the bucket.
+        let reseals = self.order.kind == PackKind::Reseal;
+        for topic in topics.filter(|it| it.id >= first_topic && (reseals || turns_cold(it, cold_after))) {
             // A pack stays for as long as any of its extents.
             let is_unlike = previous
                 .replace(topic)
@@ -99,7 +181,7 @@ impl Packer<'_> {
             if done.topic.0 != topic.id {
                 done = OwnedKey { topic: TopicId(topic.id), ..OwnedKey::default() };
             }
-            if is_unlike && !self.bytes.is_empty() || !self.add_topic(&mut done)? {
+            if is_unlike && self.bytes() > 0 || !self.add_topic(&mut done)? {
                 return Ok(Some(done));
             }
         }
@@ -108,13 +190,13 @@ impl Packer<'_> {
 
     /// Adds a topic's channels after `done`, and moves that on. Says whether all have fitted.
     fn add_topic(&mut self, done: &mut OwnedKey) -> Result<bool, Error> {
-        while self.packed.records < MAX_RECORDS {
+        while self.writer.packed.records < MAX_RECORDS {
             let page = self.reader.channels_of_topic(done.key()).map_err(unreadable)?;
             for StoredChannel { retained, record } in page.channels {
                 let channel = OwnedKey { topic: done.topic, name: retained.name };
                 let record =
                     self.reader.summary.record(channel.topic, &record).expect("the store has decoded it");
-                self.packed.records += 1;
+                self.writer.packed.records += 1;
                 if !self.add_channel(&channel, record)? {
                     return Ok(false);
                 }
@@ -127,53 +209,34 @@ impl Packer<'_> {
         Ok(false)
     }
 
+    /// The size that the pack will have at most.
+    fn bytes(&self) -> usize {
+        self.writer.bytes.len() + self.cut.iter().map(|it| it.extent.length as usize).sum::<usize>()
+    }
+
     fn is_full(&self) -> bool {
-        self.bytes.len() >= WHOLE_EXTENTS_PER_PACK * self.order.extent_bytes
-            || self.packed.extents.len() >= MAX_EXTENTS_PER_PACK
-            || self.bucket.is_closed()
+        self.bytes() >= WHOLE_EXTENTS_PER_PACK * self.order.extent_bytes
+            || self.writer.packed.extents.len() >= MAX_EXTENTS_PER_PACK
+            || self.cut.len() >= MAX_RESEALED_PER_PACK
+            || self.writer.bucket.is_closed()
     }
 
     /// Gives false if the pack is full, so that the channel may have more.
     fn add_channel(&mut self, channel: &OwnedKey, mut record: Record) -> Result<bool, Error> {
-        if let Some(rest) = self.rest_of_first_extent(channel, &record)? {
-            self.add_extent(channel, &mut record, rest);
+        if self.order.kind == PackKind::Reseal {
+            let Some(extent) = record.cut_extent() else { return Ok(true) };
+            let (fits, first_alive) = (!self.is_full(), record.position(record.first()));
+            self.cut.extend(fits.then(|| CutExtent { channel: channel.clone(), first_alive, extent }));
+            return Ok(fits);
         }
+        self.writer.packed.has_left_cut |= record.cut_extent().is_some();
         while !self.is_full()
             && let Some(next) = self.next_extent(channel, &record)?
         {
-            self.add_extent(channel, &mut record, next);
+            let extent = self.writer.add(channel, record.life, next);
+            assert!(record.archive(record.life, extent), "it was made from this record");
         }
         Ok(!self.is_full())
-    }
-
-    fn add_extent(&mut self, channel: &OwnedKey, record: &mut Record, draft: Draft) {
-        let key = self.bucket.new_key();
-        let sealed = seal_blob(key, &draft.messages, &mut self.compressor);
-        let extent =
-            ColdExtent { offset: self.bytes.len() as u32, length: sealed.len() as u32, key, ..draft.extent };
-        assert!(record.archive(record.life, extent), "it was made from this record");
-        self.bytes.extend_from_slice(&sealed);
-        self.packed.extents.push(NewExtent { channel: channel.clone(), life: record.life, extent });
-    }
-
-    /// If a part of the first extent has died, gives the rest. That needs another key, so that the part can be erased.
-    fn rest_of_first_extent(&self, channel: &OwnedKey, record: &Record) -> Result<Option<Draft>, Error> {
-        let Some(extent) = record.cold_extents().next().filter(|it| it.first < record.first()) else {
-            return Ok(None);
-        };
-        let messages = match self.bucket.get(&[extent]).remove(0) {
-            Err(Error::Damaged { .. }) => return Ok(None),
-            messages => messages?,
-        };
-        let (mut reader, mut draft) =
-            (Reader(&messages), Draft::new(channel, record.first(), self.order.now));
-        for seq in extent.first..=extent.last() {
-            let (time, content) = Messages::take(&mut reader).map_err(|_| fetching::malformed(&extent))?;
-            if seq >= record.first() {
-                draft.push(time, content);
-            }
-        }
-        Ok(Some(draft))
     }
 
     fn next_extent(&self, channel: &OwnedKey, record: &Record) -> Result<Option<Draft>, Error> {

@@ -31,6 +31,8 @@ pub struct Erasure {
     report: Option<ErasureReport>,
     /// For the checkpoint that has begun last.
     pub order: ErasureOrder,
+    /// See [`Node::erasure_request`], as of the last heartbeat.
+    request: LogTime,
     /// When to take another checkpoint for a store that is waiting, and the pause before that one, which doubles.
     retry_at: Instant,
     retry_pause: Duration,
@@ -50,8 +52,9 @@ impl Node {
         }
     }
 
-    /// Whether the store needs a checkpoint in order to begin erasing, or to go on.
-    pub(super) fn erasure_needs_checkpoint(&self) -> bool {
+    /// Whether the store needs a checkpoint in order to begin erasing, or to go on. Call it at each heartbeat.
+    pub(super) fn erasure_needs_checkpoint(&mut self) -> bool {
+        self.erasure.request = self.erasure_request();
         let Some(report) = self.erasure.report.filter(|it| it.erased_before < self.erasure_cutoff()) else {
             return false;
         };
@@ -74,9 +77,20 @@ impl Node {
         erasure.retry_at = self.now + erasure.retry_pause;
     }
 
+    /// The operator's request that the node works on. It keeps to one until a pass has dealt with it, or frequent requests would
+    /// keep every pass from beginning.
+    fn erasure_request(&self) -> LogTime {
+        let (present, latest) = (self.erasure.request, self.view.cluster.erase_before);
+        let is_dealt_with = |report: ErasureReport| {
+            report.erased_before >= present
+                || report.obstacle == Obstacle::Bucket && report.accepted_cutoff >= present
+        };
+        if self.erasure.report.is_none_or(is_dealt_with) { latest } else { present.min(latest) }
+    }
+
     /// The confirmed time stands still on a node that is cut off, which would then never call itself overdue.
     fn erasure_cutoff(&self) -> LogTime {
-        self.view.cluster.erasure_cutoff(self.view.clock.earliest(self.now))
+        self.view.cluster.erasure_cutoff(self.erasure_request(), self.view.clock.earliest(self.now))
     }
 
     /// A shard whose replica here may not know of every death before `cutoff`. The control group has no channels.
@@ -88,14 +102,17 @@ impl Node {
 
     fn erasure_order(&self) -> ErasureOrder {
         let (cluster, now) = (&self.view.cluster, self.view.clock.earliest(self.now));
-        let (cutoff, limit) = (self.erasure_cutoff(), cluster.erasure_limit());
+        let (cutoff, limit, request) =
+            (self.erasure_cutoff(), cluster.erasure_limit(), self.erasure_request());
         let pace = match self.erasure.report.map(|it| it.erased_before) {
-            Some(erased) if erased < cluster.erase_before && cluster.erase_before <= now => ErasurePace::Full,
+            Some(erased) if erased < request && request <= now => ErasurePace::Full,
             // The first pass after an upgrade goes over the whole disk, and has no deadline to catch up with.
             Some(erased @ 1..) if now.saturating_sub(erased) >= limit - limit / HURRY_DIVISOR => {
                 ErasurePace::Full
             }
-            Some(erased) if erased < cluster.erasure_cutoff(now.saturating_sub(limit / GRACE_DIVISOR)) => {
+            Some(erased)
+                if erased < cluster.erasure_cutoff(request, now.saturating_sub(limit / GRACE_DIVISOR)) =>
+            {
                 ErasurePace::Gentle
             }
             _ => ErasurePace::NotYet,

@@ -44,6 +44,15 @@ impl Offset {
             Offset::After(bookmark) => bookmark.follow(),
         }
     }
+
+    /// The position that a read from here begins after, or `None` for the channel's end.
+    pub fn position(self) -> Option<Position> {
+        match self {
+            Offset::Oldest => Some(Position::default()),
+            Offset::Now => None,
+            Offset::After(bookmark) => Some(bookmark.position),
+        }
+    }
 }
 
 impl Bookmark {

@@ -1,11 +1,13 @@
 //! All callers' reads reach a shard on one connection, where they wait in one line and can't be taken back. So a
 //! subject has only a few there at once, and its others wait here, where they hinder nobody.
+//!
+//! A read that waits for the bucket has left that line, and the leader limits those by subject. So it gives up its turn here too.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use runnel_client::{Channel, Client, Code, Error};
+use runnel_client::{Channel, Client, Code, Error, Position};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +21,8 @@ const QUEUES: usize = 4_096;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a read still counts after its caller has gone.
 const AFTERMATH: Duration = Duration::from_secs(1);
+/// A read that has taken this long is checked for whether it needs the bucket.
+const SLOW_READ: Duration = Duration::from_millis(50);
 
 pub struct Queues {
     all: Vec<Arc<Semaphore>>,
@@ -34,11 +38,14 @@ impl Default for Queues {
 
 impl Queues {
     /// For the first read of a request. Later ones are made only as its caller takes what it is given.
+    ///
+    /// The read begins `after` that position, or at the channel's end if there is none.
     pub async fn in_turn<T>(
         &self,
         asked: &Asked,
         client: &Client,
         channel: &Channel,
+        after: Option<Position>,
         read: impl Future<Output = Result<T, Problem>>,
     ) -> Result<T, Problem> {
         let Some(subject) = asked.caller.subject() else { return read.await };
@@ -48,10 +55,23 @@ impl Queues {
         let turn = turn.map_err(busy)?.expect("it is never closed");
         asked.caller.confirm()?;
         let mut unanswered = Unanswered(Some(turn));
-        let answer = read.await;
+        let mut read = std::pin::pin!(read);
+        let answer = tokio::select! {
+            answer = &mut read => Some(answer),
+            true = waits_for_bucket(client, channel, after) => None,
+        };
         unanswered.0 = None;
-        answer
+        match answer {
+            Some(answer) => answer,
+            None => read.await,
+        }
     }
+}
+
+async fn waits_for_bucket(client: &Client, channel: &Channel, after: Option<Position>) -> bool {
+    let Some(after) = after else { return false };
+    sleep(SLOW_READ).await;
+    client.inspect(channel).await.is_ok_and(|info| Some(after) < info.last_cold)
 }
 
 struct Unanswered(Option<OwnedSemaphorePermit>);

@@ -24,7 +24,7 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
     let offset = Offset::parse(asked.parameter("offset")?)?;
     let client = &streams.client(asked)?;
     let read = gather(client, &channel, offset.follow());
-    let (chunk, body) = streams.reads.in_turn(asked, client, &channel, read).await?;
+    let (chunk, body) = streams.reads.in_turn(asked, client, &channel, offset.position(), read).await?;
     Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(&asked.headers, body) })
 }
 

@@ -49,6 +49,17 @@ impl Record {
         self.extras.as_ref()?.cold.as_deref()
     }
 
+    /// The first extent, if some of its messages have died.
+    #[inline]
+    pub fn cut_extent(&self) -> Option<ColdExtent> {
+        self.cold_extents().next().filter(|extent| extent.first < self.first())
+    }
+
+    /// The extent that has a message, if that is held in the bucket.
+    pub fn extent_of(&self, seq: u64) -> Option<ColdExtent> {
+        self.cold_extents().find(|extent| (extent.first.max(self.first())..=extent.last()).contains(&seq))
+    }
+
     /// The oldest message that is held on the nodes' disks, or one past the last if none is.
     #[inline]
     pub fn first_local(&self) -> u64 {

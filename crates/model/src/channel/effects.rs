@@ -3,10 +3,13 @@
 //! Turns keep their state in a channel's messages, and their pauses in its cursor. Changing the two by separate calls
 //! would leave them at odds whenever the caller died or lost a race in between.
 
+use std::ops::RangeInclusive;
+
 use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::{Effects, Wake};
 use runnel_proto::{Code, Position};
 
+use super::rules::stamp_width;
 use super::{Cursor, Record, Requester, Stamp};
 use crate::ids::{GroupId, LogTime};
 
@@ -53,6 +56,8 @@ impl Record {
     }
 
     /// Takes the messages up to this one out of the history. Like aged ones, they stay while they are unread.
+    ///
+    /// A record does not know its messages' sizes, so a stamp that this cuts keeps all of its bytes until [`Record::discount`].
     fn trim(&mut self, Position { life, seq }: Position) {
         let stamp = self.stamps.iter().find(|stamp| stamp.seq >= seq);
         if let Some(&Stamp { time, .. }) = stamp.filter(|_| life == self.life && seq > self.aged.seq) {
@@ -60,6 +65,24 @@ impl Record {
             self.stamps.retain(|stamp| stamp.seq > seq);
             self.age_stamps_before(0);
         }
+    }
+
+    /// Whether the oldest stamp has lost messages of its own period, as only a trim brings about.
+    pub fn is_trimmed(&self, history: u64) -> bool {
+        let period = |stamp: &Stamp| stamp.time / stamp_width(history);
+        self.aged.seq > 0 && self.stamps.first().is_some_and(|oldest| period(oldest) == period(&self.aged))
+    }
+
+    /// The messages of the oldest stamp, and the bytes that it counts.
+    pub fn oldest_stamp(&self) -> Option<(RangeInclusive<u64>, u64)> {
+        self.stamps.first().map(|stamp| (self.aged.seq + 1..=stamp.seq, stamp.bytes))
+    }
+
+    /// Takes bytes of trimmed messages off the stamp that has `message`. Says whether one has it.
+    pub fn discount(&mut self, message: Position, bytes: u64) -> bool {
+        let is_in_history = message.life == self.life && message.seq > self.aged.seq;
+        let stamp = self.stamps.iter_mut().find(|stamp| stamp.seq >= message.seq).filter(|_| is_in_history);
+        stamp.map(|stamp| stamp.bytes = stamp.bytes.saturating_sub(bytes)).is_some()
     }
 }
 

@@ -17,7 +17,7 @@ use crate::message::Location;
 pub(super) const MAX_STAMPS: usize = 8;
 
 /// Messages that are sent within this long of each other leave the history together.
-fn stamp_width(history: u64) -> u64 {
+pub(super) fn stamp_width(history: u64) -> u64 {
     (history / 4).max(1)
 }
 

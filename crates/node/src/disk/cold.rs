@@ -1,6 +1,8 @@
 //! The threads that wait for the bucket of cold history. They start with the first job, so a node without a bucket has none.
 
+use std::collections::HashMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
@@ -8,7 +10,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
 use runnel_archive::{ColdFolder, ExtentCache, cold_failure, run_cold};
-use runnel_model::cold::{ColdJob, ColdWork};
+use runnel_model::cold::{ColdJob, ColdWork, PackKind};
 use runnel_model::read_queue::{Place, Ticket};
 use runnel_model::storage::{Done, JobId};
 use runnel_store::Error;
@@ -17,8 +19,9 @@ use tokio::sync::watch;
 use super::{Worker, spawn};
 use crate::queue::Queue;
 
-/// Packing mostly uses a core, and fetching mostly waits.
+/// Packing mostly uses a core, and the others mostly wait.
 const PACKING_THREADS: usize = 2;
+const RESEALING_THREADS: usize = 2;
 const FETCHING_THREADS: usize = 32;
 const CACHE_BYTES: usize = 32 << 20;
 /// The most pages of one token's subject that wait. A hold has one read at most, so those need no limit here.
@@ -26,6 +29,8 @@ const MAX_WAITING_PAGES: usize = 4_096;
 /// No failure is reported sooner, because a hold reads again at once.
 const SHORTEST_FAILURE: Duration = Duration::from_millis(250);
 const WARNING_GAP: Duration = Duration::from_secs(10);
+/// The log names at most so many damaged packs within [`WARNING_GAP`].
+const MAX_NAMED_PACKS: usize = 1_000;
 
 struct Queued {
     id: JobId,
@@ -43,12 +48,28 @@ pub(super) struct ColdThreads {
 
 struct Shared {
     packs: Queue<Queued>,
+    reseals: Queue<Queued>,
     fetches: Queue<Queued>,
     /// A cluster's bucket never changes.
     folder: OnceLock<ColdFolder>,
     cache: ExtentCache,
     stop: watch::Receiver<()>,
-    warned_at: Mutex<Option<Instant>>,
+    warnings: Mutex<Warnings>,
+}
+
+/// When the log has last named each damaged pack, and under `None` any other failure.
+#[derive(Default)]
+struct Warnings(HashMap<Option<PathBuf>, Instant>);
+
+impl Warnings {
+    fn is_news(&mut self, error: &runnel_archive::Error, now: Instant) -> bool {
+        let pack =
+            if let runnel_archive::Error::Damaged { path, .. } = error { Some(path.clone()) } else { None };
+        self.0.retain(|_, at| now < *at + WARNING_GAP);
+        let is_news = self.0.len() < MAX_NAMED_PACKS && !self.0.contains_key(&pack);
+        self.0.extend(is_news.then_some((pack, now)));
+        is_news
+    }
 }
 
 impl ColdThreads {
@@ -59,11 +80,12 @@ impl ColdThreads {
         let ((_running, stop), (first_thread, news)) = (watch::channel(()), crossbeam_channel::unbounded());
         let shared = Arc::new(Shared {
             packs: Queue::new(),
+            reseals: Queue::new(),
             fetches: Queue::new(),
             folder: OnceLock::new(),
             cache: ExtentCache::new(CACHE_BYTES),
             stop,
-            warned_at: Mutex::default(),
+            warnings: Mutex::default(),
         });
         let for_threads = shared.clone();
         spawn(scope, "cold", move || for_threads.run_first_thread(scope, &worker, &news))?;
@@ -71,7 +93,11 @@ impl ColdThreads {
     }
 
     pub fn run(&self, id: JobId, job: Box<ColdJob>, ticket: Option<Ticket>) {
-        let queue = if let ColdWork::Pack(_) = job.work { &self.shared.packs } else { &self.shared.fetches };
+        let queue = match &job.work {
+            ColdWork::Pack(order) if order.kind == PackKind::Reseal => &self.shared.reseals,
+            ColdWork::Pack(_) => &self.shared.packs,
+            ColdWork::Fetch(_) => &self.shared.fetches,
+        };
         let place @ Place { owner: (_, is_page), .. } =
             ticket.as_ref().map(|it| it.place).unwrap_or_default();
         let refusal =
@@ -87,6 +113,7 @@ impl ColdThreads {
 impl Drop for ColdThreads {
     fn drop(&mut self) {
         self.shared.packs.close();
+        self.shared.reseals.close();
         self.shared.fetches.close();
     }
 }
@@ -101,15 +128,24 @@ impl Shared {
         let mut started = 0;
         for refusal in news {
             // If the system allows no more threads, the next job tries again.
-            while started < PACKING_THREADS + FETCHING_THREADS {
-                let (shared, worker, packs) = (self.clone(), worker.clone(), started < PACKING_THREADS);
-                let work = move || shared.work(if packs { &shared.packs } else { &shared.fetches }, &worker);
-                if spawn(scope, if packs { "pack" } else { "fetch" }, work).is_err() {
+            while started < PACKING_THREADS + RESEALING_THREADS + FETCHING_THREADS {
+                let (shared, worker) = (self.clone(), worker.clone());
+                let work = move || shared.work(shared.role_of(started).1, &worker);
+                if spawn(scope, self.role_of(started).0, work).is_err() {
                     break;
                 }
                 started += 1;
             }
             refusal.into_iter().map(Ok).for_each(&worker.report);
+        }
+    }
+
+    /// A thread's name and its queue.
+    fn role_of(&self, thread: usize) -> (&'static str, &Queue<Queued>) {
+        match thread.checked_sub(PACKING_THREADS) {
+            None => ("pack", &self.packs),
+            Some(..RESEALING_THREADS) => ("reseal", &self.reseals),
+            Some(_) => ("fetch", &self.fetches),
         }
     }
 
@@ -120,13 +156,14 @@ impl Shared {
     fn work(&self, queue: &Queue<Queued>, worker: &Worker<impl Fn(Result<Done, Error>)>) {
         while let Some(Queued { id, job, ticket }) = queue.take().filter(|_| self.is_running()) {
             let began = Instant::now();
-            let (done, error) = match (ticket.and_then(|ticket| ticket.skipped()), self.folder(&job.folder)) {
-                (Some(skipped), _) => (skipped, None),
+            let (done, errors) = match (ticket.and_then(|ticket| ticket.skipped()), self.folder(&job.folder))
+            {
+                (Some(skipped), _) => (skipped, Vec::new()),
                 (None, Ok(folder)) => run_cold(id, job.work, &worker.store, folder, &self.cache),
-                (None, Err(error)) => (cold_failure(id, &job.work), Some(error)),
+                (None, Err(error)) => (cold_failure(id, &job.work), vec![error]),
             };
-            if let Some(error) = error.filter(|_| self.is_running()) {
-                self.warn(&error);
+            if !errors.is_empty() && self.is_running() {
+                errors.iter().for_each(|error| self.warn(error));
                 std::thread::sleep(SHORTEST_FAILURE.saturating_sub(began.elapsed()));
             }
             (worker.report)(Ok(done));
@@ -143,11 +180,9 @@ impl Shared {
     }
 
     fn warn(&self, error: &runnel_archive::Error) {
-        let warned_at = &mut *self.warned_at.lock();
-        if warned_at.is_some_and(|at| at.elapsed() < WARNING_GAP) {
+        if !self.warnings.lock().is_news(error, Instant::now()) {
             return;
         }
-        *warned_at = Some(Instant::now());
         match error {
             runnel_archive::Error::Damaged { path, why } => {
                 tracing::error!(pack = %path.display(), "a pack of old messages {why} in the bucket");
@@ -155,6 +190,27 @@ impl Shared {
             error => {
                 tracing::warn!(%error, "old messages can't be moved to the bucket or read from it at present")
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_archive::Error::{Damaged, Unavailable};
+
+    use super::*;
+
+    #[test]
+    fn each_damaged_pack_is_named_once_in_a_while() {
+        let (mut warnings, now) = (Warnings::default(), Instant::now());
+        let missing = |pack: &str| Damaged { path: pack.into(), why: "is missing" };
+        let errors =
+            [Unavailable("a".into()), missing("1"), missing("2"), missing("1"), Unavailable("b".into())];
+        for now in [now, now + WARNING_GAP] {
+            assert_eq!(
+                errors.each_ref().map(|it| warnings.is_news(it, now)),
+                [true, true, true, false, false]
+            );
         }
     }
 }

@@ -23,6 +23,9 @@ const REMARK_GAPS: (Duration, Duration) = (Duration::from_secs(2), Duration::fro
 const SET_ASIDE: &str = "has data in the folder set-aside, which erasure can't look into. The node deletes that once it has \
      been rebuilt, unless it may be the only copy of something. Then its log says so, and you must remove it";
 
+const BUCKET: &str = "has erased all but some keys, and waits until the living messages that share them have been written \
+     to the bucket again. If that lasts, a node's log names the pack or the bucket's error";
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Stop waiting after this long, with status 1. The nodes go on erasing
@@ -112,6 +115,7 @@ fn activity(erasure: &ErasureStatus) -> String {
             "has no room for a second copy of its index; grow the disk or add a node".into()
         }
         (Obstacle::Damage, _) => "waits for damaged messages to be repaired".into(),
+        (Obstacle::Bucket, _) => BUCKET.into(),
         (Obstacle::DeadWorker, _) => "waits for a dead worker's session to be forgotten".into(),
         (Obstacle::Log, _) | (_, Stage::EndingLog | Stage::Spares) => "waits for a checkpoint".into(),
         (_, Stage::Idle) => "has not begun".into(),

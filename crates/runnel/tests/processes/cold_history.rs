@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use runnel_bench::cluster::disk;
+use runnel_bench::cluster::{disk, http_addresses};
 use runnel_client::{Client, Code, Message, NodeId, Start};
 use rustix::process::Signal;
 use tempfile::tempdir;
 
 use crate::harness::bucket::{BUCKET, Bucket};
+use crate::harness::guarded::{Guarded, talk};
 use crate::harness::program::{Ended, run, runnel};
+use crate::harness::web::expect;
 use crate::harness::*;
 
 const CHANNELS: u64 = 12;
@@ -212,4 +214,34 @@ async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
         site.cluster.kill_all();
         fs::remove_dir_all(&data).unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn http_reads_that_wait_for_the_bucket_keep_none_of_their_subject_s_others_waiting() {
+    // More than a subject's turns at one shard.
+    const READERS: u64 = 36;
+    let (bucket, node) = (Bucket::start().await, NodeId(1));
+    let guarded = Guarded::start_with(1, |options| {
+        (options.environment, options.http) =
+            (bucket.environment(), http_addresses(&options.addresses).unwrap());
+    });
+    let (client, http) = (guarded.cluster.client().await, guarded.cluster.http(node).unwrap());
+    commit(&client, "ada/old", client.send("ada/old", "old").await.unwrap()).await;
+    client.send("ada/new", "new").await.unwrap();
+    client.set_cold_after(std::time::Duration::from_millis(100)).await.unwrap();
+    client.set_bucket(&format!("s3://{BUCKET}")).await.unwrap();
+    until("it has moved", async || client.inspect("ada/old").await.unwrap().last_cold.is_some()).await;
+
+    bucket.signal(Signal::STOP);
+    let token = guarded.token("backend", &talk("ada/"));
+    let get = |status, name| {
+        let request = format!("GET /v1/topics/default/ada/{name}?access_token={token}");
+        std::thread::spawn(move || drop(expect(status, http, &request, &[], "")))
+    };
+    let readers = Vec::from_iter((0..READERS).map(|_| get(200, "old")));
+    let have_arrived = async || guarded.cluster.status(node).await.counters["cold_reads"] >= READERS;
+    until("all of them wait for the bucket", have_arrived).await;
+    get(200, "new").join().unwrap();
+    bucket.signal(Signal::CONT);
+    readers.into_iter().for_each(|reader| reader.join().unwrap());
 }

@@ -1,12 +1,15 @@
 //! The leader's part in moving history [to the bucket](runnel_model::cold). It has one pack made at a time, and logs its extents.
 //!
 //! A **pass** goes through all of the shard's channels. The job does that on its own thread, so it costs the worker nothing.
+//! Passes that move messages take turns with those that reseal, and each kind rests after its own failures, so a pack that can't be
+//! read stops no move.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use runnel_model::cold::{ColdWork, NewExtent, OwnedKey, PackId, PackOrder, Packed, turns_cold};
+use runnel_model::cold::{ColdWork, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
 use runnel_model::command::Command;
+use runnel_model::ids::LogTime;
 use runnel_model::storage::JobId;
 use runnel_model::time::Instant;
 use runnel_proto::Position;
@@ -29,26 +32,56 @@ const BACKOFF: (Duration, Duration) = (Duration::from_millis(250), Duration::fro
 #[derive(Default)]
 pub struct Archiving {
     stage: Stage,
-    /// The last channel that the present pass has done. `None` between two passes.
-    after: Option<OwnedKey>,
-    pass_ended_at: Option<Instant>,
+    moving: Passes,
+    resealing: Passes,
+    /// What the present or the next pass that reseals is to achieve. `None` if none is needed.
+    goal: Option<ResealGoal>,
+    /// A pass has met a cut extent and has left it, since the last goal was set.
+    has_left_cut: bool,
+    /// The time in the last `Resealed` that this leader has logged.
+    resealed_before: LogTime,
     /// The number of the last pack that this leader has logged.
     logged: Option<u64>,
     rests_until: Instant,
+}
+
+/// The passes of one kind.
+#[derive(Default)]
+struct Passes {
+    /// The last channel that the present pass has done. `None` between two passes.
+    after: Option<OwnedKey>,
+    ended_at: Option<Instant>,
+    rests_until: Instant,
     backoff: Duration,
+}
+
+impl Passes {
+    fn back_off(&mut self, now: Instant) {
+        self.backoff = (2 * self.backoff).clamp(BACKOFF.0, BACKOFF.1);
+        self.rests_until = self.rests_until.max(now + self.backoff);
+    }
+}
+
+/// To reseal every extent that was cut before `time`. A checkpoint shows all of those once it has the entry at `index`.
+#[derive(Clone, Copy)]
+struct ResealGoal {
+    time: LogTime,
+    index: u64,
+    is_missed: bool,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Resting,
-    Packing(JobId),
+    Packing(JobId, PackKind),
     Logging(Logging),
 }
 
 struct Logging {
     /// The pack's.
     number: u64,
+    kind: PackKind,
     extents: VecDeque<NewExtent>,
     /// The channels of the first few.
     pinned: VecDeque<SlotId>,
@@ -58,7 +91,7 @@ impl Archiving {
     pub fn due(&self) -> Due {
         match self.stage {
             Stage::Resting => Due::AnyTickFrom(self.rests_until),
-            Stage::Packing(_) => Due::Never,
+            Stage::Packing(..) => Due::Never,
             Stage::Logging(..) => Due::EveryTick,
         }
     }
@@ -69,11 +102,12 @@ impl Archiving {
         }
         match &mut self.stage {
             Stage::Resting => self.order_pack(cx),
-            Stage::Packing(_) => {}
+            Stage::Packing(..) => {}
             Stage::Logging(logging) => {
                 if logging.step(cx) {
+                    let kind = logging.kind;
                     self.logged = Some(logging.number);
-                    self.stage = Stage::Resting;
+                    self.end_pack(kind, cx);
                 }
             }
         }
@@ -86,30 +120,55 @@ impl Archiving {
         }
     }
 
-    fn order_pack(&mut self, cx: &mut LeaderContext) {
-        let (cluster, summary) = (&cx.view.cluster, &cx.state.summary);
+    /// Whether the last checkpoint has every pack. A job that read an earlier one would pack the same messages again.
+    fn are_packs_saved(&self, cx: &LeaderContext) -> bool {
+        let last_pack = cx.state.summary.last_pack;
+        let is_applied = self.logged.is_none() || self.logged == last_pack.map(|it| it.number);
+        is_applied && last_pack.is_none_or(|it| it.index <= cx.state.saved_index())
+    }
+
+    /// From when messages are to be moved, if any do.
+    fn move_due_at(&self, cx: &LeaderContext) -> Option<Instant> {
+        let (cluster, summary, passes) = (&cx.view.cluster, &cx.state.summary, &self.moving);
         let cold_after = cluster.cold_delay();
-        self.rests_until = cx.now + REVIEW_GAP;
-        if cluster.bucket.is_empty()
-            || summary.lives == 0
-            || !summary.topics.iter().any(|eras| turns_cold(eras.topic(), cold_after))
-        {
-            return;
+        let moves = !cluster.bucket.is_empty()
+            && summary.lives > 0
+            && summary.topics.iter().any(|eras| turns_cold(eras.topic(), cold_after));
+        let rested_at = || passes.ended_at.map(|at| at + Duration::from_millis(cold_after / 2));
+        moves.then(|| passes.rests_until.max(rested_at().unwrap_or_default()))
+    }
+
+    /// From when extents are to be resealed: if one is known to be cut, or erasure must know that none is.
+    fn reseal_due_at(&mut self, cx: &LeaderContext) -> Option<Instant> {
+        let summary = &cx.state.summary;
+        let cutoff = cx.view.cluster.latest_erasure_cutoff(summary.time);
+        let is_needed = self.has_left_cut || self.resealed_before.max(summary.resealed_before) < cutoff;
+        if self.goal.is_none() && summary.has_cold && is_needed && cx.now >= self.resealing.rests_until {
+            self.goal = Some(ResealGoal { time: summary.time, index: summary.index, is_missed: false });
+            self.has_left_cut = false;
         }
-        // The job reads the last checkpoint, and would pack the same messages again.
-        let is_applied = self.logged.is_none() || self.logged == summary.last_pack.map(|it| it.number);
-        if !is_applied || summary.last_pack.is_some_and(|it| it.index > cx.state.saved_index()) {
-            self.rests_until = cx.now;
-            return;
-        }
-        let between_passes = Duration::from_millis(cold_after / 2);
-        let rested = self.pass_ended_at.filter(|_| self.after.is_none()).map(|at| cx.now.since(at));
-        if let Some(left) = rested.and_then(|rested| between_passes.checked_sub(rested)) {
-            self.rests_until = cx.now + left.min(REVIEW_GAP);
+        (self.goal.is_some() || summary.has_cold && is_needed).then_some(self.resealing.rests_until)
+    }
+
+    fn order_pack(&mut self, cx: &mut LeaderContext) {
+        let due = [(self.reseal_due_at(cx), PackKind::Reseal), (self.move_due_at(cx), PackKind::Move)];
+        let next = due.into_iter().filter_map(|(at, kind)| Some((at?, kind))).min_by_key(|&(at, _)| at);
+        self.rests_until = next.map_or(cx.now + REVIEW_GAP, |(at, _)| at.min(cx.now + REVIEW_GAP));
+        let Some((_, kind)) = next.filter(|&(at, _)| at <= cx.now) else { return };
+        let (passes, is_saved) = match (kind, self.goal) {
+            (PackKind::Reseal, Some(_)) if self.resealing.after.is_some() => (&self.resealing, true),
+            (PackKind::Reseal, Some(goal)) => {
+                (&self.resealing, goal.index <= cx.state.saved_index() && self.are_packs_saved(cx))
+            }
+            (PackKind::Reseal, None) => unreachable!("a pass that is due has its goal"),
+            (PackKind::Move, _) => (&self.moving, self.are_packs_saved(cx)),
+        };
+        if !is_saved {
             return;
         }
         let job = cx.local.jobs.expect(cx.shard, Purpose::Pack);
         let order = PackOrder {
+            kind,
             space: cx.state.space,
             pack: PackId {
                 shard: cx.shard,
@@ -117,36 +176,54 @@ impl Archiving {
                 number: Jobs::serial_of(job),
                 checksum: 0,
             },
-            after: self.after.clone().unwrap_or_default(),
+            after: passes.after.clone().unwrap_or_default(),
             now: cx.time(),
-            cold_after,
+            cold_after: cx.view.cluster.cold_delay(),
             extent_bytes: cx.view.config.extent_bytes,
         };
         cx.local.jobs.push_cold(job, ColdWork::Pack(order), &cx.view.cluster);
-        self.stage = Stage::Packing(job);
+        self.stage = Stage::Packing(job, kind);
     }
 
     /// Takes a job's result, which is `None` if it has failed. An earlier leader's pack is left to be pruned.
     pub fn packed(&mut self, job: JobId, packed: Option<Packed>, cx: &mut LeaderContext) {
-        if !matches!(self.stage, Stage::Packing(awaited) if awaited == job) {
-            return;
-        }
+        let kind = match self.stage {
+            Stage::Packing(awaited, kind) if awaited == job => kind,
+            _ => return,
+        };
         cx.timers.arm(Timer::Archiving);
         self.stage = Stage::Resting;
-        let Some(Packed { mut extents, last, records }) = packed else {
-            self.backoff = (2 * self.backoff).clamp(BACKOFF.0, BACKOFF.1);
-            self.rests_until = cx.now + self.backoff;
-            return;
+        let passes = if kind == PackKind::Move { &mut self.moving } else { &mut self.resealing };
+        let Some(Packed { mut extents, last, records, has_left_cut }) = packed else {
+            return passes.back_off(cx.now);
         };
-        self.backoff = Duration::ZERO;
-        self.rests_until = cx.now + TIME_PER_RECORD * records * cx.view.leaders as u32;
-        self.pass_ended_at = last.is_none().then_some(cx.now);
-        self.after = last;
+        passes.rests_until = cx.now + TIME_PER_RECORD * records * cx.view.leaders as u32;
+        passes.ended_at = last.is_none().then_some(cx.now);
+        passes.after = last;
+        self.has_left_cut |= has_left_cut;
+        match (kind, &mut self.goal) {
+            (PackKind::Reseal, Some(goal)) => goal.is_missed |= has_left_cut,
+            _ => passes.backoff = Duration::ZERO,
+        }
         // The index learns of a split only with the next checkpoint.
         extents.retain(|new| cx.state.summary.owns(new.channel.key()));
-        if !extents.is_empty() {
-            let (number, extents) = (Jobs::serial_of(job), extents.into());
-            self.stage = Stage::Logging(Logging { number, extents, pinned: VecDeque::new() });
+        if extents.is_empty() {
+            return self.end_pack(kind, cx);
+        }
+        let (number, extents) = (Jobs::serial_of(job), extents.into());
+        self.stage = Stage::Logging(Logging { number, kind, extents, pinned: VecDeque::new() });
+    }
+
+    /// Call when all of a pack's extents have been logged.
+    fn end_pack(&mut self, kind: PackKind, cx: &mut LeaderContext) {
+        self.stage = Stage::Resting;
+        match self.goal.take_if(|_| kind == PackKind::Reseal && self.resealing.after.is_none()) {
+            Some(goal) if goal.is_missed => self.resealing.back_off(cx.now),
+            Some(goal) => {
+                (self.resealed_before, self.resealing.backoff) = (goal.time, Duration::ZERO);
+                cx.proposals.push(Command::Resealed(goal.time), cx.now);
+            }
+            None => {}
         }
     }
 }
@@ -159,7 +236,9 @@ impl Logging {
         {
             let new = self.extents.pop_front().expect("each slot is for one");
             // The channel may have been deleted and erased meanwhile. Its name and the key must not come back to the disks.
-            if cx.state.record(slot).retains(Position::new(new.life, new.extent.last())) {
+            // Nor must a key to some of its messages, unless it replaces a key to them, which has kept erasure from ending.
+            let needed = if self.kind == PackKind::Move { new.extent.first } else { new.extent.last() };
+            if cx.state.record(slot).retains(Position::new(new.life, needed)) {
                 log_extent(&new, cx);
             }
             cx.state.table.unpin(slot);

@@ -44,6 +44,7 @@ pub fn describe_channel(
         exists: record.exists(),
         first: position(record.first()).filter(|first| first.seq <= record.last),
         last: position(record.last),
+        last_cold: record.cold_extents().last().map(|extent| record.position(extent.last())),
         active_at: record.active_at,
         unread_bytes: record.backlog.bytes(),
         unread_since: record.backlog.since().unwrap_or(0),

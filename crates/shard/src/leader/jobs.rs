@@ -123,21 +123,26 @@ impl Leading<'_> {
 
     /// Takes a page of the index, for a client's listing or for a sweep.
     pub fn list_done(&mut self, job: JobId, stored: &Records) {
-        let (Parts { bindings, holds, invitations, pools, recounts, restamps, stored_count, .. }, cx) =
-            (&mut *self.parts, &mut self.cx);
+        let (
+            Parts {
+                bindings, holds, invitations, pools, recounts, restamps, stored_count, discounts, ..
+            },
+            cx,
+        ) = (&mut *self.parts, &mut self.cx);
         if let Some(reading) = cx.reads.remove(job) {
             return answer_listing(reading, stored, Holders { holds, bindings, invitations }, cx);
         }
         recounts.take_page(job, stored, cx);
-        stored_count.take_page(job, stored, cx);
+        stored_count.take_page(job, stored, discounts, cx);
         restamps.take_page(job, stored, cx);
         invitations.unread_page(job, stored, holds, bindings, cx);
         pools.pool_page(job, stored, Holders { holds, bindings, invitations }, cx);
     }
 
-    /// Takes the size of some messages, for the split of a stamp.
+    /// Takes the size of some messages, for the split of a stamp or after a trim.
     pub fn measured(&mut self, job: JobId, extent: Extent) {
         self.parts.restamps.measured(job, extent, &mut self.cx);
+        self.parts.discounts.measured(job, extent, &mut self.cx);
     }
 
     /// Takes what has been put into the bucket.

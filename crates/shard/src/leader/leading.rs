@@ -14,6 +14,7 @@ use super::context::LeaderContext;
 use super::deaths::DeathCount;
 use super::deferred::DeferredCalls;
 use super::departures::Departures;
+use super::discounts::Discounts;
 use super::follows::Follows;
 use super::holders::Holders;
 use super::holds::Holds;
@@ -50,6 +51,7 @@ pub struct Parts {
     pub recounts: Recounts,
     pub restamps: Restamps,
     pub stored_count: StoredCount,
+    pub discounts: Discounts,
     pub archiving: Archiving,
     pub deaths: DeathCount,
     pub deferred: DeferredCalls,
@@ -68,6 +70,7 @@ impl Parts {
             pages: Pages::default(),
             pools: Pools::default(),
             stored_count: StoredCount::default(),
+            discounts: Discounts::default(),
             archiving: Archiving::default(),
             departures: Departures::default(),
             recounts: Recounts::default(),

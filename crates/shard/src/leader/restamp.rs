@@ -8,15 +8,20 @@
 //!
 //! A pass always splits for the present `history`, and is not begun anew when that changes. Its end then answers the
 //! calls that came before its start, and another pass follows for the others.
+//!
+//! A channel whose messages the bucket does not give is put off until the others are done. It is never given up, since even a
+//! missing pack may be copied back.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use runnel_cluster::peer::TopicsInForce;
 use runnel_model::channel::{Extent, Key, Record};
+use runnel_model::cold::ColdExtent;
 use runnel_model::command::Command;
 use runnel_model::ids::{LogTime, TopicId};
-use runnel_model::storage::{Job, JobId, Missing, Records};
+use runnel_model::message::Stored;
+use runnel_model::storage::{Job, JobId, Missing, Read, Records};
 use runnel_model::summary::Summary;
 use runnel_proto::{Position, ShardId, wire};
 
@@ -34,7 +39,7 @@ const PER_TICK: usize = 500;
 /// So many records are loaded ahead of their turns.
 const MAX_PINNED: usize = 32;
 /// One job measures at most so many messages.
-const MEASURED_AT_ONCE: u32 = 8_192;
+pub const MEASURED_AT_ONCE: u32 = 8_192;
 /// A pass that has measured so many messages in its turn pauses, if another topic waits.
 const MEASURED_PER_TURN: u64 = 4 * MEASURED_AT_ONCE as u64;
 
@@ -55,7 +60,13 @@ struct Restamp {
     sweep: Sweep,
     /// The channels that may have a stamp to split.
     names: Vec<Box<[u8]>>,
-    /// The next of those. The first is being worked on, and is done up to the time `from`.
+    /// Those that are to be tried again, once the sweep is over.
+    put_off: Vec<Box<[u8]>>,
+    /// Whether it has put one off since it got the turn. Other topics then go first.
+    has_put_off: bool,
+    /// Whether the search's read begins in the bucket.
+    is_search_cold: bool,
+    /// The next channels. The first is being worked on, and is done up to the time `from`.
     pinned: VecDeque<SlotId>,
     from: LogTime,
     /// The message of the latest split, which the record may not show yet.
@@ -77,9 +88,20 @@ impl Restamp {
         self.has_had_page && self.names.is_empty() && self.pinned.is_empty() && self.sweep.can_ask()
     }
 
-    /// Whether it has paused a split, and has not had a new turn since.
+    /// Whether it has paused a split or put a channel off, and has not had a new turn since.
     fn is_paused(&self) -> bool {
-        self.paused.is_some() && self.measured_in_turn > 0
+        self.paused.is_some() && self.measured_in_turn > 0 || self.has_put_off
+    }
+
+    fn begin_search(&mut self, search: Search, read: Read, cx: &mut LeaderContext) {
+        let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
+        (self.search, self.is_search_cold) = (Some((job, search)), !read.cold.is_empty());
+        push_read(job, read, cx);
+    }
+
+    fn end_channel(&mut self, cx: &mut LeaderContext) {
+        self.from = 0;
+        cx.state.table.unpin(self.pinned.pop_front().expect("it is being worked on"));
     }
 
     /// Whether another pass can take over. Only the pass that has the turn is given the results of jobs.
@@ -108,6 +130,23 @@ struct Split {
     /// The next message to measure, and the size of those before it.
     next: u64,
     measured: Extent,
+}
+
+impl Split {
+    fn add(&mut self, extent: Extent) {
+        self.next += extent.messages;
+        self.measured.messages += extent.messages;
+        self.measured.bytes += extent.bytes;
+    }
+}
+
+/// What messages from the bucket took in the log.
+fn stored_size(key: Key, messages: Vec<wire::Message>) -> Extent {
+    let (count, mut stored) = (messages.len() as u64, Vec::new());
+    for wire::Message { time, body, headers, .. } in messages {
+        Stored::encode(&mut stored, key.topic, key.name, time, &wire::Send { body, headers });
+    }
+    Extent { messages: count, bytes: stored.len() as u64 }
 }
 
 fn next_split(record: &Record, summary: &Summary, topic: TopicId, from: LogTime) -> Option<(u64, LogTime)> {
@@ -196,7 +235,7 @@ impl Restamps {
             if !present.can_yield() {
                 return;
             }
-            present.has_had_page = false;
+            (present.has_had_page, present.has_put_off) = (false, false);
             present.measured_in_turn = 0;
             // A waiting pass pins nothing. Names are taken from the back, so the first channel will be the first again.
             for slot in present.pinned.drain(..).rev() {
@@ -235,6 +274,9 @@ impl Restamps {
         }
         while let Some(restamp) = self.restamp.as_mut().filter(|it| it.search.is_none() && !it.is_paused()) {
             let topic = restamp.topic;
+            if restamp.sweep.is_over() && restamp.names.is_empty() && restamp.pinned.is_empty() {
+                restamp.names = std::mem::take(&mut restamp.put_off);
+            }
             while restamp.pinned.len() < MAX_PINNED
                 && let Some(name) = restamp.names.pop()
             {
@@ -255,15 +297,12 @@ impl Restamps {
             }
             let (record, summary) = (cx.state.record(slot), &cx.state.summary);
             let Some((first, boundary)) = next_split(&record, summary, topic, restamp.from) else {
-                restamp.pinned.pop_front();
-                restamp.from = 0;
-                cx.state.table.unpin(slot);
+                restamp.end_channel(cx);
                 continue;
             };
-            let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
             let since = summary.earliest_for(boundary);
-            restamp.search = Some((job, Search::Boundary { boundary, since, first: record.position(first) }));
-            push_read(job, plan_read(slot, &record, first, 1, since, cx), cx);
+            let search = Search::Boundary { boundary, since, first: record.position(first) };
+            restamp.begin_search(search, plan_read(slot, &record, first, 1, since, cx), cx);
         }
     }
 
@@ -285,14 +324,18 @@ impl Restamps {
                 restamp.from = summary.latest_for(sent_at).max(boundary) + 1;
                 let message = Position::new(found.life, found.seq - 1);
                 if record.stamp_to_split(message, 0).is_some() {
-                    let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
-                    restamp.search = Some((job, Search::Time { message, before: since }));
-                    push_read(job, plan_read(slot, &record, message.seq, 1, 0, cx), cx);
+                    let read = plan_read(slot, &record, message.seq, 1, 0, cx);
+                    restamp.begin_search(Search::Time { message, before: since }, read, cx);
                 }
             }
             // Messages have left the history during the search, so it is made again.
             (Search::Boundary { first, .. }, Err(Missing::Gone)) if !record.retains(first) => {}
-            (Search::Boundary { .. }, Err(Missing::Bucket)) => {}
+            (_, Err(&why)) if why == Missing::Bucket || why == Missing::Lost && restamp.is_search_cold => {
+                restamp.put_off.push(cx.state.table.key(slot).name.into());
+                // The split that was being measured has not been logged.
+                (restamp.has_put_off, restamp.split_at) = (true, None);
+                restamp.end_channel(cx);
+            }
             // No message is that late, or the channel is damaged. Its stamps then stay as they are.
             (Search::Boundary { .. }, _) => restamp.from = LogTime::MAX,
             (Search::Time { message, before }, found) => {
@@ -310,7 +353,10 @@ impl Restamps {
                     );
                 }
             }
-            (Search::Size(_), _) => unreachable!("measuring reads no message"),
+            (Search::Size(split), _) => {
+                let size = stored_size(cx.state.table.key(slot), result.unwrap_or_default());
+                return self.add_to_split(split, size, cx);
+            }
         }
         self.continue_restamp(cx);
     }
@@ -318,17 +364,19 @@ impl Restamps {
     /// Takes the size of the next messages of a split's earlier part.
     pub fn measured(&mut self, job: JobId, extent: Extent, cx: &mut LeaderContext) {
         let Some(restamp) = &mut self.restamp else { return };
-        let Some((_, Search::Size(mut split))) = restamp.search.take_if(|(awaited, _)| *awaited == job)
-        else {
+        let Some((_, Search::Size(split))) = restamp.search.take_if(|(awaited, _)| *awaited == job) else {
             return;
         };
-        if extent.messages == 0 {
+        self.add_to_split(split, extent, cx);
+    }
+
+    fn add_to_split(&mut self, mut split: Split, extent: Extent, cx: &mut LeaderContext) {
+        let restamp = self.restamp.as_mut().expect("the split is its own");
+        if extent.messages == 0 && cx.state.record(restamp.pinned[0]).extent_of(split.next).is_none() {
             // The messages have gone meanwhile, or the index is damaged. Any bytes stay with the later part.
             (split.next, split.measured) = (split.message.seq + 1, Extent::default());
         }
-        split.next += extent.messages;
-        split.measured.messages += extent.messages;
-        split.measured.bytes += extent.bytes;
+        split.add(extent);
         restamp.measured_in_turn += extent.messages;
         if restamp.measured_in_turn >= MEASURED_PER_TURN && self.unsplit_topics.len() > 1 {
             restamp.paused = Some(split);
@@ -351,10 +399,28 @@ impl Restamps {
             cx.proposals.push(command, cx.now);
             return;
         }
-        let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
-        let limit = (message.seq + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
-        cx.local.jobs.push(Job::Measure(job, plan_read(slot, &record, *next, limit, 0, cx)));
-        self.restamp.as_mut().expect("the split is its own").search = Some((job, Search::Size(split)));
+        let (next, last) = (*next, message.seq);
+        let limit = (last + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
+        let restamp = self.restamp.as_mut().expect("the split is its own");
+        let is_inside = |extent: &ColdExtent| extent.first >= next && extent.last() <= last;
+        match record.extent_of(next) {
+            Some(extent) if is_inside(&extent) => {
+                let mut split = split;
+                for extent in record.cold_extents().filter(is_inside) {
+                    split.add(Extent { messages: extent.count.into(), bytes: extent.stored_bytes.into() });
+                }
+                self.measure_or_log(slot, split, cx);
+            }
+            Some(extent) => {
+                let limit = limit.min((extent.last() + 1 - next) as u32);
+                restamp.begin_search(Search::Size(split), plan_read(slot, &record, next, limit, 0, cx), cx);
+            }
+            None => {
+                let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
+                cx.local.jobs.push(Job::Measure(job, plan_read(slot, &record, next, limit, 0, cx)));
+                restamp.search = Some((job, Search::Size(split)));
+            }
+        }
     }
 }
 
@@ -367,6 +433,9 @@ fn begin_restamp(topic: TopicId, cx: &LeaderContext) -> Option<Restamp> {
         era,
         sweep,
         names: names_to_restamp(&unsaved, cx),
+        put_off: Vec::new(),
+        has_put_off: false,
+        is_search_cold: false,
         pinned: VecDeque::new(),
         from: 0,
         split_at: None,

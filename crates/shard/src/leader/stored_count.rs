@@ -10,8 +10,10 @@ use runnel_model::storage::{JobId, Records};
 use runnel_model::time::Instant;
 
 use super::context::LeaderContext;
+use super::discounts::Discounts;
 use super::intake::{LOCATION_BYTES, new_record_bytes};
 use super::sweep::Sweep;
+use super::timer_queue::Timer;
 use crate::context::Stock;
 
 /// A node reads 20,000 records a second at most.
@@ -46,12 +48,13 @@ impl StoredCount {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut LeaderContext) {
+    pub fn tick(&mut self, discounts: &mut Discounts, cx: &mut LeaderContext) {
         // This is left to the first tick because a count begins in a control step, for which all workers wait.
         if self.next_page_at == Instant::ZERO {
             self.next_page_at = cx.now;
             let unsaved = cx.state.table.unsaved(false).filter(|(key, _)| cx.state.summary.owns(*key));
-            count(unsaved.inspect(|(key, _)| _ = self.unsaved.insert(hash(*key), ())), cx);
+            count(unsaved.inspect(|(key, _)| _ = self.unsaved.insert(hash(*key), ())), discounts, cx);
+            cx.timers.arm(Timer::Discounts);
         }
         if let Some(sweep) = self.sweep.as_mut().filter(|_| cx.now >= self.next_page_at) {
             sweep.ask(usize::MAX, cx);
@@ -59,15 +62,25 @@ impl StoredCount {
     }
 
     /// Takes a page of a sweep, if it is for this.
-    pub fn take_page(&mut self, job: JobId, page: &Records, cx: &mut LeaderContext) {
+    pub fn take_page(
+        &mut self,
+        job: JobId,
+        page: &Records,
+        discounts: &mut Discounts,
+        cx: &mut LeaderContext,
+    ) {
         let Some(sweep) = self.sweep.as_mut().filter(|sweep| sweep.awaits(job)) else { return };
         let (records, _) = sweep.take(page, cx);
-        count(records.iter().filter(|(key, _)| !self.unsaved.contains_key(&hash(*key))), cx);
+        count(records.iter().filter(|(key, _)| !self.unsaved.contains_key(&hash(*key))), discounts, cx);
+        cx.timers.arm(Timer::Discounts);
         if sweep.is_over() {
             self.next_topic(cx);
         }
+        if !self.is_under_way() {
+            discounts.end_count();
+        }
         self.next_page_at = cx.now + TIME_PER_RECORD * (page.len() * cx.view.leaders) as u32;
-        self.tick(cx);
+        self.tick(discounts, cx);
     }
 }
 
@@ -75,7 +88,11 @@ fn hash(key: Key) -> u64 {
     FixedState::default().hash_one(key)
 }
 
-fn count<'a>(records: impl Iterator<Item = (Key<'a>, impl AsRef<[u8]>)>, cx: &LeaderContext) {
+fn count<'a>(
+    records: impl Iterator<Item = (Key<'a>, impl AsRef<[u8]>)>,
+    discounts: &mut Discounts,
+    cx: &LeaderContext,
+) {
     let (summary, mut record, mut found) = (&cx.state.summary, Record::default(), Map::default());
     // The node's description began the count, and the log may not have a new quota yet.
     let limited =
@@ -84,6 +101,9 @@ fn count<'a>(records: impl Iterator<Item = (Key<'a>, impl AsRef<[u8]>)>, cx: &Le
         let Some(topic) = summary.eras(key.topic).map(|eras| eras.topic()) else { continue };
         if summary.read_record(key.topic, encoded.as_ref(), &mut record).is_err() {
             continue;
+        }
+        if record.is_trimmed(topic.history) {
+            discounts.note_counted(key);
         }
         let messages = record.last + 1 - record.first_local();
         let for_record = new_record_bytes(key.name, topic).max(encoded.as_ref().len() as u64);

@@ -27,6 +27,7 @@ pub enum Timer {
     Recount,
     Restamp,
     StoredCount,
+    Discounts,
     Archiving,
     DeathCount,
     Sessions,
@@ -35,7 +36,7 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Timer; 23] = {
+    pub const ALL: [Timer; 24] = {
         use Timer::*;
         [
             Topics,
@@ -56,6 +57,7 @@ impl Timer {
             Recount,
             Restamp,
             StoredCount,
+            Discounts,
             Archiving,
             DeathCount,
             Sessions,

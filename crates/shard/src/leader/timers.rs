@@ -72,6 +72,7 @@ impl Standing<'_> {
             Timer::Recount => parts.recounts.due(&state.summary),
             Timer::Restamp => parts.restamps.due(),
             Timer::StoredCount => Due::urgent_if(parts.stored_count.is_under_way()),
+            Timer::Discounts => parts.discounts.due(),
             Timer::Archiving => parts.archiving.due(),
             Timer::DeathCount => parts.deaths.due(),
             Timer::TimeEntry => self.time_entry_due(state),
@@ -165,7 +166,8 @@ impl Leading<'_> {
             }
             Timer::Recount => parts.recounts.tick(cx),
             Timer::Restamp => parts.restamps.tick(cx),
-            Timer::StoredCount => parts.stored_count.tick(cx),
+            Timer::StoredCount => parts.stored_count.tick(&mut parts.discounts, cx),
+            Timer::Discounts => parts.discounts.tick(cx),
             Timer::Archiving => parts.archiving.tick(cx),
             Timer::DeathCount => parts.deaths.update(cx),
             Timer::Sessions => self.review_sessions(),
@@ -177,7 +179,7 @@ impl Leading<'_> {
     /// A node erases what died before a cutoff only once each of its shards has logged a later time.
     fn pass_erasure_cutoff(&mut self) {
         let cx = &mut self.cx;
-        let cutoff = cx.view.cluster.erasure_cutoff(cx.view.clock.confirmed(cx.now));
+        let cutoff = cx.view.cluster.latest_erasure_cutoff(cx.view.clock.confirmed(cx.now));
         if cx.shard != ShardId::CONTROL && cx.state.summary.time < cutoff && cx.state.pending_entries() == 0 {
             cx.proposals.hurry(cx.now);
         }

@@ -92,6 +92,7 @@ impl Leading<'_> {
         }
         self.parts.follows.release_channels(&mut self.cx);
         self.parts.restamps.drop_restamp(&mut self.cx);
+        self.parts.discounts.release_channels(&mut self.cx);
         self.parts.archiving.release_channels(&mut self.cx);
         self.cx.reads.cancel_all(self.cx.local);
         assert_eq!(self.parts.follows.len(), 0, "a follow ends with its connection's binding");

@@ -49,6 +49,25 @@ impl Observer for Watch<'_> {
         }
     }
 
+    fn archived(&mut self, state: &mut State, subject: Subject) {
+        let eras = state.summary.eras(state.table.key(subject.slot).topic);
+        if eras.is_some_and(|eras| subject.record.is_trimmed(eras.topic().history))
+            && let Some(leader) = self.leader.as_deref_mut()
+        {
+            let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
+            parts.discounts.note_trim(subject.slot, &mut cx);
+        }
+        self.recalled(state, subject);
+    }
+
+    fn discounted(&mut self, state: &mut State, subject: Subject) {
+        self.recalled(state, subject);
+        if let Some(leader) = self.leader.as_deref_mut() {
+            let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
+            parts.discounts.discounted(subject.slot, &mut cx);
+        }
+    }
+
     fn abandoned(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             self.cx.local.counters.abandoned_loans += 1;
@@ -233,6 +252,9 @@ impl Leading<'_> {
         let first = subject.record.last + 1 - append.terms.count;
         for (seq, message) in (first..).zip(append.messages()) {
             self.appended(subject, seq, message, entry);
+        }
+        if append.effects.is_some_and(|(_, it)| it.trim_through.is_some()) {
+            self.parts.discounts.note_trim(subject.slot, &mut self.cx);
         }
         if append.terms.form.closed || append.effects.is_some() {
             self.changed(subject, None);

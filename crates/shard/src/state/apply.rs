@@ -75,6 +75,8 @@ pub trait Observer {
     /// The table may not have the call's record meanwhile, so take that from [`Applied::subject`].
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
+    fn archived(&mut self, _: &mut State, _: Subject) {}
+    fn discounted(&mut self, _: &mut State, _: Subject) {}
     fn abandoned(&mut self, _: &mut State, _: Subject) {}
     fn acquitted(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
@@ -346,7 +348,13 @@ impl State {
                         (slots.next().expect(CHECKED), ColdExtent::decode(&mut Reader(extent)));
                     let record = self.amend(slot, |record, _| record.archive(life, extent.expect(CHECKED)));
                     self.summary.has_cold = true;
-                    observer.recalled(self, Subject { slot, record: &record });
+                    observer.archived(self, Subject { slot, record: &record });
+                }
+                Command::Resealed(time) => self.summary.resealed_before = time,
+                Command::Discount(_, message, bytes) => {
+                    let (_, slot) = slots.next().expect(CHECKED);
+                    let record = self.amend(slot, |record, _| record.discount(message, bytes));
+                    observer.discounted(self, Subject { slot, record: &record });
                 }
                 Command::Packed { number, cold_after } => {
                     let EntryHeader { term, index, .. } = entry.header;

@@ -199,6 +199,7 @@ impl Replay {
             }
             Command::EnterGeneration | Command::Redate(..) | Command::VoidEarlierOffsets => {}
             Command::OnBehalfOf(_) | Command::Archive(..) | Command::Packed { .. } => {}
+            Command::Resealed(_) | Command::Discount(..) => {}
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0

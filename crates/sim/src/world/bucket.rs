@@ -44,6 +44,8 @@ pub struct Bucket {
     /// Its health changes at random, and it is pruned.
     is_stormy: bool,
     has_lost_packs: bool,
+    /// Every request for one of these fails.
+    unreadable: Vec<PackId>,
     next_delay: Option<Duration>,
     chance: RefCell<Chance>,
     packs: RefCell<BTreeMap<PackId, Bytes>>,
@@ -60,6 +62,7 @@ impl Bucket {
             health: BucketHealth::Healthy,
             is_stormy: false,
             has_lost_packs: false,
+            unreadable: Vec::new(),
             next_delay: None,
             chance: Chance::new(seed.rotate_left(1)).into(),
             packs,
@@ -93,6 +96,9 @@ impl runnel_archive::Bucket for Bucket {
     fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>> {
         let get = |extent: &ColdExtent| {
             self.answer()?;
+            if self.unreadable.contains(&extent.pack) {
+                return Err(Error::Unavailable("the pack can't be read".into()));
+            }
             let bytes = self.packs.borrow().get(&extent.pack).cloned();
             let bytes =
                 bytes.ok_or(Error::Damaged { path: extent.pack.to_string().into(), why: "is missing" })?;
@@ -123,11 +129,23 @@ impl World {
         self.bucket.next_delay = Some(delay);
     }
 
-    /// Empties the bucket, as no node would.
-    pub fn lose_packs(&mut self) {
+    /// Empties the bucket, as no node would, and gives what it had.
+    pub fn lose_packs(&mut self) -> BTreeMap<PackId, Bytes> {
         self.fault(FaultKind::DiskDamaged, "the bucket".into());
-        self.bucket.packs.get_mut().clear();
         self.bucket.has_lost_packs = true;
+        self.bucket.packs.take()
+    }
+
+    /// Copies packs back, as from a backup.
+    pub fn return_packs(&mut self, packs: BTreeMap<PackId, Bytes>) {
+        self.bucket.packs.get_mut().extend(packs);
+    }
+
+    /// Has the reads of the packs that the bucket has now fail, or work again.
+    pub fn set_packs_unreadable(&mut self, are_unreadable: bool) {
+        self.fault(FaultKind::Overload, "some packs".into());
+        self.bucket.unreadable =
+            self.bucket.packs.get_mut().keys().copied().filter(|_| are_unreadable).collect();
     }
 
     /// How many packs the bucket has.
@@ -172,14 +190,14 @@ impl World {
 
     pub(super) fn run_cold_job(&mut self, node: NodeId, id: JobId, job: ColdJob, ticket: Option<Ticket>) {
         let (store, bucket) = (&self.process(node).expect("it is running").storage.store, &self.bucket);
-        let (done, error) = match ticket.and_then(|ticket| ticket.skipped()) {
-            Some(skipped) => (skipped, None),
-            None if job.folder.is_empty() => (cold_failure(id, &job.work), None),
+        let (done, errors) = match ticket.and_then(|ticket| ticket.skipped()) {
+            Some(skipped) => (skipped, Vec::new()),
+            None if job.folder.is_empty() => (cold_failure(id, &job.work), Vec::new()),
             None => run_cold(id, job.work, store, bucket, &bucket.cache),
         };
         let is_lost = matches!(done, Done::Fetched(_, Err(Missing::Lost)));
-        assert!(!is_lost || bucket.has_lost_packs, "the bucket lacks an extent that is needed: {error:?}");
-        let hangs = error.is_some() && bucket.health == BucketHealth::Hung;
+        assert!(!is_lost || bucket.has_lost_packs, "the bucket lacks an extent that is needed: {errors:?}");
+        let hangs = !errors.is_empty() && bucket.health == BucketHealth::Hung;
         let has_asked = !matches!(&done, Done::Packed(_, Some(packed)) if packed.extents.is_empty());
         let chosen = self.bucket.next_delay.take_if(|_| has_asked);
         let delay = chosen.unwrap_or_else(|| if hangs { TIMEOUT } else { self.bucket_latency() });

@@ -3,12 +3,17 @@
 use std::time::Duration;
 
 use runnel_client::protocol::Operation;
-use runnel_client::{Code, Message, Position, Reply, ShardId, Start, TopicChange};
+use runnel_client::{Append, Code, Message, Position, Reply, ShardId, Start, TopicChange};
+use runnel_proto::wire::Effects;
+use runnel_proto::wire::erasure_status::Obstacle;
 use runnel_sim::{BucketHealth, ClientId, Setup, Subject, Ticket, World};
 
 use crate::cast::*;
+use crate::quotas::send_as;
 
 const COLD_AFTER: Duration = seconds(1);
+/// With this `cold_after`, no topic's messages move.
+const A_YEAR: Duration = seconds(365 * 86_400);
 
 fn with_bucket(seed: u64) -> Setup {
     let mut setup = Setup { cold_after: Some(COLD_AFTER), ..with_short_memory(seed) };
@@ -18,6 +23,28 @@ fn with_bucket(seed: u64) -> Setup {
 
 fn play_with_bucket(script: impl Fn(&mut World, ClientId)) {
     play_so_often(5, with_bucket, script);
+}
+
+/// The judge of histories knows no trims, so these are made in the topic that only the model judges.
+fn play_with_trims(script: impl Fn(&mut World, ClientId)) {
+    play_with_bucket(|world, client| {
+        assert_eq!(
+            world.ask(
+                client,
+                Operation::CreateTopic(TopicChange { add_groups: vec![GROUP.into()], ..feeds() })
+            ),
+            Ok(())
+        );
+        script(world, client);
+    });
+}
+
+fn feeds() -> TopicChange {
+    TopicChange { name: "feeds".into(), ..TopicChange::default() }
+}
+
+fn feed(name: &str) -> Subject {
+    Subject::new("feeds", name)
 }
 
 fn named(name: &str) -> Subject {
@@ -78,6 +105,29 @@ fn replay(world: &mut World, client: ClientId, subject: &Subject) -> Result<Vec<
 fn delete(world: &mut World, client: ClientId, subject: &Subject) {
     let delete = world.call(client, subject, None, |channel| Operation::Delete { channel, force: true });
     world.outcome(delete).unwrap();
+}
+
+fn trim(world: &mut World, client: ClientId, subject: &Subject, through: Position) {
+    let effects = Some(Effects { group: None, trim_through: Some(through) });
+    let append = Box::new(Append { effects, ..Append::default() });
+    let trim = world.call(client, subject, Some(&GROUP.into()), |it| Operation::Append(it, append));
+    world.outcome(trim).unwrap();
+}
+
+fn set_cold_after(world: &mut World, client: ClientId, span: Duration) {
+    assert_eq!(world.ask(client, Operation::SetColdAfter(span)), Ok(()));
+}
+
+/// Leaves one extent with three messages, and three that are 90 s younger. Gives those.
+fn two_sittings_in_one_extent(world: &mut World, client: ClientId) -> Vec<Position> {
+    set_cold_after(world, client, seconds(100));
+    converse(world, client, &chat(), 3);
+    world.run_for(seconds(90));
+    let later = converse(world, client, &chat(), 3);
+    set_cold_after(world, client, COLD_AFTER);
+    await_cold(world, 6);
+    assert_eq!(disks_with_each_key(world), [3]);
+    later
 }
 
 fn change_topic(world: &mut World, client: ClientId, change: TopicChange) {
@@ -303,13 +353,7 @@ fn erasure_destroys_the_keys_of_what_has_left_the_history_although_nothing_write
 #[test]
 fn an_extent_that_a_shorter_history_cuts_in_two_gets_another_key() {
     play_with_bucket(|world, client| {
-        assert_eq!(world.ask(client, Operation::SetColdAfter(seconds(100))), Ok(()));
-        converse(world, client, &chat(), 3);
-        world.run_for(seconds(90));
-        let later = converse(world, client, &chat(), 3);
-        assert_eq!(world.ask(client, Operation::SetColdAfter(COLD_AFTER)), Ok(()));
-        await_cold(world, 6);
-        assert_eq!(disks_with_each_key(world), [3]);
+        let later = two_sittings_in_one_extent(world, client);
         change_topic(world, client, TopicChange { history: Some(60_000), ..TopicChange::default() });
         await_cold(world, 9);
         world.erase(client);
@@ -329,4 +373,177 @@ fn a_lost_pack_is_reported_as_damage_and_harms_no_replica() {
     assert_eq!(replay(world, client, &chat()), Err(Code::Damaged));
     assert_eq!(read(world, client, &chat(), Start::Last(2), 0).map(|page| page.len()), Ok(2));
     assert_eq!(total(world, "damaged_replicas"), 0);
+}
+
+#[test]
+fn erasure_destroys_the_key_of_a_trimmed_extent_although_nothing_moves_any_more() {
+    play_with_trims(|world, client| {
+        let positions = converse(world, client, &feed("chat"), 6);
+        await_cold(world, 6);
+        set_cold_after(world, client, A_YEAR);
+        world.erase(client);
+        trim(world, client, &feed("chat"), positions[2]);
+        assert_eq!(disks_with_each_key(world), [3]);
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [0, 3]);
+        assert_eq!(replay(world, client, &feed("chat")), Ok(positions[3..].to_vec()));
+    });
+}
+
+#[test]
+fn the_key_of_a_trimmed_extent_goes_within_erase_within() {
+    play_with_trims(|world, client| {
+        assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(30))), Ok(()));
+        let positions = converse(world, client, &feed("chat"), 6);
+        await_cold(world, 6);
+        set_cold_after(world, client, A_YEAR);
+        trim(world, client, &feed("chat"), positions[2]);
+        world.run_for(seconds(30));
+        assert_eq!(disks_with_each_key(world), [0, 3]);
+    });
+}
+
+#[test]
+fn a_pack_that_was_under_way_brings_back_no_key_to_what_has_been_trimmed_and_erased() {
+    play_with_trims(|world, client| {
+        world.delay_bucket_once(seconds(50));
+        let positions = converse(world, client, &feed("chat"), 6);
+        world.run_until("the pack is there", seconds(20), |world| world.packs() == 1);
+        set_cold_after(world, client, A_YEAR);
+        trim(world, client, &feed("chat"), positions[2]);
+        world.erase(client);
+        world.run_for(seconds(50));
+        assert_eq!(disks_with_each_key(world)[0], 0);
+    });
+}
+
+#[test]
+fn an_unreadable_pack_holds_up_only_the_erasure_of_its_own_key() {
+    play_with_trims(|world, client| {
+        let positions = converse(world, client, &feed("chat"), 6);
+        await_cold(world, 6);
+        world.set_packs_unreadable(true);
+        trim(world, client, &feed("chat"), positions[2]);
+        for (name, messages) in [("later", 9), ("latest", 12)] {
+            converse(world, client, &named(name), 3);
+            await_cold(world, messages);
+            delete(world, client, &named(name));
+            assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+            world.run_for(seconds(30));
+            for erasure in [A, B, C].map(|node| world.erasure(node).unwrap()) {
+                assert!(erasure.erased_before < world.cluster().erase_before);
+                assert_eq!(erasure.obstacle(), Obstacle::Bucket);
+            }
+        }
+        assert_eq!(disks_with_each_key(world), [3, 0, 0]);
+        world.set_packs_unreadable(false);
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world), [0, 0, 0, 3]);
+    });
+}
+
+#[test]
+fn an_erasure_that_cuts_no_extent_does_not_wait_for_the_bucket() {
+    play_with_bucket(|world, client| {
+        converse(world, client, &chat(), 6);
+        await_cold(world, 6);
+        world.set_bucket_health(BucketHealth::Hung);
+        world.delay_bucket_once(seconds(200));
+        converse(world, client, &named("new"), 6);
+        delete(world, client, &chat());
+        world.erase(client);
+        assert_eq!(disks_with_each_key(world)[0], 0);
+    });
+}
+
+#[test]
+fn an_erasure_ends_although_trims_never_do() {
+    play_with_trims(|world, client| {
+        let subjects = Vec::from_iter((0..8).map(|number| feed(&format!("c{number}"))));
+        let all = Vec::from_iter(subjects.iter().map(|subject| converse(world, client, subject, 10)));
+        await_cold(world, 80);
+        let first_keys = world.extent_keys().len();
+        let mut trims = (0..9).flat_map(|at| subjects.iter().zip(&all).map(move |it| (it.0, it.1[at])));
+        trims.by_ref().take(8).for_each(|(subject, through)| trim(world, client, subject, through));
+        assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+        let cutoff = world.cluster().erase_before;
+        while [A, B, C].iter().any(|&node| world.erasure(node).unwrap().erased_before < cutoff) {
+            let (subject, through) = trims.next().expect("the erasure ends first");
+            trim(world, client, subject, through);
+            world.run_for(Duration::from_millis(400));
+        }
+        assert_eq!(disks_with_each_key(world)[..first_keys], [0; 8]);
+    });
+}
+
+#[test]
+fn a_shorter_history_holds_for_a_missing_pack_that_is_copied_back() {
+    play_with_bucket(|world, client| {
+        let later = two_sittings_in_one_extent(world, client);
+        let other =
+            |history| TopicChange { name: "other".into(), history: Some(history), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(other(3_600_000))), Ok(()));
+        world.run_for(seconds(5));
+        let packs = world.lose_packs();
+        let operator = world.add_client();
+        let change = TopicChange { name: "default".into(), ..other(60_000) };
+        world.administer(operator, Operation::SetTopic(change));
+        world.run_for(seconds(3));
+        assert_eq!(world.ask(client, Operation::SetTopic(other(60_000))), Ok(()));
+        world.return_packs(packs);
+        world.run_for(seconds(3));
+        assert_eq!(replay(world, client, &chat()), Ok(later));
+    });
+}
+
+#[test]
+fn cold_messages_that_have_left_the_history_count_towards_no_limit() {
+    play_with_bucket(|world, client| {
+        two_sittings_in_one_extent(world, client);
+        let (history, max_unread_bytes) = (Some(60_000), Some(11_000));
+        let remove_groups = vec![GROUP.into()];
+        change_topic(
+            world,
+            client,
+            TopicChange { history, max_unread_bytes, remove_groups, ..TopicChange::default() },
+        );
+        send(world, client, &chat(), 1);
+        let beyond = world.send(client, &chat(), 10);
+        assert_eq!(world.outcome(beyond).unwrap_err().code(), Code::LimitReached);
+    });
+}
+
+/// A large message goes, and small ones stay. So the trim must free its true size, and not a share of all.
+#[test]
+fn trimmed_messages_count_towards_no_quota() {
+    for (moves, fails_over) in [(false, false), (true, false), (false, true)] {
+        play_with_trims(|world, client| {
+            set_cold_after(world, client, A_YEAR);
+            let (attach, hold) = world.attach(client, &feed("chat"), GROUP);
+            world.outcome(attach).unwrap();
+            let [large, _, last] = [25_000, 3_000, 3_000].map(|bytes| {
+                let send = send_as(world, client, 1, &feed("chat"), bytes);
+                let Ok(Reply::Sent(position)) = world.outcome(send) else { panic!("a send has failed") };
+                position
+            });
+            world.committed(hold, last);
+            if moves {
+                set_cold_after(world, client, COLD_AFTER);
+                await_cold(world, 3);
+            }
+            trim(world, client, &feed("chat"), large);
+            if fails_over {
+                world.kill(A);
+            }
+            world.run_for(seconds(20));
+            let mut is_accepted_under = |quota| {
+                let change = TopicChange { quota_stored_bytes: Some(quota), ..feeds() };
+                assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+                world.run_for(seconds(130));
+                let send = send_as(world, client, 1, &feed("chat"), 10);
+                world.outcome(send).is_ok()
+            };
+            assert_eq!([is_accepted_under(10_000), is_accepted_under(5_000)], [true, moves]);
+        });
+    }
 }

@@ -175,3 +175,21 @@ fn a_follower_that_is_cut_off_claims_nothing_and_says_why() {
         assert_eq!((disks_with_name(world), world.erasure(C).unwrap().is_overdue), (0, false));
     });
 }
+
+#[test]
+fn frequent_requests_do_not_keep_the_first_from_being_met() {
+    for gap in [20, 400, 1_100] {
+        play_briefly(|world, client| {
+            send(world, client, &secret());
+            delete(world, client);
+            assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+            let (cutoff, limit) = (world.cluster().erase_before, world.now() + seconds(20));
+            while [A, B, C].iter().any(|&node| world.erasure(node).unwrap().erased_before < cutoff) {
+                assert!(world.now() < limit, "the first request has not been met");
+                assert_eq!(world.ask(client, Operation::Erase), Ok(()));
+                world.run_for(std::time::Duration::from_millis(gap));
+            }
+            assert_eq!(disks_with_name(world), 0);
+        });
+    }
+}

@@ -13,7 +13,7 @@ const ALICE: u64 = 1;
 const BOB: u64 = 2;
 const REFUSED: Result<(), Code> = Err(Code::QuotaExceeded);
 
-fn send_as(world: &mut World, client: ClientId, subject: u64, channel: &Subject, bytes: usize) -> Ticket {
+pub fn send_as(world: &mut World, client: ClientId, subject: u64, channel: &Subject, bytes: usize) -> Ticket {
     let payer = Payer { subject, quota: Some(Quota::default()), name: subject.to_string() };
     let message = world.new_message(bytes);
     world.call(client, channel, None, |it| {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use runnel_model::ids::{SpaceId, TopicId};
+use runnel_model::ids::{LogTime, SpaceId, TopicId};
 use runnel_proto::NEVER;
 
 use super::state::{ErasureState, LastPass, TopicState};
@@ -22,18 +22,26 @@ pub struct Losses {
     /// Of the topics that are scanned.
     found: BTreeMap<TopicId, TopicState>,
     pub retained: BTreeMap<(SpaceId, TopicId), Retained>,
+    /// The spaces that may have the key of a [cut](runnel_model::cold) extent.
+    cut: BTreeSet<SpaceId>,
 }
 
 impl Losses {
     pub fn new(start: Arc<Catalog>) -> Losses {
-        let (unscanned, found, retained) = Default::default();
-        let mut losses = Losses { start: start.clone(), unscanned, scans: 0, found, retained };
+        let (unscanned, found, retained, cut) = Default::default();
+        let mut losses = Losses { start: start.clone(), unscanned, scans: 0, found, retained, cut };
         for (&space, summary) in &start.summaries {
             for id in summary.topics.iter().map(|eras| eras.topic().id) {
                 let before = losses.before(TopicId(id));
                 if losses.is_reset() || before.needs_scan(losses.state().cutoff) {
                     let (scanned_changes, next_loss) = (before.changes, NEVER);
-                    let nothing = TopicState { id, scanned_changes, next_loss, ..TopicState::default() };
+                    let nothing = TopicState {
+                        id,
+                        scanned_changes,
+                        next_loss,
+                        is_uncut: true,
+                        ..TopicState::default()
+                    };
                     losses.found.insert(TopicId(id), nothing);
                     losses.unscanned.push((space, TopicId(id)));
                 }
@@ -63,9 +71,13 @@ impl Losses {
         let Some(&(space, topic)) = self.unscanned.last() else { return Ok(false) };
         if let Some(eras) = view.catalog.summaries.get(&space).and_then(|summary| summary.eras(topic)) {
             let (mut found, last_life) = (self.found[&topic], self.start.summaries[&space].lives);
+            // The log may have the key of a cut extent that a later pack has replaced.
+            let mut is_cut =
+                view.catalog.summaries[&space].last_pack != self.start.summaries[&space].last_pack;
             let mut records = 0;
             let retained = Retained::scan(view, space, topic, |record| {
                 records += 1;
+                is_cut |= record.cut_extent().is_some();
                 found.next_loss = found.next_loss.min(record.next_loss(eras.topic()));
                 found.has_bare_names |= !record.exists() && !record.is_vacant();
                 if (1..=last_life).contains(&record.life) {
@@ -74,6 +86,8 @@ impl Losses {
                 }
             })?;
             parts.counters.records_scanned.add(records);
+            found.is_uncut &= !is_cut;
+            self.cut.extend(is_cut.then_some(space));
             self.found.insert(topic, found);
             self.retained.insert((space, topic), retained);
         }
@@ -115,6 +129,18 @@ impl Losses {
         !self.found.is_empty() && self.start.summaries.values().any(|summary| summary.has_cold)
     }
 
+    /// The cutoff, or an earlier time if by this catalog a cut extent may have a message that died since.
+    pub fn erasable_before(&self, catalog: &Catalog) -> LogTime {
+        let cut = self.cut.iter().filter_map(|space| catalog.summaries.get(space));
+        cut.map(|summary| summary.resealed_before).fold(self.state().cutoff, LogTime::min)
+    }
+
+    /// Whether the pass falls short of its cutoff, and another would get no further by this later catalog.
+    pub fn awaits_resealing(&self, catalog: &Catalog) -> bool {
+        let cutoff = self.state().cutoff;
+        catalog.standing.erasure.cutoff == cutoff && self.erasable_before(catalog) < cutoff
+    }
+
     /// Notes that all of these losses have been erased.
     pub fn settle(&self, state: &mut ErasureState) {
         state.last_pass = Some(LastPass { resets: self.state().resets, deaths: self.deaths() });
@@ -125,7 +151,7 @@ impl Losses {
             *topic = TopicState { changes: topic.changes, has_bare_names, ..*found };
         }
         if state.setbacks == self.state().setbacks {
-            state.erased_before = state.erased_before.max(self.state().cutoff);
+            state.erased_before = state.erased_before.max(self.erasable_before(&self.start));
         }
     }
 }

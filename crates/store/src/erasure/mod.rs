@@ -10,7 +10,8 @@
 //!    removes the log's other commands, which name channels. Living messages stay where they are.
 //! 5. If a name has died, it rewrites the index, and waits until the old tables' files have gone.
 //! 6. It removes the spares, and has the log leave the last segment that was one. A closed segment has no old bytes.
-//! 7. It commits the cutoff as `erased_before`.
+//! 7. It commits the cutoff as `erased_before`. If it has met a [cut](runnel_model::cold) extent, it commits no later time than that
+//!    shard's leader has resealed up to, and another pass follows once the leader has reached the cutoff.
 //!
 //! After a crash the pass begins again, but first finishes step 4. What has been struck is not written twice.
 
@@ -60,6 +61,8 @@ pub struct Context<'a> {
 #[derive(Default)]
 pub struct Eraser {
     pass: Option<Pass>,
+    /// What the last pass has found, while the next must wait for a leader to reseal.
+    unresealed: Option<Losses>,
     reported: Option<ErasureReport>,
 }
 
@@ -90,7 +93,12 @@ impl Eraser {
         // A pass that has done nothing yet may as well go by the latest cutoff.
         self.pass
             .take_if(|pass| pass.stage == Stage::EndingLog && pass.losses.state().cutoff != state.cutoff);
-        if self.pass.is_none() && pace != ErasurePace::NotYet && state.erased_before < state.cutoff {
+        self.unresealed.take_if(|losses| !losses.awaits_resealing(&catalog));
+        if self.pass.is_none()
+            && self.unresealed.is_none()
+            && pace != ErasurePace::NotYet
+            && state.erased_before < state.cutoff
+        {
             self.pass = Some(Pass::new(cx));
         }
         let mut has_worked = false;
@@ -101,7 +109,9 @@ impl Eraser {
             has_worked = obstacle == Obstacle::None;
             pass.waiting = (!has_worked).then_some((obstacle, checkpoints));
         }
-        self.pass.take_if(|pass| pass.stage == Stage::Idle);
+        if let Some(ended) = self.pass.take_if(|pass| pass.stage == Stage::Idle) {
+            self.unresealed = Some(ended.losses).filter(|losses| losses.awaits_resealing(&catalog));
+        }
         let report = self.report(cx.parts);
         if self.reported.replace(report) != Some(report) {
             done.push(Done::Erasure(report));
@@ -112,7 +122,8 @@ impl Eraser {
     fn report(&self, parts: &Parts) -> ErasureReport {
         let catalog = parts.ledger.view().catalog;
         let ErasureState { erased_before, cutoff: accepted_cutoff, .. } = catalog.standing.erasure;
-        let idle = ErasureReport { erased_before, accepted_cutoff, ..ErasureReport::default() };
+        let obstacle = if self.unresealed.is_some() { Obstacle::Bucket } else { Obstacle::None };
+        let idle = ErasureReport { erased_before, accepted_cutoff, obstacle, ..ErasureReport::default() };
         let Some(pass) = &self.pass else { return idle };
         let (done, total) = match pass.stage {
             Stage::Records => pass.losses.progress(),

@@ -20,7 +20,7 @@ pub struct ErasureState {
     /// The latest cutoff that a checkpoint has reached in every space.
     #[prost(uint64, tag = "2")]
     pub cutoff: LogTime,
-    /// The address of that checkpoint's last append. Nothing that died before the cutoff lies later in the log.
+    /// The address of that checkpoint's last append, or of a later one's. Nothing that died before the cutoff lies later in the log.
     #[prost(uint64, tag = "3")]
     pub log_end: u64,
     /// The log's segments below this one have been stripped: they hold only their listed messages, and no entries.
@@ -90,12 +90,15 @@ pub struct TopicState {
     /// Some name has had a record but no channel, then or since. The end of such a name is no channel's death.
     #[prost(bool, tag = "7")]
     pub has_bare_names: bool,
+    /// None of its extents was [cut](runnel_model::cold). Format 6 did not look.
+    #[prost(bool, tag = "8")]
+    pub is_uncut: bool,
 }
 
 impl TopicState {
     /// Whether something may have died between its last scan and `cutoff`.
     pub fn needs_scan(&self, cutoff: LogTime) -> bool {
-        self.changes != self.scanned_changes || self.next_loss <= cutoff
+        self.changes != self.scanned_changes || self.next_loss <= cutoff || !self.is_uncut
     }
 }
 
@@ -110,6 +113,8 @@ pub struct CheckpointEffects {
     is_reset: bool,
     /// The time of the oldest message that it lists.
     oldest: Option<LogTime>,
+    /// Its new packs may have messages that died at this time or later.
+    packed_deaths_from: Option<LogTime>,
 }
 
 impl CheckpointEffects {
@@ -138,6 +143,10 @@ impl CheckpointEffects {
             }
         }
         let Some(before) = earlier.summaries.get(space) else { return };
+        if before.last_pack != summary.last_pack {
+            self.packed_deaths_from =
+                self.packed_deaths_from.into_iter().chain([before.resealed_before]).min();
+        }
         self.is_reset |= before.end_hash != summary.end_hash;
         self.has_ended_holds |= before.tokens_at_salvage != summary.tokens_at_salvage;
         for eras in before.topics.iter().filter(|_| before.topics_version != summary.topics_version) {
@@ -176,6 +185,9 @@ impl CheckpointEffects {
         }
         if is_reached && cutoff > state.cutoff && state.copies.iter().all(|copy| copy.time >= cutoff) {
             (state.cutoff, state.log_end) = (cutoff, log_end.0);
+        }
+        if self.packed_deaths_from.is_some_and(|time| time < state.cutoff) {
+            state.log_end = log_end.0;
         }
         catalog.standing.erasure = state;
     }

@@ -88,6 +88,10 @@ fn an_extent_in_the_bucket() {
     Command::Archive(Key { topic: TopicId(1), name: b"chat" }, 2, &encoded).encode(&mut commands);
     Command::Packed { number: 6, cold_after: 100 }.encode(&mut commands);
     assert_eq!(hex(&commands), format!("46010463686174021d{expected}470664"));
+    commands.clear();
+    Command::Resealed(5).encode(&mut commands);
+    Command::Discount(Key { topic: TopicId(1), name: b"chat" }, Position::new(2, 3), 4).encode(&mut commands);
+    assert_eq!(hex(&commands), "480549010463686174020304");
 
     let mut record = Record::default();
     record.send(&wire::Topic::default(), (2, 2), Default::default(), &mut 0).unwrap();

@@ -847,7 +847,7 @@ class Page(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class ChannelInfo(_message.Message):
-    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "generation")
+    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "last_cold", "generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     FIRST_FIELD_NUMBER: _ClassVar[int]
@@ -861,6 +861,7 @@ class ChannelInfo(_message.Message):
     UNREAD_SINCE_FIELD_NUMBER: _ClassVar[int]
     FORM_FIELD_NUMBER: _ClassVar[int]
     SUSPENDED_WITHOUT_GROUPS_UNTIL_FIELD_NUMBER: _ClassVar[int]
+    LAST_COLD_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: bytes
     exists: bool
@@ -875,8 +876,9 @@ class ChannelInfo(_message.Message):
     unread_since: int
     form: Form
     suspended_without_groups_until: int
+    last_cold: Position
     generation: int
-    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., last_cold: _Optional[_Union[Position, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class GroupInfo(_message.Message):
     __slots__ = ("name", "committed", "unread", "holder", "paused", "failure_reason")

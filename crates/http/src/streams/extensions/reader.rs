@@ -54,8 +54,12 @@ pub async fn read(streams: &Streams, asked: &Asked) -> Result<Response, Problem>
         await_creation,
     };
     let max_bytes = if live.is_some() { STEP_BYTES } else { 0 };
+    let after = match reader.place {
+        Place::Plain(offset) => offset.position(),
+        Place::Held(held) => Some(held.position),
+    };
     let first = reader.follow(Follow { max_bytes, ..Follow::default() });
-    let first = streams.reads.in_turn(asked, client, &channel, first).await;
+    let first = streams.reads.in_turn(asked, client, &channel, after, first).await;
     if !attaches {
         return respond(asked, live, first?, reader).await;
     }

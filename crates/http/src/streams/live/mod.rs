@@ -140,5 +140,5 @@ pub async fn open(
 ) -> Result<(Step, Reader), Problem> {
     let (feeds, client) = (Arc::clone(&streams.feeds), &streams.client(asked)?);
     let open = Reader::open(feeds, client.clone(), channel.clone(), offset, live.awaits_creation);
-    streams.reads.in_turn(asked, client, channel, open).await
+    streams.reads.in_turn(asked, client, channel, offset.position(), open).await
 }
