@@ -147,6 +147,7 @@ export function append(
     messages: sends,
     part: 0,
     hasMoreParts: false,
+    expectedLife: 0n,
     effects: undefined,
     form: formOf(options),
     order: short("an order", order, 0),

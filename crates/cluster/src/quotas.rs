@@ -24,6 +24,8 @@ pub const REPORT_PERIOD: Duration = Duration::from_millis(200);
 pub const BURST: Duration = Duration::from_secs(1);
 /// A node keeps a total for this long if it hears no newer one.
 pub const TOTAL_LIFETIME: Duration = Duration::from_secs(60);
+/// Nobody knows when stored bytes will go. By this time a small cluster has counted again.
+pub const STORED_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The levels of a node that has not reported for this long are dropped, since other nodes will have taken its shards.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most readings of each kind that all nodes together report, or are told, in a period.
@@ -47,14 +49,39 @@ impl Meter {
     }
 }
 
+/// What a subject has spent of a rate, and its quota has not allowed yet.
+#[derive(Clone, Copy, Default)]
+pub struct Debt {
+    /// When the quota will have allowed all of it.
+    pub paid_at: Instant,
+    /// The highest quota that the subject has had since it last owed nothing.
+    pub quota: u64,
+}
+
+impl Debt {
+    /// A higher quota pays the debt off sooner. A lower one changes nothing, or a subject with two tokens could shrink
+    /// its debt again and again.
+    pub fn meet_quota(&mut self, quota: u64, now: Instant) {
+        if self.paid_at <= now {
+            self.quota = quota;
+        } else if quota > self.quota {
+            *self = Debt { paid_at: now + at_quota(self.paid_at.since(now), self.quota, quota), quota };
+        }
+    }
+}
+
+/// What a `time` at the quota `from` comes to at the quota `to`, if that is higher.
+pub fn at_quota(time: Duration, from: u64, to: u64) -> Duration {
+    if to > from { time.mul_f64(from as f64 / to as f64) } else { time }
+}
+
 /// See the module.
 #[derive(Default)]
 pub struct Aggregator {
     reporters: BTreeMap<NodeId, Reporter>,
     /// The sums of the reporters' levels.
     sums: Map<Meter, u64>,
-    /// For each rate, when the quota will have allowed all that has been spent.
-    paid_at: Map<Meter, Instant>,
+    debts: Map<Meter, Debt>,
     near_quota: BTreeMap<Meter, NearQuota>,
     first_report_at: Instant,
     next_sweep_at: Instant,
@@ -96,10 +123,12 @@ impl Aggregator {
         }
         let is_in_order = self.take_levels(from, report, MAX_LEVELS / nodes.max(1), now);
         for &MeterReading { meter, value, limit } in &report.used {
-            if meter.is_rate() && (self.paid_at.len() < MAX_METERS || self.paid_at.contains_key(&meter)) {
+            if meter.is_rate() && (self.debts.len() < MAX_METERS || self.debts.contains_key(&meter)) {
+                let debt = self.debts.entry(meter).or_default();
+                debt.meet_quota(limit, now);
                 // It was spent during the last period, part of which may have been left unused.
-                let paid_at = self.paid_at.entry(meter).or_default();
-                *paid_at = now.saturating_sub(REPORT_PERIOD).max(*paid_at) + Duration::from_micros(value);
+                debt.paid_at =
+                    now.saturating_sub(REPORT_PERIOD).max(debt.paid_at) + Duration::from_micros(value);
             }
             let threshold = if meter.is_rate() { BURST.as_micros() as u64 } else { limit }.div_ceil(2);
             if self.near_quota.len() < MAX_METERS && self.total(&meter, now) >= threshold {
@@ -121,7 +150,8 @@ impl Aggregator {
         let near = Vec::from_iter(in_turn.map(|(&meter, _)| meter).take(max_readings(nodes)));
         let totals = report.used.iter().map(|it| it.meter).chain(near.iter().copied()).map(|meter| {
             let own = reporter.levels.get(&meter).copied().unwrap_or(0);
-            MeterReading { meter, value: self.total(&meter, now) - own, limit: 0 }
+            let limit = self.debts.get(&meter).map_or(0, |debt| debt.quota);
+            MeterReading { meter, value: self.total(&meter, now) - own, limit }
         });
         let answer = QuotaTotals {
             totals: totals.collect(),
@@ -157,7 +187,7 @@ impl Aggregator {
 
     fn total(&self, meter: &Meter, now: Instant) -> u64 {
         match meter.is_rate() {
-            true => self.paid_at.get(meter).map_or(0, |at| at.since(now).as_micros() as u64),
+            true => self.debts.get(meter).map_or(0, |debt| debt.paid_at.since(now).as_micros() as u64),
             false => self.sums.get(meter).copied().unwrap_or(0),
         }
     }
@@ -185,7 +215,7 @@ impl Aggregator {
             self.forget(node);
         }
         self.has_stored_quotas &= !self.reporters.is_empty();
-        self.paid_at.retain(|_, at| now < *at + REPORT_PERIOD);
+        self.debts.retain(|_, debt| now < debt.paid_at + REPORT_PERIOD);
         let mut near_quota = std::mem::take(&mut self.near_quota);
         near_quota.retain(|meter, near| {
             if self.total(meter, now) >= near.threshold {

@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! append  topic | channel | mode | form | order | flags | [id (16) | epoch | place] | [life | seq] | [group | life | seq]
-//!         | [generation] | [group | effects, as protobuf] | count | (length | message)*
+//!         | [generation] | [group | effects, as protobuf] | [life] | count | (length | message)*
 //! ```
 //!
 //! The flags say whether the optional parts are there: the producer, the expected last position, the message that
-//! must be unread, the generation of the expected last position, and the effects.
+//! must be unread, the generation of the expected last position, the effects, and the expected life.
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
 //! transfers messages knows that they came together.
@@ -29,6 +29,7 @@ const HAS_EXPECTED_LAST: u8 = 2;
 const HAS_EXPECTED_UNREAD: u8 = 4;
 const HAS_EXPECTED_GENERATION: u8 = 8;
 const HAS_EFFECTS: u8 = 16;
+const HAS_EXPECTED_LIFE: u8 = 64;
 
 /// An encoded append, taken apart.
 #[derive(Clone, Debug)]
@@ -57,7 +58,15 @@ impl<'a> Append<'a> {
         let expected_unread_flag = if append.expected_unread.is_some() { HAS_EXPECTED_UNREAD } else { 0 };
         let generation_flag = if append.expected_generation.is_some() { HAS_EXPECTED_GENERATION } else { 0 };
         let effects_flag = if append.effects.is_some() { HAS_EFFECTS } else { 0 };
-        out.push(producer_flag | expected_last_flag | expected_unread_flag | generation_flag | effects_flag);
+        let life_flag = if append.expected_life != 0 { HAS_EXPECTED_LIFE } else { 0 };
+        out.push(
+            life_flag
+                | producer_flag
+                | expected_last_flag
+                | expected_unread_flag
+                | generation_flag
+                | effects_flag,
+        );
         if let Some(producer) = Producer::of(append) {
             producer.encode(out);
         }
@@ -76,6 +85,9 @@ impl<'a> Append<'a> {
         if let Some(effects) = &append.effects {
             out.number(group.0);
             out.string(&effects.encode_to_vec());
+        }
+        if append.expected_life != 0 {
+            out.number(append.expected_life);
         }
         out.number(append.messages.len() as u64);
         let mut message = Vec::new();
@@ -111,8 +123,17 @@ impl<'a> Append<'a> {
                 wire::Effects::decode(reader.string()?).map_err(|_| Malformed)?,
             )),
         };
-        let terms =
-            Terms { mode, form, order, producer, expected_last, expected_unread, count: reader.number()? };
+        let expected_life = (flags & HAS_EXPECTED_LIFE != 0).then(|| reader.number()).transpose()?;
+        let terms = Terms {
+            mode,
+            form,
+            order,
+            producer,
+            expected_last,
+            expected_life,
+            expected_unread,
+            count: reader.number()?,
+        };
         Ok(Append { key, terms, expected_generation, effects, messages: reader.0 })
     }
 
@@ -217,7 +238,7 @@ mod tests {
             expiry: Option<(bool, u64)>, cut: prop::sample::Index,
             producer in prop::option::of((any::<Vec<u8>>(), any::<u64>(), 0..1_u64 << 53)), part in 0..1_024_u32, has_more_parts: bool,
             expected_last: Option<(u64, u64)>, abandon_after: Option<u64>, unread: Option<(u64, u64)>,
-            expected_generation: Option<u64>, suspension: Option<u64>,
+            expected_generation: Option<u64>, suspension: Option<u64>, expected_life in prop::option::of(1_u64..),
         ) {
             let expiry = expiry.map(|(is_ttl, it)| if is_ttl { Expiry::Ttl(it) } else { Expiry::ExpiresAt(it) });
             let form = wire::Form { content_type, closed, expiry, abandon_after: abandon_after.unwrap_or(0), abandoned: false };
@@ -225,6 +246,7 @@ mod tests {
             let call = wire::Append {
                 expected_last,
                 expected_generation,
+                expected_life: expected_life.unwrap_or(0),
                 effects: suspension.map(|span| wire::Effects { group: Some(wire::effects::Group::SuspendFor(span)), trim_through: None }),
                 expected_unread: unread.map(|(life, seq)| Position::new(life, seq)),
                 mode,
@@ -244,7 +266,7 @@ mod tests {
             let append = Append::decode(&owner).unwrap();
             let (producer, count) = (Producer::of(&call), bodies.len() as u64);
             let expected_unread = call.expected_unread.map(|message| (GroupId(5), message));
-            let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_unread, count };
+            let terms = Terms { mode: call.mode(), form, order: &order, producer, expected_last, expected_life, expected_unread, count };
             prop_assert_eq!((&append.terms, append.expected_generation), (&terms, expected_generation));
             prop_assert_eq!(append.effects, call.effects.map(|effects| (GroupId(5), effects)));
             let body = |message| Stored::verify(message).unwrap().to_wire(Position::START, &owner).unwrap().body;

@@ -11,7 +11,7 @@
 //! An entry without any bytes is the one with which Raft begins a term.
 
 use runnel_proto::wire::LeaseCondition;
-use runnel_proto::{Position, ShardId, Token};
+use runnel_proto::{Code, Position, ShardId, Token};
 
 use crate::append::Append;
 use crate::channel::{Evidence, Extent, Key};
@@ -88,6 +88,9 @@ pub enum Command<'a> {
     DiskFull(bool),
     /// The next call counts against this subject, and not against its session's.
     OnBehalfOf(SubjectId),
+    /// The next call has not been counted against its subject's quotas. If it would store anything new, it is refused
+    /// with this code. An append that follows has one empty message in place of all that it had.
+    Unpaid(Code),
     /// The true time may be so many milliseconds after this entry's. It holds for the entry's later commands. At the
     /// entry's end, it only records that the times of the entry's messages were in so much doubt.
     Doubt(u64),
@@ -185,6 +188,7 @@ mod tag {
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
     pub const PREVIOUS: u8 = 50;
     pub const ON_BEHALF_OF: u8 = 60;
+    pub const UNPAID: u8 = 63;
     pub const ARCHIVE: u8 = 70;
     pub const PACKED: u8 = 71;
     pub const RESEALED: u8 = 72;
@@ -331,6 +335,10 @@ impl<'a> Command<'a> {
                 out.push(tag::ON_BEHALF_OF);
                 out.number(subject.0);
             }
+            Command::Unpaid(code) => {
+                out.push(tag::UNPAID);
+                out.number(code as u32);
+            }
             Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
             Command::Doubt(millis) => {
                 out.push(tag::DOUBT);
@@ -471,6 +479,9 @@ impl<'a> Command<'a> {
                 return Ok(Command::Full(topic, full));
             }
             tag::ON_BEHALF_OF => return Ok(Command::OnBehalfOf(SubjectId(reader.number()?))),
+            tag::UNPAID => {
+                return Code::try_from(reader.number::<i32>()?).map(Command::Unpaid).or(Err(Malformed));
+            }
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
             tag::FORGET_ERAS => return Ok(Command::ForgetEras(TopicId(reader.number()?), reader.number()?)),
@@ -753,6 +764,7 @@ mod tests {
                 Command::VoidEarlierOffsets,
                 Command::Doubt(a),
                 Command::OnBehalfOf(SubjectId(a)),
+                Command::Unpaid(Code::QuotaExceeded),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),
                 Command::Call(origin, Action::Send(&bytes)),
                 Command::Call(Origin { previous: c, ..origin }, Action::Send(&bytes)),

@@ -122,3 +122,10 @@ fn wait_until_written(queue: MutexGuard<Queue>, patience: Duration) {
 fn lock() -> MutexGuard<'static, Queue> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+/// Whether a line may be logged, whatever `RUNNEL_LOG` says. Below `info`, the libraries for HTTP and TLS quote what
+/// they receive, which may hold an access token. Those for the index and for Raft never see one.
+pub fn is_safe(line: &tracing::Metadata) -> bool {
+    *line.level() <= tracing::Level::INFO
+        || ["runnel", "lsm_tree", "raft"].iter().any(|ours| line.target().starts_with(ours))
+}

@@ -22,7 +22,8 @@ use runnel_tls::{Credentials, Files, NODE_NAME};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{EnvFilter, filter_fn};
+use tracing_subscriber::prelude::*;
 
 use crate::memory;
 
@@ -481,8 +482,10 @@ fn log_to_stderr(format: LogFormat) -> Result<()> {
         .log_internal_errors(false);
     crate::log::start(format)?;
     match format {
-        LogFormat::Text => log.init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
+        LogFormat::Text => log.finish().with(filter_fn(crate::log::is_safe)).init(),
+        LogFormat::Json => {
+            log.json().flatten_event(true).finish().with(filter_fn(crate::log::is_safe)).init()
+        }
     }
     Ok(())
 }

@@ -111,6 +111,7 @@ export interface Payer {
   subject: bigint;
   quota: Quota | undefined;
   name: string;
+  skipsRates: boolean;
 }
 
 export interface Group {
@@ -1822,7 +1823,7 @@ export const Quota: MessageFns<Quota> = {
 };
 
 function createBasePayer(): Payer {
-  return { subject: 0n, quota: undefined, name: "" };
+  return { subject: 0n, quota: undefined, name: "", skipsRates: false };
 }
 
 export const Payer: MessageFns<Payer> = {
@@ -1838,6 +1839,9 @@ export const Payer: MessageFns<Payer> = {
     }
     if (message.name !== "") {
       writer.uint32(26).string(message.name);
+    }
+    if (message.skipsRates !== false) {
+      writer.uint32(240).bool(message.skipsRates);
     }
     return writer;
   },
@@ -1877,6 +1881,14 @@ export const Payer: MessageFns<Payer> = {
             }
 
             message.name = reader.string();
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.skipsRates = reader.bool();
             continue;
           }
         }

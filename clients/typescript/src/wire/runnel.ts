@@ -664,6 +664,7 @@ export interface Append {
   hasMoreParts: boolean;
   expectedGeneration?: bigint | undefined;
   effects: Effects | undefined;
+  expectedLife: bigint;
 }
 
 export const Append_Mode = { ANY: "ANY", EXISTING: "EXISTING", NEW: "NEW" } as const;
@@ -4816,6 +4817,7 @@ function createBaseAppend(): Append {
     hasMoreParts: false,
     expectedGeneration: undefined,
     effects: undefined,
+    expectedLife: 0n,
   };
 }
 
@@ -4856,6 +4858,12 @@ export const Append: MessageFns<Append> = {
     }
     if (message.effects !== undefined) {
       Effects.encode(message.effects, writer.uint32(14082).fork()).join();
+    }
+    if (message.expectedLife !== 0n) {
+      if (BigInt.asUintN(64, message.expectedLife) !== message.expectedLife) {
+        throw new globalThis.Error("value provided for field message.expectedLife of type uint64 too large");
+      }
+      writer.uint32(248).uint64(message.expectedLife);
     }
     return writer;
   },
@@ -4959,6 +4967,14 @@ export const Append: MessageFns<Append> = {
             }
 
             message.effects = Effects.decode(reader, reader.uint32());
+            continue;
+          }
+          case 31: {
+            if (tag !== 248) {
+              break;
+            }
+
+            message.expectedLife = reader.uint64() as bigint;
             continue;
           }
         }

@@ -39,7 +39,12 @@ impl Caller {
     /// The subject whose quotas and share of the disks apply, if any do.
     pub fn payer(&self) -> Option<Payer> {
         let (_, grants) = self.0.as_ref().filter(|(_, grants)| !grants.is_unlimited())?;
-        Some(Payer { subject: self.subject_id().0, quota: Some(grants.quota), name: grants.subject.clone() })
+        Some(Payer {
+            subject: self.subject_id().0,
+            quota: Some(grants.quota),
+            name: grants.subject.clone(),
+            skips_rates: false,
+        })
     }
 
     /// By which what the caller takes of the node is counted.

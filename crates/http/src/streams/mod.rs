@@ -16,6 +16,7 @@ mod live;
 mod offset;
 mod openapi;
 mod origins;
+mod pace;
 mod parts;
 mod preconditions;
 mod queues;
@@ -58,6 +59,14 @@ impl Streams {
     /// The client for the request's channel.
     fn client(&self, asked: &Asked) -> Result<Client, Problem> {
         self.clients.for_hash(asked.channel_hash())
+    }
+
+    /// Whether a quota could refuse one of the caller's writes.
+    fn has_quota(&self, asked: &Asked) -> bool {
+        asked
+            .caller
+            .payer()
+            .is_some_and(|payer| self.config.vitals.ledger().limits_writes(&payer, asked.topic()))
     }
 }
 

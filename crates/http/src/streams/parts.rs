@@ -8,13 +8,14 @@
 
 use std::ops::Range;
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use runnel_client::limits::{APPEND_OVERHEAD, MAX_MESSAGE_BYTES, MAX_PARTS};
 use runnel_client::{Append, AppendMode, Appended, Bytes, Channel, Client, Code, Error, Form, Verdict, wire};
 
-use super::asked::Family;
+use super::asked::{Asked, Family};
 use super::body::Received;
-use super::{json, trace, turns};
+use super::trace::Traced;
+use super::{Streams, json, pace};
 use crate::Problem;
 
 /// The most of a body that may be stored in parts.
@@ -37,13 +38,14 @@ pub fn are_allowed(terms: &Append, family: Family) -> bool {
 
 /// Appends the body's elements on `terms`, which has no messages. The answer is that of the last part.
 pub async fn append(
-    client: &Client,
+    streams: &Streams,
+    asked: &Asked,
     channel: &Channel,
-    request: &HeaderMap,
     body: &mut Received<'_>,
     terms: Append,
 ) -> Result<Appended, Problem> {
     let (parts, mut has_stored, mut answer) = (cut(&body.bytes)?, false, Appended::default());
+    let (client, has_quota) = (&streams.client(asked)?, streams.has_quota(asked));
     for (index, range) in parts.iter().enumerate() {
         let has_more_parts = index + 1 < parts.len();
         let part = async {
@@ -57,12 +59,18 @@ pub async fn append(
                 mode: if index == 0 { terms.mode } else { AppendMode::Existing.into() },
                 messages,
                 form: terms.form.clone().map(|form| Form { closed: form.closed && !has_more_parts, ..form }),
+                // The stream may be deleted and made again between two parts.
+                expected_life: answer.end.map_or(0, |end| end.life),
                 part: index as u32,
                 has_more_parts,
                 ..terms.clone()
             };
-            let make = |append| turns::append_at_pace(client, channel.clone(), append);
-            Ok::<_, Problem>(trace::append(request, body, array.len(), append, make).await?)
+            // The first parts' contexts could use up the quota that the last parts need.
+            let append = match has_quota {
+                true => Traced::plain(append),
+                false => Traced::new(&asked.headers, body, array.len(), append),
+            };
+            Ok::<_, Problem>(pace::append(streams, asked, client, channel, append).await?)
         };
         answer = match part.await {
             Err(problem) if has_stored => return Err(half_stored(problem.code, &problem.message)),

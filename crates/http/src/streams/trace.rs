@@ -1,13 +1,14 @@
 //! Passes a request's [W3C trace context](https://www.w3.org/TR/trace-context/) on to whoever handles its messages.
 //!
 //! Proxies and tracing libraries add these headers without the application's knowledge. So they never make an append
-//! fail: a context that is malformed, or that does not fit within the size limits, is left out.
+//! fail: a context that is malformed, or that does not fit within the limits and quotas, is left out.
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue};
 use runnel_client::limits::{MAX_APPEND_BYTES, append_bytes, message_bytes};
-use runnel_client::{Append, Bytes, Code, Header, Outcome};
+use runnel_client::{Append, Appended, Bytes, Channel, Client, Code, Failure, Header, Outcome};
 
 use super::body::Received;
+use super::turns;
 
 const PARENT: HeaderName = HeaderName::from_static("traceparent");
 const STATE: HeaderName = HeaderName::from_static("tracestate");
@@ -19,36 +20,48 @@ const MAX_GROWTH: usize = 4;
 /// About how much memory one header of one message takes, with the copies that are kept for another try.
 const HEADER_COST: usize = 3 * (size_of::<Header>() + 16);
 
-/// Makes an append whose messages carry the request's trace context, or the plain one if that is too large.
-/// `uploaded_bytes` is how much of the body the append is made of.
-pub async fn append<T, F: Future<Output = Outcome<T>>>(
-    request: &HeaderMap,
-    body: &mut Received<'_>,
-    uploaded_bytes: usize,
+/// An append, with its request's trace context and without.
+#[derive(Clone)]
+pub struct Traced {
+    traced: Option<Append>,
     plain: Append,
-    make: impl Fn(Append) -> F,
-) -> Outcome<T> {
-    let (context, count) = (context(request), plain.messages.len());
-    let bytes = count * message_bytes(&[], &context);
-    if bytes != 0
-        && bytes <= FREE_BYTES + MAX_GROWTH * uploaded_bytes
-        && append_bytes(&plain.messages) + bytes <= MAX_APPEND_BYTES
-        && body.make_room_for_bytes(bytes + count * context.len() * HEADER_COST).is_ok()
-    {
-        let mut traced = plain.clone();
-        for message in &mut traced.messages {
+}
+
+impl Traced {
+    pub fn plain(plain: Append) -> Traced {
+        Traced { traced: None, plain }
+    }
+
+    /// `uploaded_bytes` is how much of the body the append is made of.
+    pub fn new(request: &HeaderMap, body: &mut Received<'_>, uploaded_bytes: usize, plain: Append) -> Traced {
+        let (context, count) = (context(request), plain.messages.len());
+        let bytes = count * message_bytes(&[], &context);
+        let fits = bytes != 0
+            && bytes <= FREE_BYTES + MAX_GROWTH * uploaded_bytes
+            && append_bytes(&plain.messages) + bytes <= MAX_APPEND_BYTES
+            && body.make_room_for_bytes(bytes + count * context.len() * HEADER_COST).is_ok();
+        let mut traced = fits.then(|| plain.clone());
+        for message in traced.iter_mut().flat_map(|traced| &mut traced.messages) {
             // A message that brings a context of its own keeps that.
             if !message.headers.iter().any(|header| PARENT == header.name.as_str()) {
                 message.headers.extend_from_slice(&context);
             }
         }
-        match make(traced).await {
-            // The topic has a lower limit, or a message is too large or has too many headers. A refusal has had no effect.
-            Err(failure) if failure.code() == Code::MessageTooLarge => {}
-            outcome => return outcome,
-        }
+        Traced { traced, plain }
     }
-    make(plain).await
+
+    /// Makes the append with the context, or else without it if a limit that counts its bytes refuses that.
+    pub async fn make(self, client: &Client, channel: &Channel) -> Outcome<Appended> {
+        use Code::{DiskFull, LimitReached, MessageTooLarge, QuotaExceeded};
+        if let Some(traced) = self.traced {
+            match turns::append(client, channel, traced).await {
+                Err(Failure::Refused(error))
+                    if matches!(error.code(), MessageTooLarge | QuotaExceeded | LimitReached | DiskFull) => {}
+                outcome => return outcome,
+            }
+        }
+        turns::append(client, channel, self.plain).await
+    }
 }
 
 /// The message headers for a request's trace context. There are none unless it has one valid `traceparent`.

@@ -17,41 +17,15 @@ const MAX_TRIES: usize = 16;
 const PAUSE: Duration = Duration::from_millis(30);
 /// A try of more messages costs the log so much that it is repeated only once.
 const MANY_MESSAGES: usize = 1_000;
-/// How long an append waits for its subject's pace, and how often it asks.
-const PACE_PATIENCE: Duration = Duration::from_secs(10);
-const PACE_PAUSE: Duration = Duration::from_millis(100);
 
-/// As [`append`], but waits while its token's subject is ahead of the pace for arrays, or of a quota. The stock producer
-/// would not repeat a request that got 429, and all of its later ones would then be gaps.
-pub async fn append_at_pace(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
-    let deadline = Instant::now() + PACE_PATIENCE;
-    loop {
-        match self::append(client, channel.clone(), append.clone()).await {
-            Err(Failure::Refused(error))
-                if error.code() == Code::LimitReached && Instant::now() < deadline =>
-            {
-                tokio::time::sleep(PACE_PAUSE).await;
-            }
-            Err(Failure::Refused(error))
-                if error.code() == Code::QuotaExceeded
-                    && let Some(delay) =
-                        error.retry_delay().filter(|&delay| Instant::now() + delay < deadline) =>
-            {
-                tokio::time::sleep(delay.max(PACE_PAUSE)).await;
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-pub async fn append(client: &Client, channel: Channel, append: Append) -> Result<Appended, Failure> {
+pub async fn append(client: &Client, channel: &Channel, append: Append) -> Result<Appended, Failure> {
     let Some(seq) = append.producer.as_ref().map(|producer| producer.seq) else {
-        return client.try_append(channel, append).await;
+        return call(client, channel, append).await;
     };
     let deadline = Instant::now() + PATIENCE;
     let tries = if append.messages.len() > MANY_MESSAGES { 2 } else { MAX_TRIES };
     for _ in 1..tries {
-        let appended = client.try_append(&channel, append.clone()).await?;
+        let appended = call(client, channel, append.clone()).await?;
         let overtaken = match appended.verdict() {
             Verdict::Gap => seq.saturating_sub(appended.producer),
             Verdict::EpochBegunLate => seq,
@@ -60,9 +34,21 @@ pub async fn append(client: &Client, channel: Channel, append: Append) -> Result
         if !(1..=MAX_OVERTAKEN).contains(&overtaken) || Instant::now() >= deadline {
             return Ok(appended);
         }
-        let growth = growth(client, &channel, appended.end.unwrap_or_default(), overtaken);
+        let growth = growth(client, channel, appended.end.unwrap_or_default(), overtaken);
         if let Ok(Err(_)) = tokio::time::timeout_at(deadline, growth).await {
             tokio::time::sleep(PAUSE).await;
+        }
+    }
+    call(client, channel, append).await
+}
+
+/// A leader asks for an append again at once if it took that for a repeat, and the channel has changed meanwhile.
+async fn call(client: &Client, channel: &Channel, append: Append) -> Result<Appended, Failure> {
+    for _ in 1..MAX_TRIES {
+        match client.try_append(channel, append.clone()).await {
+            Err(Failure::Refused(error))
+                if error.code() == Code::Overloaded && error.retry_after == Some(0) => {}
+            outcome => return outcome,
         }
     }
     client.try_append(channel, append).await

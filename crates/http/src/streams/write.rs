@@ -13,7 +13,8 @@ use super::asked::{Asked, Family};
 use super::body::{self, Received};
 use super::offset::Bookmark;
 use super::preconditions::{self, Required};
-use super::{Streams, extensions, headers, json, parts, trace, turns};
+use super::trace::Traced;
+use super::{Streams, extensions, headers, json, pace, parts};
 use crate::Problem;
 
 pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Response, Problem> {
@@ -32,9 +33,9 @@ pub async fn create(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
     let append = Append { mode: AppendMode::New.into(), messages, form: Some(form), ..required.append() };
     asked.caller.confirm()?;
     let client = &streams.client(asked)?;
-    let make = |append| client.try_append(&channel, append);
     let uploaded_bytes = body.bytes.len();
-    let appended = trace::append(&asked.headers, &mut body, uploaded_bytes, append, make).await?;
+    let appended =
+        Traced::new(&asked.headers, &mut body, uploaded_bytes, append).make(client, &channel).await?;
     let end = end(&appended);
     match appended.verdict() {
         Verdict::Created => {
@@ -99,13 +100,13 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         drop(messages);
         let client = streams.client(asked)?;
         // A quota could refuse the same later part at each repeat, and only a producer's repeat skips the earlier ones.
-        if producer.is_none() && has_quota(streams, asked) {
+        if producer.is_none() && streams.has_quota(asked) {
             return Err(parts::refusal("a subject with a quota needs a producer's headers for that"));
         }
         if parts::has_lower_limit(&client, asked.topic()).await? {
             return Err(parts::refusal("the topic has lowered its limit on a message"));
         }
-        parts::append(&client, &channel, &asked.headers, &mut body, terms).await
+        parts::append(streams, asked, &channel, &mut body, terms).await
     } else {
         append_whole(streams, asked, &channel, &mut body, Append { messages: messages?, ..terms }).await
     };
@@ -138,15 +139,13 @@ async fn append_whole(
     }
     // Only a token's subject has a pace, and a single message is held only to a quota.
     let waits_for_pace = append.producer.is_some()
-        && (count > 1 && asked.caller.payer().is_some() || has_quota(streams, asked));
+        && (count > 1 && asked.caller.payer().is_some() || streams.has_quota(asked));
     let client = &streams.client(asked)?;
-    let make = |append| async move {
-        match waits_for_pace {
-            true => turns::append_at_pace(client, channel.clone(), append).await,
-            false => turns::append(client, channel.clone(), append).await,
-        }
-    };
-    Ok(trace::append(&asked.headers, body, uploaded_bytes, append, make).await?)
+    let append = Traced::new(&asked.headers, body, uploaded_bytes, append);
+    Ok(match waits_for_pace {
+        true => pace::append(streams, asked, client, channel, append).await?,
+        false => append.make(client, channel).await?,
+    })
 }
 
 pub async fn delete(streams: &Streams, asked: &Asked) -> Result<Response, Problem> {
@@ -283,11 +282,4 @@ fn producer(asked: &Asked) -> Result<Option<Producer>, Problem> {
             "Producer-Id, Producer-Epoch and Producer-Seq go together: a name, and two whole numbers below 2^53",
         )),
     }
-}
-
-fn has_quota(streams: &Streams, asked: &Asked) -> bool {
-    asked
-        .caller
-        .payer()
-        .is_some_and(|payer| streams.config.vitals.ledger().limits_writes(&payer, asked.topic()))
 }

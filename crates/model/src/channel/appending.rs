@@ -22,6 +22,8 @@ pub struct Terms<'a> {
     pub producer: Option<Producer>,
     /// The last position that the channel must have. [`Position::START`] means that it must not exist.
     pub expected_last: Option<Position>,
+    /// The life that the channel must be in.
+    pub expected_life: Option<u64>,
     /// A message of the channel that a group must not have committed.
     pub expected_unread: Option<(GroupId, Position)>,
     /// How many messages it has.
@@ -33,6 +35,20 @@ pub fn is_accepted(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Added | Verdict::Created)
 }
 
+impl Producer {
+    /// Nothing if this append is the one that must follow the producer's `last`.
+    pub fn judge_after(self, last: Option<Producer>) -> Option<Verdict> {
+        let (epoch, place) = (self.epoch, (self.seq, self.part));
+        match last {
+            None => (place != (0, 0)).then_some(Verdict::Gap),
+            Some(last) if epoch < last.epoch => Some(Verdict::StaleEpoch),
+            Some(last) if epoch > last.epoch => (place != (0, 0)).then_some(Verdict::EpochBegunLate),
+            Some(last) if place < last.next() => Some(Verdict::Repeated),
+            Some(last) => (place != last.next()).then_some(Verdict::Gap),
+        }
+    }
+}
+
 impl Record {
     /// The verdict on an append. What a producer has had accepted is repeated whatever has happened since.
     pub fn judge(&self, terms: &Terms) -> Result<Verdict, Code> {
@@ -41,6 +57,7 @@ impl Record {
         let is_same_type = is_same_type(&form.content_type, &terms.form.content_type);
         let last = if self.exists() { self.position(self.last) } else { Position::START };
         let is_wrong_position = terms.expected_last.is_some_and(|expected| expected != last)
+            || terms.expected_life.is_some_and(|life| life != last.life)
             || terms.expected_unread.is_some_and(|(group, message)| !self.is_unread(group, message));
         match terms.mode {
             Mode::Existing if !self.exists() => return Err(Code::NoSuchChannel),
@@ -90,15 +107,7 @@ impl Record {
 
     /// Nothing if the append is its producer's next, or has no producer.
     fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
-        let Producer { epoch, seq, part, .. } = terms.producer?;
-        let place = (seq, part);
-        match self.last_of_producer(terms) {
-            None => (place != (0, 0)).then_some(Verdict::Gap),
-            Some(last) if epoch < last.epoch => Some(Verdict::StaleEpoch),
-            Some(last) if epoch > last.epoch => (place != (0, 0)).then_some(Verdict::EpochBegunLate),
-            Some(last) if place < last.next() => Some(Verdict::Repeated),
-            Some(last) => (place != last.next()).then_some(Verdict::Gap),
-        }
+        terms.producer?.judge_after(self.last_of_producer(terms))
     }
 
     fn last_of_producer(&self, terms: &Terms) -> Option<Producer> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use runnel_auth::{Action, Quota};
 use runnel_bench::cluster::http_addresses;
 use runnel_bench::cluster::streams::{Events, Route};
-use runnel_client::{Channel, Code, TopicChange};
+use runnel_client::{Append, Channel, Code, NodeId, Producer, TopicChange, Verdict, wire};
 
 use crate::harness::backups::back_up;
 use crate::harness::guarded::{Guarded, LONG, on_prefix, sign, talk};
@@ -157,4 +157,123 @@ fn a_quota_does_not_decide_how_an_array_is_cut() {
     expect(413, http[0], &format!("POST {low}"), &producer("0"), &array(8_000));
     expect(200, http[0], &format!("POST {high}"), &producer("0"), &array(8_000));
     assert!(expect(200, http[0], &format!("GET {high}"), &[], "").body == array(8_000));
+}
+
+#[test]
+fn a_rate_neither_charges_nor_refuses_what_stores_nothing() {
+    let (guarded, http) = with_http(1);
+    let path = format!("/v1/stream/answer?access_token={}", browser(&guarded, "alice", rate(10)));
+    let (put, post, minute) = (format!("PUT {path}"), format!("POST {path}"), array(590));
+    expect(201, http[0], &put, &[JSON], "");
+    assert_eq!(code(expect(409, http[0], &post, &producer("1"), &minute)), "GAP");
+    expect(200, http[0], &post, &[&producer("0")[..], &[("Stream-Seq", "a")]].concat(), &minute);
+
+    expect(204, http[0], &post, &producer("0"), &minute);
+    expect(200, http[0], &put, &[JSON], "");
+    assert_eq!(code(expect(409, http[0], &post, &[JSON, ("Stream-Seq", "a")], &minute)), "OUT_OF_ORDER");
+    expect(412, http[0], &post, &[JSON, ("If-None-Match", "*")], &minute);
+    expect(429, http[0], &post, &producer("1"), &minute);
+    expect(204, http[0], &post, &[("Stream-Closed", "true")], "");
+    assert_eq!(expect(200, http[0], &format!("GET {path}"), &[], "").body, minute);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_native_pipeline_goes_on_behind_repeats_that_its_quota_has_no_room_for() {
+    let guarded = Guarded::start(1, &[]);
+    let alice =
+        guarded.client(&browser(&guarded, "alice", Quota { stored_bytes: 20_000, ..Quota::default() })).await;
+    let append = |seq, bytes| Append {
+        messages: vec![wire::Send { body: vec![b'x'; bytes].into(), headers: Vec::new() }],
+        producer: Some(Producer { id: "writer".into(), epoch: 0, seq }),
+        ..Append::default()
+    };
+    guarded.cluster.client().await.append(("streams", "log"), append(0, 60_000)).await.unwrap();
+    let calls = [(0, 60_000), (1, 1), (1, 1), (2, 1)]
+        .map(|(seq, bytes)| alice.append(("streams", "log"), append(seq, bytes)));
+    for (call, verdict) in calls.into_iter().zip([Verdict::Repeated, Verdict::Added].repeat(2)) {
+        assert_eq!(call.await.unwrap().verdict(), verdict);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_quota_refuses_only_new_data_when_no_record_is_in_memory() {
+    let (mut guarded, http) = with_http(1);
+    let [free, full] = [0, 1].map(|stored_bytes| {
+        let signer = guarded.signer.clone().with_quota(Quota { stored_bytes, ..Quota::default() });
+        sign(&signer, "alice", LONG, &talk(""))
+    });
+    let post = |name, token| format!("POST /v1/topics/default/{name}?access_token={token}");
+    for name in ["repeated", "continued", "attached", "closed"] {
+        expect(200, http[0], &post(name, &free), &producer("0"), "1");
+    }
+    // A restored node has no log to replay, which would load the records.
+    guarded.cluster.kill_all();
+    let archive = tempfile::tempdir().unwrap();
+    back_up(archive.path(), &guarded.cluster.folders()).await.ok();
+    guarded.cluster.restore(archive.path(), "").await;
+    guarded.cluster.start_all();
+    let operator = guarded.cluster.client().await;
+    operator.send("other", "x").await.unwrap();
+
+    expect(204, http[0], &post("repeated", &full), &producer("0"), "1");
+    expect(200, http[0], &(post("attached", &full) + "&call=attach"), &[], "");
+    expect(204, http[0], &post("closed", &full), &[("Stream-Closed", "true")], "");
+
+    let refused = expect(429, http[0], &post("continued", &full), &[JSON, ("Stream-Seq", "a")], "2");
+    assert!(refused.body.contains("quota of 1 stored bytes"), "{refused:?}");
+    assert_eq!(operator.inspect("continued").await.unwrap().last.unwrap().seq, 1);
+    let refused = expect(429, http[0], &(post("new", &full) + "&call=attach"), &[], "");
+    assert_eq!(refused.header("retry-after"), Some("5"));
+    expect(429, http[0], &post("new", &full), &[("Stream-Closed", "true")], "");
+    assert!(!operator.inspect("new").await.unwrap().exists);
+}
+
+#[test]
+fn a_trace_context_is_left_out_if_the_quota_has_no_room_for_it() {
+    let (guarded, http) = with_http(1);
+    let token = browser(&guarded, "alice", Quota { stored_bytes: 100_000, ..Quota::default() });
+    let trace = ("traceparent", "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01");
+    expect(
+        204,
+        http[0],
+        &format!("POST /v1/topics/streams/import?access_token={token}"),
+        &[JSON, trace],
+        &array(1_000),
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_finishes_an_array_that_waits_for_its_quota() {
+    let (mut guarded, http) = with_http(3);
+    let post =
+        format!("POST /v1/topics/streams/import?access_token={}", browser(&guarded, "alice", rate(1_000)));
+    let poster = std::thread::spawn(move || expect(200, http[0], &post, &producer("0"), &array(20_000)));
+    let operator = guarded.cluster.client().await;
+    let stored =
+        async || operator.inspect(("streams", "import")).await.unwrap().last.map_or(0, |last| last.seq);
+    until("the first part is stored", async || stored().await > 0).await;
+    guarded.cluster.stop(NodeId(1), PATIENCE).unwrap();
+    poster.join().unwrap();
+    assert_eq!(stored().await, 20_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rest_of_an_array_does_not_enter_its_stream_s_successor() {
+    let (guarded, http) = with_http(1);
+    // With this name the pace lets in about 4,000 elements a second, so the array takes minutes.
+    let name = "n".repeat(255);
+    let (operator, channel) =
+        (guarded.cluster.client().await, Channel::new(name.clone()).in_topic("streams"));
+    operator.send(&channel, "0").await.unwrap();
+    let post =
+        format!("POST /v1/stream/{name}?access_token={}", browser(&guarded, "alice", Quota::default()));
+    let poster = std::thread::spawn(move || expect(504, http[0], &post, &[JSON], &array(500_000)));
+    let stored = async || operator.inspect(&channel).await.unwrap().last.unwrap().seq;
+    until("the array has begun", async || stored().await > 1).await;
+    let (deleted, sent) = (operator.delete(&channel, true), operator.send(&channel, "0"));
+    deleted.await.unwrap();
+    sent.await.unwrap();
+    until("the array has ended or gone on", async || poster.is_finished() || stored().await > 1).await;
+    assert_eq!(stored().await, 1);
+    poster.join().unwrap();
 }

@@ -256,3 +256,23 @@ async fn a_token_file_and_an_authority_may_begin_with_a_byte_order_mark() {
         run(&mut command(&guarded, "send chat hi --token-file token --tls-ca authority")).await.ok();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_libraries_for_http_log_nothing_of_a_request() {
+    use runnel_bench::cluster::{http_addresses, streams::Route};
+    let mut guarded =
+        Guarded::start_with(1, |options| options.http = http_addresses(&options.addresses).unwrap());
+    guarded.cluster.kill(NodeId(1)).unwrap();
+    let node =
+        Running::start(guarded.cluster.command(NodeId(1)).env("RUNNEL_LOG", "info,h2=debug,runnel=debug"));
+    let route =
+        Route { address: guarded.cluster.http(NodeId(1)).unwrap(), tls: guarded.cluster.tls(), http2: true };
+    let mut connection = until_some("the node serves HTTP", async || route.connect().await.ok()).await;
+    connection.ask("GET /healthz", &[], "").await.unwrap();
+    drop(connection);
+    node.signal(rustix::process::Signal::TERM);
+
+    // The lines of `h2` would quote a malformed path, with its `access_token`.
+    let log = node.end().await.stderr;
+    assert!(log.contains("runnel") && !log.contains("h2::"), "{log}");
+}

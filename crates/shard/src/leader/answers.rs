@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use runnel_cluster::control;
+use runnel_cluster::quotas::STORED_RETRY_AFTER;
 use runnel_model::channel::Record;
 use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::fingerprint::Fingerprint;
@@ -296,6 +297,9 @@ pub(super) fn to_answer(outcome: Outcome, summary: &Summary) -> answer::Kind {
         }
         Outcome::Paused { suspended_until, retry_at, attempts, parked } => {
             answer::Kind::Paused(Paused { suspended_until, retry_at, attempts, parked })
+        }
+        Outcome::Refused(code @ Code::QuotaExceeded) => {
+            answer::Kind::Refused(Error::from(code).with_retry_after(STORED_RETRY_AFTER))
         }
         Outcome::Refused(code) => answer::Kind::Refused(code.into()),
     }

@@ -1,8 +1,9 @@
-//! What is checked of an append before it goes into the log.
+//! An append's way into the log. [`forecasts`](super::forecasts) says why some go there without their messages.
 
 use runnel_model::append::Append;
 use runnel_model::channel::Key;
-use runnel_model::ids::{ConnectionId, GroupId, TopicId};
+use runnel_model::command::Action;
+use runnel_model::ids::{GroupId, TopicId};
 use runnel_proto::limits::MAX_HEADERS;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::effects::Group;
@@ -11,9 +12,12 @@ use runnel_proto::wire::{Call, Topic};
 use runnel_proto::{Code, Error, Position, limits, wire};
 
 use super::context::LeaderContext;
-use super::intake::{check_intake, pace_append};
+use super::forecasts::{Forecast, wrong_forecast};
+use super::intake::{check_intake, is_metered, pace_append};
+use super::leading::Leading;
 use super::proposals::MAX_COMMAND_BYTES;
-use super::target::topic_of_channel;
+use super::reply_to::ReplyTo;
+use super::target::{Target, topic_of_channel};
 
 fn check(append: &wire::Append, topic: &Topic) -> Result<(), Error> {
     limits::check_append(append, topic.max_message_bytes as usize)?;
@@ -52,13 +56,60 @@ pub fn encode_skip(key: Key, group: GroupId, message: Position, cx: &mut LeaderC
     bytes
 }
 
-/// Checks an append, and encodes it for the log.
-pub fn encode_append(
-    from: ConnectionId,
-    call: &Call,
-    append: &wire::Append,
-    cx: &mut LeaderContext,
-) -> Result<Vec<u8>, Error> {
+impl Leading<'_> {
+    pub(super) fn append(
+        &mut self,
+        reply_to: ReplyTo,
+        call: &Call,
+        append: &wire::Append,
+    ) -> Result<(), Error> {
+        let target = target_of(call, append, &mut self.cx)?;
+        if !is_metered(reply_to.connection, call, &self.cx) {
+            return self.log_append(reply_to, call, target, append, None);
+        }
+        let refusal = match self.parts.forecasts.of(target.key, append, &self.cx) {
+            Forecast::NoEffect => wrong_forecast(),
+            forecast => {
+                let result = pace_append(reply_to.connection, call, append, &mut self.cx)
+                    .and_then(|()| self.log_append(reply_to, call, target, append, None));
+                match result {
+                    Err(error) if forecast == Forecast::Unknown && is_for_new_data(&error) => error,
+                    _ => {
+                        return result.map(|()| self.parts.forecasts.note_paid(reply_to, target.key, append));
+                    }
+                }
+            }
+        };
+        // A verdict depends only on whether there are any messages.
+        let messages = vec![wire::Send::default(); append.messages.len().min(1)];
+        let hollow = wire::Append { messages, ..append.clone() };
+        self.log_append(reply_to, call, target, &hollow, Some(refusal.code()))?;
+        self.parts.forecasts.note_unpaid(reply_to, refusal);
+        Ok(())
+    }
+
+    fn log_append(
+        &mut self,
+        reply_to: ReplyTo,
+        call: &Call,
+        target: Target,
+        append: &wire::Append,
+        unpaid: Option<Code>,
+    ) -> Result<(), Error> {
+        let bytes = encode_append(target, append, &mut self.cx)?;
+        let result = self.log_as(reply_to, call, Action::Append(&bytes), unpaid);
+        self.cx.local.clients.spare_buffers.give_back(bytes);
+        result
+    }
+}
+
+/// Whether a refusal is a quota's, the pace's or that of a share of the disks.
+fn is_for_new_data(error: &Error) -> bool {
+    matches!(error.code(), Code::QuotaExceeded | Code::MessageTooLarge | Code::LimitReached | Code::DiskFull)
+}
+
+/// Checks an append, and whether the shard takes it now.
+fn target_of<'c>(call: &'c Call, append: &wire::Append, cx: &mut LeaderContext) -> Result<Target<'c>, Error> {
     let topic = topic_of_channel(call, cx)?;
     check(append, topic)?;
     let key = Key { topic: TopicId(topic.id), name: &call.channel };
@@ -71,7 +122,14 @@ pub fn encode_append(
     if !(append.messages.is_empty() && append.form.as_ref().is_some_and(|form| form.closed)) {
         check_intake(cx)?;
     }
-    pace_append(from, call, append, cx)?;
+    Ok(Target { key, group })
+}
+
+fn encode_append(
+    Target { key, group }: Target,
+    append: &wire::Append,
+    cx: &mut LeaderContext,
+) -> Result<Vec<u8>, Error> {
     let mut bytes = cx.local.clients.spare_buffers.take();
     Append::encode(&mut bytes, key, group, cx.time(), append);
     if bytes.len() > MAX_COMMAND_BYTES {

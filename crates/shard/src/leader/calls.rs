@@ -15,7 +15,7 @@ use runnel_proto::limits::{MAX_AWAITED, MAX_HEADERS};
 use runnel_proto::wire::{Attach, Call, Join, Send, Suspend, call, suspend};
 use runnel_proto::{Code, Error, ShardId, Token, limits};
 
-use super::appends::{encode_append, encode_skip};
+use super::appends::encode_skip;
 use super::bindings::Binding;
 use super::deferred::DeferredCall;
 use super::intake::{Leave, check_intake, take_share};
@@ -189,12 +189,7 @@ impl Leading<'_> {
         let reason;
         let change = match kind {
             call::Kind::Send(send) => return self.send(reply_to, call, send),
-            call::Kind::Append(append) => {
-                let bytes = encode_append(reply_to.connection, call, append, &mut self.cx)?;
-                let result = self.log(reply_to, call, Action::Append(&bytes));
-                self.cx.local.clients.spare_buffers.give_back(bytes);
-                return result;
-            }
+            call::Kind::Append(append) => return self.append(reply_to, call, append),
             call::Kind::Commit(position) => Change::Commit(*position),
             call::Kind::Attach(Attach { loan: None, .. }) => Change::Attach,
             call::Kind::Attach(Attach { loan: Some(loan), .. }) => {
@@ -376,6 +371,18 @@ impl Leading<'_> {
 
     #[inline]
     pub(super) fn log(&mut self, reply_to: ReplyTo, call: &Call, action: Action) -> Result<(), Error> {
+        self.log_as(reply_to, call, action, None)
+    }
+
+    /// With `unpaid`, the call is not charged, and is refused with that code if it would store anything new.
+    #[inline]
+    pub(super) fn log_as(
+        &mut self,
+        reply_to: ReplyTo,
+        call: &Call,
+        action: Action,
+        unpaid: Option<Code>,
+    ) -> Result<(), Error> {
         self.check_load(reply_to, call)?;
         let has_messages = matches!(action, Action::Send(_) | Action::Append(_));
         let previous = if has_messages { call.previous } else { 0 };
@@ -383,7 +390,10 @@ impl Leading<'_> {
         if previous != 0 && previous > self.binding(reply_to).proposed {
             return Err(Code::EarlierSendRefused.into());
         }
-        let leave = take_share(reply_to.connection, call, action, &mut self.cx)?;
+        let leave = match unpaid {
+            None => take_share(reply_to.connection, call, action, &mut self.cx)?,
+            Some(_) => Leave { unpaid, ..Leave::default() },
+        };
         self.parts.bindings.propose_call(reply_to.session, call, &mut self.cx)?;
         let now = self.cx.now;
         let due = match action {
@@ -403,7 +413,7 @@ impl Leading<'_> {
         if leave == Leave::default() {
             self.cx.proposals.push(Command::Call(origin, action), due);
         } else {
-            self.cx.proposals.push_limited(origin, action, leave.on_behalf_of, leave.stores_nothing_new, due);
+            self.cx.proposals.push_limited(origin, action, leave, due);
         }
         if has_messages {
             let time = self.cx.time();

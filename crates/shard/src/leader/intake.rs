@@ -27,6 +27,8 @@ pub struct Leave {
     pub stores_nothing_new: bool,
     /// The subject that it counts against, if that is not its session's.
     pub on_behalf_of: Option<SubjectId>,
+    /// The call has not been charged, and is refused with this code if it would store anything new.
+    pub unpaid: Option<Code>,
 }
 
 /// The subject that a call counts against. Callers without a token have none, and nor have the cluster's operators.
@@ -38,8 +40,19 @@ fn payer(clients: &Clients, from: ConnectionId, call: &Call) -> Option<(Payer, L
         let leave = Leave { on_behalf_of: Some(SubjectId(payer.subject)), ..Leave::default() };
         return Some((payer, leave));
     };
-    let payer = Payer { subject: connection.subject.0, quota: Some(grants.quota), name: String::new() };
+    let payer = Payer { subject: connection.subject.0, quota: Some(grants.quota), ..Payer::default() };
     (!grants.is_unlimited()).then_some((payer, Leave::default()))
+}
+
+/// Whether a quota, a pace or a share of the disks could charge or refuse a call.
+pub fn is_metered(from: ConnectionId, call: &Call, cx: &LeaderContext) -> bool {
+    may_be_metered(call, cx) && payer(&cx.local.clients, from, call).is_some()
+}
+
+#[inline]
+fn may_be_metered(call: &Call, cx: &LeaderContext) -> bool {
+    // On full disks, the log itself refuses all that would store something new.
+    (cx.view.config.needs_tokens || !call.on_behalf_of.is_empty()) && !cx.rate_limit.is_disk_full()
 }
 
 fn bulk_of(name: &[u8], append: &wire::Append) -> Bulk {
@@ -76,7 +89,7 @@ pub fn pace_append(
 ) -> Result<(), Error> {
     let Some((payer, _)) = payer(&cx.local.clients, from, call) else { return Ok(()) };
     let cost = bulk_of(&call.channel, append).excess_cost();
-    if cost.is_zero() {
+    if cost.is_zero() || payer.skips_rates {
         return Ok(());
     }
     let result = cx.quotas.subjects.ledger.lock().appends.admit(SubjectId(payer.subject), cost, cx.now);
@@ -92,8 +105,7 @@ pub fn take_share(
     action: Action,
     cx: &mut LeaderContext,
 ) -> Result<Leave, Error> {
-    // On full disks, the log itself refuses all that would store something new.
-    if !cx.view.config.needs_tokens && call.on_behalf_of.is_empty() || cx.rate_limit.is_disk_full() {
+    if !may_be_metered(call, cx) {
         return Ok(Leave::default());
     }
     let Some(topic) = cx.topic_named(&call.topic) else { return Ok(Leave::default()) };
@@ -106,9 +118,16 @@ pub fn take_share(
         of_topic: topic.quota(),
         share: cx.voters.subject_share,
     };
+    let spend = if payer.skips_rates { Spend { messages: 0, bytes: 0, ..spend } } else { spend };
     let Err(error) = cx.quotas.subjects.admit(&terms, stock, spend, cx.now) else { return Ok(leave) };
     warn(from, &payer, &error, cx);
     let is_for_share = error.code() == Code::DiskFull;
+    // The record may well be there, though it is not in memory.
+    if !is_for_share
+        && (stock == Stock::Records || stock == Stock::Notes && matches!(action, Action::Append(_)))
+    {
+        return Ok(Leave { unpaid: Some(error.code()), ..leave });
+    }
     if stock == Stock::Notes || stock == Stock::Records && is_for_share {
         return Ok(Leave { stores_nothing_new: true, ..leave });
     }

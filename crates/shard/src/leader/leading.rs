@@ -16,6 +16,7 @@ use super::deferred::DeferredCalls;
 use super::departures::Departures;
 use super::discounts::Discounts;
 use super::follows::Follows;
+use super::forecasts::Forecasts;
 use super::holders::Holders;
 use super::holds::Holds;
 use super::invitations::Invitations;
@@ -54,6 +55,7 @@ pub struct Parts {
     pub discounts: Discounts,
     pub archiving: Archiving,
     pub deaths: DeathCount,
+    pub forecasts: Forecasts,
     pub deferred: DeferredCalls,
     pub held_back: Vec<HeldBack>,
 }
@@ -76,6 +78,7 @@ impl Parts {
             recounts: Recounts::default(),
             restamps: Restamps::default(),
             deaths: DeathCount::default(),
+            forecasts: Forecasts::default(),
             deferred: DeferredCalls::default(),
             held_back: Vec::new(),
         }

@@ -27,6 +27,7 @@ mod departures;
 mod discounts;
 mod evidence;
 mod follows;
+mod forecasts;
 mod holders;
 mod holds;
 mod inspect;

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_model::command::{Action, Change, Command, Origin, TIME_BYTES};
-use runnel_model::ids::{LogTime, SubjectId};
+use runnel_model::ids::LogTime;
 use runnel_model::storage::MAX_ENTRY_BYTES;
 use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
 
+use super::intake::Leave;
 use super::query::Query;
 use crate::context::{Load, NodeView};
 use crate::state::State;
@@ -122,14 +123,13 @@ impl Proposals {
         self.bytes += (data.len() - before) as u64;
     }
 
-    /// Logs a call that counts against another subject than its session's, or that alone is applied as on full disks.
+    /// Logs a call that counts against another subject than its session's or against none, or that alone is applied as on full disks.
     /// A `fail` must then go on, but does so without its reason.
     pub fn push_limited(
         &mut self,
         origin: Origin,
         mut action: Action,
-        on_behalf_of: Option<SubjectId>,
-        as_if_full: bool,
+        Leave { on_behalf_of, stores_nothing_new: as_if_full, unpaid }: Leave,
         due: Instant,
     ) {
         if as_if_full {
@@ -140,7 +140,8 @@ impl Proposals {
         }
         let disk_full = |is_full| as_if_full.then_some(Command::DiskFull(is_full));
         let (subject, call) = (on_behalf_of.map(Command::OnBehalfOf), Some(Command::Call(origin, action)));
-        self.push_together([disk_full(true), subject, call, disk_full(false)].into_iter().flatten(), due);
+        let commands = [disk_full(true), subject, unpaid.map(Command::Unpaid), call, disk_full(false)];
+        self.push_together(commands.into_iter().flatten(), due);
     }
 
     /// Says in the log whether a replica's disk is nearly full, if that is news. Whether a call would create a record is

@@ -131,13 +131,19 @@ impl Leading<'_> {
             Action::Change(.., change) => !change.stops_deliveries(),
             Action::Admin(_) => false,
         };
+        let unpaid = self.parts.forecasts.call_applied(origin);
         // A call from before the client's last `Open` is answered when the client asks again.
         let binding = self.parts.bindings.call_applied(origin.session);
         if let Some(connection) = binding
             .filter(|binding| answered_here && origin.number > binding.inherited)
             .and_then(|binding| binding.connection)
         {
-            self.answer_applied(connection, origin.number, outcome);
+            match (outcome, unpaid) {
+                (Outcome::Refused(code), Some(refusal)) if code == refusal.code() => {
+                    self.cx.refuse(connection, origin.number, refusal)
+                }
+                _ => self.answer_applied(connection, origin.number, outcome),
+            }
         }
 
         let Some(subject) = subject else { return };

@@ -76,6 +76,10 @@ impl State {
         let is_absent = !record.exists();
         let verdict = record.judge(terms)?;
         if is_accepted(verdict) {
+            let only_closes = !is_absent && terms.count == 0 && terms.form.closed;
+            if let Some(code) = self.unpaid.filter(|_| !only_closes) {
+                return Err(code);
+            }
             // The leader has checked the disks for an append with messages.
             if self.summary.disk_full && terms.count == 0 && record.would_grow(terms) {
                 return Err(Code::DiskFull);

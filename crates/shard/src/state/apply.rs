@@ -368,6 +368,7 @@ impl State {
                     self.summary.note_doubt(Doubt { until: self.latest, width: millis });
                 }
                 Command::OnBehalfOf(subject) => self.on_behalf_of = Some(subject),
+                Command::Unpaid(code) => self.unpaid = Some(code),
                 Command::DiskFull(is_full) => self.summary.disk_full = is_full,
                 Command::Call(origin, action @ (Action::Admin(_) | Action::Release)) => {
                     let result =
@@ -402,6 +403,7 @@ impl State {
                         _ => self.apply_call(origin, action, (slot, topic, record), entry, observer),
                     }
                     self.on_behalf_of = None;
+                    self.unpaid = None;
                     if let Some(record) = lent {
                         self.table.give_back(slot, record);
                     }
@@ -631,6 +633,9 @@ impl State {
         let eras = self.summary.eras(topic).ok_or(Code::UnknownTopic)?;
         if self.summary.disk_full && change.can_create_record(token) && record.is_vacant() {
             return Err(Code::DiskFull);
+        }
+        if let Some(code) = self.unpaid.filter(|_| record.is_vacant()) {
+            return Err(code);
         }
         let by = if token == Token(0) { Requester::Operator } else { Requester::Holder };
         match change {

@@ -71,6 +71,8 @@ pub struct State {
     latest: LogTime,
     /// The subject that the next call of the entry counts against, if that is not its session's.
     on_behalf_of: Option<SubjectId>,
+    /// How the next call is refused if it would store anything new. It too is set only within an entry.
+    unpaid: Option<runnel_proto::Code>,
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
@@ -103,6 +105,7 @@ impl State {
             unreadable: None,
             latest: 0,
             on_behalf_of: None,
+            unpaid: None,
             pending: VecDeque::new(),
             unprepared: 0,
             pending_bytes: 0,

@@ -200,6 +200,7 @@ impl Replay {
             Command::EnterGeneration | Command::Redate(..) | Command::VoidEarlierOffsets => {}
             Command::OnBehalfOf(_) | Command::Archive(..) | Command::Packed { .. } => {}
             Command::Resealed(_) | Command::Discount(..) => {}
+            Command::Unpaid(_) => unreachable!("only plain sends have a subject here"),
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0

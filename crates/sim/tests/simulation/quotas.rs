@@ -14,7 +14,8 @@ const BOB: u64 = 2;
 const REFUSED: Result<(), Code> = Err(Code::QuotaExceeded);
 
 pub fn send_as(world: &mut World, client: ClientId, subject: u64, channel: &Subject, bytes: usize) -> Ticket {
-    let payer = Payer { subject, quota: Some(Quota::default()), name: subject.to_string() };
+    let payer =
+        Payer { subject, quota: Some(Quota::default()), name: subject.to_string(), skips_rates: false };
     let message = world.new_message(bytes);
     world.call(client, channel, None, |it| {
         Operation::Send(it.on_behalf_of(&payer), message.body, message.headers)

@@ -315,3 +315,14 @@ fn the_fingerprint_of_a_call() {
     };
     assert_eq!(kinds.map(|kind| hex(&Fingerprint::of(&call(kind)).0)), ["dabf7e06", "2d20400d"]);
 }
+
+#[test]
+fn an_unpaid_call_and_an_expected_life() {
+    let mut bytes = Vec::new();
+    Command::Unpaid(runnel_proto::Code::BadRequest).encode(&mut bytes);
+    assert_eq!(hex(&bytes), "3f01");
+
+    let (key, mut bytes) = (Key { topic: TopicId(1), name: b"c" }, Vec::new());
+    Append::encode(&mut bytes, key, GroupId(0), 0, &wire::Append { expected_life: 9, ..Default::default() });
+    assert!(hex(&bytes).ends_with("400900"), "{}", hex(&bytes));
+}

@@ -197,14 +197,16 @@ class Quota(_message.Message):
     def __init__(self, messages_per_second: _Optional[int] = ..., bytes_per_second: _Optional[int] = ..., connections: _Optional[int] = ..., stored_bytes: _Optional[int] = ...) -> None: ...
 
 class Payer(_message.Message):
-    __slots__ = ("subject", "quota", "name")
+    __slots__ = ("subject", "quota", "name", "skips_rates")
     SUBJECT_FIELD_NUMBER: _ClassVar[int]
     QUOTA_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    SKIPS_RATES_FIELD_NUMBER: _ClassVar[int]
     subject: int
     quota: Quota
     name: str
-    def __init__(self, subject: _Optional[int] = ..., quota: _Optional[_Union[Quota, _Mapping]] = ..., name: _Optional[str] = ...) -> None: ...
+    skips_rates: bool
+    def __init__(self, subject: _Optional[int] = ..., quota: _Optional[_Union[Quota, _Mapping]] = ..., name: _Optional[str] = ..., skips_rates: bool = ...) -> None: ...
 
 class Group(_message.Message):
     __slots__ = ("id", "name")

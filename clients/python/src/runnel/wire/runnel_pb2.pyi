@@ -608,7 +608,7 @@ class Form(_message.Message):
     def __init__(self, content_type: _Optional[str] = ..., closed: bool = ..., ttl: _Optional[int] = ..., expires_at: _Optional[int] = ..., abandon_after: _Optional[int] = ..., abandoned: bool = ...) -> None: ...
 
 class Append(_message.Message):
-    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects")
+    __slots__ = ("mode", "messages", "form", "order", "producer", "expected_last", "expected_unread", "part", "has_more_parts", "expected_generation", "effects", "expected_life")
     class Mode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[Append.Mode]
@@ -628,6 +628,7 @@ class Append(_message.Message):
     HAS_MORE_PARTS_FIELD_NUMBER: _ClassVar[int]
     EXPECTED_GENERATION_FIELD_NUMBER: _ClassVar[int]
     EFFECTS_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_LIFE_FIELD_NUMBER: _ClassVar[int]
     mode: Append.Mode
     messages: _containers.RepeatedCompositeFieldContainer[Send]
     form: Form
@@ -639,7 +640,8 @@ class Append(_message.Message):
     has_more_parts: bool
     expected_generation: int
     effects: Effects
-    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ...) -> None: ...
+    expected_life: int
+    def __init__(self, mode: _Optional[_Union[Append.Mode, str]] = ..., messages: _Optional[_Iterable[_Union[Send, _Mapping]]] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., order: _Optional[bytes] = ..., producer: _Optional[_Union[Producer, _Mapping]] = ..., expected_last: _Optional[_Union[Position, _Mapping]] = ..., expected_unread: _Optional[_Union[Position, _Mapping]] = ..., part: _Optional[int] = ..., has_more_parts: bool = ..., expected_generation: _Optional[int] = ..., effects: _Optional[_Union[Effects, _Mapping]] = ..., expected_life: _Optional[int] = ...) -> None: ...
 
 class Effects(_message.Message):
     __slots__ = ("wake", "suspend_for", "commit", "skip", "trim_through")

@@ -16,6 +16,8 @@ use crate::context::Shared;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Live reads beyond a quota are ended only after this long, since one that moves to another node briefly counts twice.
 const EXCESS_TOLERATED: Duration = Duration::from_secs(2);
+/// The totals have a live read, and all that raced with it, after this long.
+const SPREAD_TIME: Duration = Duration::from_secs(1);
 
 /// Counts as one of its subject's live reads until it is dropped.
 pub struct LiveRead {
@@ -28,22 +30,37 @@ pub struct LiveRead {
 #[derive(Default)]
 pub(super) struct LiveReads {
     /// Oldest first.
-    pub all: Vec<Arc<OnceLock<Error>>>,
+    pub all: Vec<Admitted>,
     quota: u64,
     in_excess_since: Option<Instant>,
+    /// The reads that began before this were within the quota. Later ones with a higher quota must not end them.
+    confirmed_until: Instant,
+}
+
+pub(super) struct Admitted {
+    at: Instant,
+    ended_by: Arc<OnceLock<Error>>,
 }
 
 impl LiveReads {
+    pub fn raise_quota(&mut self, quota: u64) {
+        self.quota = self.quota.max(quota);
+    }
+
     /// Reads that began at several nodes at once may together pass the quota. This ends this node's part of the excess.
-    pub fn review(&mut self, meter: Meter, elsewhere: u64, now: Instant) {
+    pub fn review(&mut self, meter: Meter, elsewhere: u64, is_partial: bool, now: Instant) {
         let own = self.all.len() as u64;
         let excess = (own + elsewhere).saturating_sub(self.quota);
         if excess == 0 {
             self.in_excess_since = None;
+            if !is_partial {
+                self.confirmed_until = now.saturating_sub(SPREAD_TIME);
+            }
         } else if now >= *self.in_excess_since.get_or_insert(now) + EXCESS_TOLERATED {
             self.in_excess_since = None;
-            for read in self.all.iter().rev().take((excess * own).div_ceil(own + elsewhere) as usize) {
-                read.get_or_init(|| Limit { meter, amount: self.quota }.exceeded(RETRY_AFTER));
+            let unconfirmed = self.all.iter().rev().take_while(|read| read.at >= self.confirmed_until);
+            for read in unconfirmed.take((excess * own).div_ceil(own + elsewhere) as usize) {
+                read.ended_by.get_or_init(|| Limit { meter, amount: self.quota }.exceeded(RETRY_AFTER));
             }
         }
     }
@@ -60,7 +77,7 @@ impl Drop for LiveRead {
     fn drop(&mut self) {
         let mut ledger = self.ledger.lock();
         let reads = &mut ledger.live_reads.entry(self.meter).or_default().all;
-        reads.retain(|read| !Arc::ptr_eq(read, &self.ended_by));
+        reads.retain(|read| !Arc::ptr_eq(&read.ended_by, &self.ended_by));
         if reads.is_empty() {
             ledger.live_reads.remove(&self.meter);
         }
@@ -102,7 +119,7 @@ impl Shared<Ledger> {
             return Err(ledger.refuse(limit, RETRY_AFTER));
         }
         let (reads, ended_by) = (ledger.live_reads.entry(meter).or_default(), Arc::default());
-        reads.all.push(Arc::clone(&ended_by));
+        reads.all.push(Admitted { at: now, ended_by: Arc::clone(&ended_by) });
         reads.quota = limit.amount;
         ledger.changed_reads.insert(meter, ());
         Ok(Some(LiveRead { ledger: self.clone(), meter, ended_by }))

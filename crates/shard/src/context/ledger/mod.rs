@@ -24,7 +24,7 @@ use std::mem::{replace, take};
 use std::time::Duration;
 
 use runnel_cluster::peer::{Meter, MeterReading, QuotaReport, QuotaTotals, Resource};
-use runnel_cluster::quotas::{BURST, TOTAL_LIFETIME};
+use runnel_cluster::quotas::{BURST, Debt, STORED_RETRY_AFTER, TOTAL_LIFETIME, at_quota};
 use runnel_model::ids::{Map, SubjectId, TopicId};
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, Quota};
@@ -39,8 +39,6 @@ pub use terms::{Spend, Stock, Terms};
 
 /// One call may use at most this much of a rate. It would otherwise shut its subject out for hours.
 const MAX_COST: Duration = Duration::from_secs(60);
-/// Nobody knows when stored bytes will go. By this time a small cluster has counted again.
-const STORED_RETRY_AFTER: Duration = Duration::from_secs(5);
 const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 /// The log names each refused subject at most this often.
 const WARNING_GAP: Duration = Duration::from_secs(60);
@@ -77,14 +75,23 @@ pub struct Ledger {
 /// A meter that has a quota.
 #[derive(Default)]
 struct Account {
-    /// For a rate: when the quota will have allowed all that is known to have been spent, on any node.
-    paid_at: Instant,
+    /// For a rate: all that is known to be owed, on any node.
+    debt: Debt,
     /// For a rate: what this node has spent since it last reported.
     spent: Duration,
     /// For a level: the sum of the other nodes.
     elsewhere: u64,
     is_unreported: bool,
     kept_until: Instant,
+}
+
+impl Account {
+    fn meet_quota(&mut self, quota: u64, now: Instant) {
+        if self.debt.paid_at > now {
+            self.spent = at_quota(self.spent, self.debt.quota, quota);
+        }
+        self.debt.meet_quota(quota, now);
+    }
 }
 
 impl Ledger {
@@ -109,7 +116,9 @@ impl Ledger {
 
     /// Like the other checks, this gives what would be left afterwards.
     fn check_rate(&mut self, limit: Limit, used: u64, now: Instant) -> Result<u64, Error> {
-        let (cost, ahead) = (limit.cost(used), self.account(limit, now).paid_at.since(now));
+        let account = self.account(limit, now);
+        account.meet_quota(limit.amount, now);
+        let (cost, ahead) = (limit.cost(used), account.debt.paid_at.since(now));
         if cost > MAX_COST {
             self.refusals += 1;
             let why = format!("the call is more than a minute's worth of {}; split it", limit.describe());
@@ -171,7 +180,7 @@ impl Ledger {
 
     fn charge_rate(&mut self, limit: Limit, used: u64, now: Instant) {
         let (account, cost) = (self.account(limit, now), limit.cost(used));
-        account.paid_at = account.paid_at.max(now) + cost;
+        account.debt.paid_at = account.debt.paid_at.max(now) + cost;
         account.spent += cost;
     }
 
@@ -212,6 +221,12 @@ impl Ledger {
             let limited = cluster.topics.iter().filter(|topic| topic.quota() != Quota::default());
             self.topics =
                 limited.map(|it| (it.name.as_bytes().into(), (TopicId(it.id), it.quota()))).collect();
+            let quotas: Map<u32, u64> =
+                self.topics.values().map(|(topic, quota)| (topic.0, quota.connections)).collect();
+            for (meter, reads) in self.live_reads.iter_mut().filter(|(meter, _)| meter.topic != ALL_TOPICS) {
+                reads
+                    .raise_quota(quotas.get(&meter.topic).copied().filter(|&it| it != 0).unwrap_or(u64::MAX));
+            }
             if self.topics.values().any(|(_, quota)| quota.stored_bytes != 0) {
                 self.stored.note_quota();
                 // A topic is counted by itself only while it has a quota.
@@ -220,7 +235,7 @@ impl Ledger {
         }
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_PERIOD;
-            self.accounts.retain(|_, account| now < account.kept_until.max(account.paid_at));
+            self.accounts.retain(|_, account| now < account.kept_until.max(account.debt.paid_at));
             self.unreported.retain(|limit| self.accounts.contains_key(&limit.meter));
             self.warned_at.retain(|_, at| now < *at + WARNING_GAP);
             self.appends.sweep(now);
@@ -247,7 +262,8 @@ impl Ledger {
         let used = self.unreported.drain(..most.min(self.unreported.len())).map(|Limit { meter, amount }| {
             let account = self.accounts.entry(meter).or_default();
             account.is_unreported = false;
-            MeterReading { meter, value: take(&mut account.spent).as_micros() as u64, limit: amount }
+            let limit = if meter.is_rate() { account.debt.quota } else { amount };
+            MeterReading { meter, value: take(&mut account.spent).as_micros() as u64, limit }
         });
         let used = used.collect();
         let changed =
@@ -291,17 +307,21 @@ impl Ledger {
         if answer.wants_all {
             self.report_all_again();
         }
-        for &MeterReading { meter, value, .. } in &answer.totals {
+        for &MeterReading { meter, value, limit } in &answer.totals {
             let account = self.accounts.entry(meter).or_default();
             if meter.is_rate() {
-                account.paid_at = account.paid_at.max(now + Duration::from_micros(value));
+                if value > 0 {
+                    account.meet_quota(limit, now);
+                    let owed = at_quota(Duration::from_micros(value), limit, account.debt.quota);
+                    account.debt.paid_at = account.debt.paid_at.max(now + owed);
+                }
             } else if !answer.is_partial || value > account.elsewhere {
                 account.elsewhere = value;
                 if value > 0 {
                     account.kept_until = now + TOTAL_LIFETIME;
                 }
                 if let Some(reads) = self.live_reads.get_mut(&meter) {
-                    reads.review(meter, value, now);
+                    reads.review(meter, value, answer.is_partial, now);
                 }
             }
         }

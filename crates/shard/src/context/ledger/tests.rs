@@ -143,7 +143,94 @@ fn a_rate_holds_for_the_cluster_and_a_subject_within_it_is_never_refused() {
 #[test]
 fn requests_that_store_nothing_have_a_rate_of_their_own() {
     let mut tabs = Tabs::default();
-    let payer = runnel_proto::wire::Payer { subject: MALLORY.0, quota: Some(rate(2)), name: String::new() };
+    let payer = runnel_proto::wire::Payer { subject: MALLORY.0, quota: Some(rate(2)), ..Default::default() };
     assert_eq!((0..99).filter(|_| tabs.ledger.admit_request(&payer, b"any").is_ok()).count(), 20);
     send(&mut tabs, &terms(MALLORY, rate(2), u64::MAX), 1, Instant::ZERO).unwrap();
+}
+
+/// Two nodes and the seat to which they report.
+#[derive(Default)]
+struct Pair {
+    nodes: [Tabs; 2],
+    seat: Aggregator,
+    cluster: Cluster,
+    now: Instant,
+}
+
+impl Pair {
+    fn run(&mut self, reports: usize) {
+        for _ in 0..reports {
+            self.now += REPORT_PERIOD;
+            for (node, tabs) in (1..).zip(&mut self.nodes) {
+                tabs.settle(self.now);
+                let mut ledger = tabs.ledger.lock();
+                ledger.tick(&self.cluster, false, self.now);
+                let totals = self.seat.handle_report(NodeId(node), &ledger.report(100), 2, self.now);
+                ledger.handle_totals(&totals, self.now);
+            }
+        }
+    }
+
+    fn set_topic_s_connections(&mut self, quota_connections: u64) {
+        let topic =
+            runnel_proto::wire::Topic { id: 1, name: "chat".into(), quota_connections, ..Default::default() };
+        (self.cluster.version, self.cluster.topics) = (self.cluster.version + 1, vec![topic]);
+        self.run(1);
+    }
+
+    fn read(&self, node: usize, connections: u64) -> Option<LiveRead> {
+        let quota = Some(Quota { connections, ..Quota::default() });
+        let payer = runnel_proto::wire::Payer { subject: AGENTS.0, quota, ..Default::default() };
+        self.nodes[node].ledger.admit_live_read(&payer, b"chat").unwrap()
+    }
+}
+
+#[test]
+fn a_raised_rate_pays_off_the_old_debt_at_every_node() {
+    let mut pair = Pair::default();
+    let [low, high] = [1_000, 10_000]
+        .map(|bytes_per_second| terms(AGENTS, Quota { bytes_per_second, ..Quota::default() }, u64::MAX));
+    send(&mut pair.nodes[0], &low, 51_000, pair.now).unwrap();
+    pair.run(5);
+    // 50,000 bytes are still owed, which now take 5 s.
+    let wait = send(&mut pair.nodes[1], &high, 10_000, pair.now).unwrap_err().retry_after.unwrap();
+    assert!((4_900..=5_100).contains(&wait), "{wait}");
+    // The seat hears of the new quota one report later.
+    pair.run(27);
+    for node in &mut pair.nodes {
+        send(node, &high, 10_000, pair.now).unwrap();
+    }
+}
+
+#[test]
+fn two_tokens_give_a_subject_no_more_than_the_higher_rate() {
+    let (mut tabs, mut admitted) = (Tabs::default(), 0);
+    for millis in 0..10_000 {
+        for quota in [20, 100] {
+            let terms = terms(MALLORY, rate(quota), u64::MAX);
+            admitted += usize::from(send(&mut tabs, &terms, 1, Instant::from_millis(millis)).is_ok());
+        }
+    }
+    assert!(admitted <= 1_100, "{admitted}");
+}
+
+#[test]
+fn a_topic_s_raised_quota_ends_no_live_read_within_it() {
+    let mut pair = Pair::default();
+    pair.set_topic_s_connections(2);
+    let older = [(); 2].map(|()| pair.read(0, 0));
+    pair.set_topic_s_connections(10);
+    let newer = [(); 4].map(|()| pair.read(1, 0));
+    pair.run(50);
+    older.iter().chain(&newer).for_each(|read| read.as_ref().unwrap().confirm().unwrap());
+}
+
+#[test]
+fn a_token_with_a_higher_quota_ends_no_live_read_of_an_earlier_token() {
+    let mut pair = Pair::default();
+    let older = [(); 2].map(|()| pair.read(0, 2));
+    pair.run(15);
+    let newer = [(); 4].map(|()| pair.read(1, 10));
+    pair.run(50);
+    older.iter().chain(&newer).for_each(|read| read.as_ref().unwrap().confirm().unwrap());
 }

@@ -1,0 +1,50 @@
+//! Has an append wait out a refusal that passes, such as a quota's.
+//!
+//! The stock producer would not repeat a request that got 429, and all of its later ones would then be gaps. An array in
+//! parts would be left half stored.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use runnel_client::{Appended, Channel, Client, Failure, Outcome, wire};
+use tokio::time::Instant;
+
+use super::Streams;
+use super::asked::Asked;
+use super::trace::Traced;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A pause lasts at least this long, and notices a stop within this time.
+const STEP: Duration = Duration::from_millis(100);
+/// The pause after a refusal that does not say when to try again.
+const USUAL_PAUSE: Duration = Duration::from_secs(1);
+
+/// A node that is stopping has no time to wait for a rate, so the append then goes without being held to one.
+pub async fn append(
+    streams: &Streams,
+    asked: &Asked,
+    client: &Client,
+    channel: &Channel,
+    append: Traced,
+) -> Outcome<Appended> {
+    let (deadline, mut channel, mut payer) =
+        (Instant::now() + PATIENCE, channel.clone(), asked.caller.payer());
+    loop {
+        let error = match append.clone().make(client, &channel).await {
+            Err(Failure::Refused(error)) if error.is_transient() => error,
+            outcome => return outcome,
+        };
+        let retry_at = Instant::now() + error.retry_delay().unwrap_or(USUAL_PAUSE).max(STEP);
+        if retry_at >= deadline {
+            return Err(Failure::Refused(error));
+        }
+        while Instant::now() < retry_at {
+            if streams.config.stop.load(Ordering::Relaxed) {
+                let Some(payer) = payer.take() else { return Err(Failure::Refused(error)) };
+                channel = channel.on_behalf_of(&wire::Payer { skips_rates: true, ..payer });
+                break;
+            }
+            tokio::time::sleep_until(retry_at.min(Instant::now() + STEP)).await;
+        }
+    }
+}
