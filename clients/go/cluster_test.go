@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,8 @@ import (
 
 // patience is how long a test waits for something that should happen at once.
 const patience = time.Minute
+
+const maxNodes = 6
 
 var program = must(filepath.Abs(cmp.Or(os.Getenv("RUNNEL"), "../../target/debug/runnel")))
 
@@ -45,14 +48,28 @@ func newCluster(t testing.TB) *cluster {
 		if err == nil {
 			t.Cleanup(func() { reservation.Close() })
 		}
-		return err == nil
+		return err == nil && !slices.ContainsFunc(c.addresses(maxNodes), isListenedOn)
 	})
 	t.Cleanup(func() {
 		for node := range c.nodes {
 			c.kill(node)
 		}
+		if t.Failed() {
+			for _, log := range must(filepath.Glob(filepath.Join(c.folder, "*.log"))) {
+				t.Logf("%s:\n%s", filepath.Base(log), must(os.ReadFile(log)))
+			}
+		}
 	})
 	return c
+}
+
+// isListenedOn finds a program that has reserved no block, or has outlived the test that did.
+func isListenedOn(address string) bool {
+	connection, err := net.Dial("tcp4", address)
+	if err == nil {
+		connection.Close()
+	}
+	return err == nil
 }
 
 func (c *cluster) found() {
@@ -79,6 +96,9 @@ func (c *cluster) start(node int) {
 	}
 	c.nodes[node] = exec.Command(program, append([]string{"serve", "--listen", c.address(node), "--data", fmt.Sprint(node)}, place...)...)
 	c.nodes[node].Dir = c.folder
+	log := must(os.OpenFile(filepath.Join(c.folder, fmt.Sprint(node, ".log")), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+	defer log.Close()
+	c.nodes[node].Stderr = log
 	check(c.nodes[node].Start())
 }
 

@@ -10,7 +10,7 @@ secure_cluster()
 
 def connect(subject):
     try:
-        return Native(1, token(subject, "read", "chat", prefix=subject))
+        return Native(1, token(subject, "read", "chat", prefix=f"{subject}/"))
     except TURNED_AWAY:
         return None
 

@@ -1,4 +1,4 @@
-"""Nodes reclaim a segment of tiny messages from disks whose reads take 1 ms, while something else fills one disk."""
+"""Nodes reclaim a segment of tiny messages from disks whose reads take 200 ms, while something else fills one disk."""
 import asyncio, os, shutil, time
 import runnel
 from cluster import Cluster, Knob, addr, shim
@@ -17,7 +17,7 @@ async def main():
     for n in range(200):
         await client.append(f"answer-{n}", [b"xxxx"] * 500, topic="tokens")
     await client.admin.create_topic("bulk", groups=[], history=1)
-    slow.set(1000)
+    slow.set(200_000)
     for n in range(80):
         await client.send("bulk", os.urandom(1 << 19), topic="bulk")
     before = (await counters(1))["segment_reads"]
@@ -29,6 +29,9 @@ async def main():
 
     with open(cluster.disk(1) + "/other", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(cluster.disk(1)).free - (100 << 20))
+    # A step that has ended has freed a segment, and the disk is then rightly not nearly full.
+    is_under_way = (await counters(1))["segments_reclaimed"] == 0
+    require(is_under_way and shutil.disk_usage(cluster.disk(1)).free <= 100 << 20, "The step of reclaiming ended too soon.")
     began = time.time()
     while time.time() < began + 30:
         try:

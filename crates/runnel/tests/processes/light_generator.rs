@@ -88,10 +88,7 @@ fn a_split_that_waits_for_a_majority_does_not_keep_the_nodes_from_being_healed()
         { at = "0s", do = "kill", node = 2, for = "2s" },
         { at = "0s", do = "split", node = 3 },
     ]"#;
-    let figures = figures_of(&mut small(
-        "tokens",
-        &["measure=5s", "steps=[0.02]", r#"serve_args=["--shards=3"]"#, faults],
-    ));
+    let figures = figures_of(&mut small("tokens", &["measure=5s", r#"serve_args=["--shards=3"]"#, faults]));
     assert_all_arrived(&figures);
     assert!(figures["fault_log"][2]["what"].as_str().unwrap().contains("shard"), "{figures}");
 }
