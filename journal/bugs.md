@@ -466,6 +466,34 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 
 ## Found at `a6452b6b` and since
 
+- [2100](2100-a-backup-shared-an-undone-run.md) A backup shared the messages of a run that was undone.
+- [2101](2101-a-backup-had-a-later-description.md) A backup had a topic's deletion without the sends before it.
+- [2102](2102-a-replaced-cluster-became-the-newest-backup.md) A replaced cluster's backup became the newest.
+- [2103](2103-a-backup-that-was-behind-was-complete.md) A backup that may be behind was complete.
+- [2104](2104-absence-was-taken-for-deletion.md) A restore left out what a salvage had lost.
+- [2105](2105-a-verify-during-a-backup-was-forgotten.md) Damage that was found during a backup was forgotten.
+- [2106](2106-one-bad-bit-ended-every-restore.md) One bad bit ended every restore.
+- [2107](2107-a-late-manifest-had-no-files.md) A manifest that arrived late displaced every good backup.
+- [2108](2108-one-404-pruned-a-kept-backup.md) One false 404 pruned a backup that was to be kept.
+- [2109](2109-snapshots-of-several-moments-were-complete.md) Snapshots of different moments made a complete backup.
+- [2110](2110-one-bad-byte-dropped-a-pack.md) One bad byte left a whole pack out of a backup.
+- [2111](2111-a-drill-stopped-the-live-cluster.md) A drill stopped the live cluster.
+- [2112](2112-a-plan-restored-a-node-twice.md) Two restores of one node both succeeded.
+- [2113](2113-a-plan-restored-twice-from-copies.md) A plan restored twice from copies of its archive.
+- [2114](2114-a-damaged-plan-stopped-restores.md) A damaged plan passed verify and stopped every restore.
+- [2115](2115-failing-backups-raised-no-alert.md) Backups that never worked raised no alert.
+- [2116](2116-a-refused-deletion-passed-for-done.md) A prune reported a removal that was refused.
+- [2117](2117-an-erased-channel-returned-from-another-branch.md) An erased channel returned from a backup that a restore had passed over.
+- [2118](2118-an-erased-channel-returned-after-a-salvage.md) An erased channel returned after a salvage.
+- [2119](2119-old-folders-undid-an-erasure.md) A backup of old folders undid an erasure.
+- [2120](2120-a-restored-cluster-erased-without-its-archive.md) A restored cluster erased without its archive.
+- [2121](2121-a-restore-forgot-erase-within.md) A restore forgot `erase_within`.
+- [2122](2122-a-backup-from-the-future-stopped-pruning.md) A backup from the future stopped all pruning.
+- [2123](2123-a-backup-showed-names-in-tmp.md) A backup of folders showed channels' names in `$TMPDIR`.
+- [2124](2124-an-older-manifest-passed-for-the-newest.md) An older manifest passed for the newest.
+- [2125](2125-a-changed-cold-copy-passed-verify.md) A changed copy of cold history passed verify.
+- [2126](2126-a-weak-token-made-a-node-look-lost.md) A salvage took a weak token for a lost node.
+- [2127](2127-an-interrupted-restore-was-refused.md) An interrupted restore could not be run again.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

@@ -55,11 +55,11 @@ class Restores(Cluster):
             node.options += ["--shards", self.shards] * (flag == "--peers")
         return nodes
 
-    async def command(self, *words: object) -> str:
+    async def command(self, *words: object, status: int = 0) -> str:
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         process = await asyncio.create_subprocess_exec(self.runnel, *map(str, words), **pipes)
         output, errors = await process.communicate()
-        if process.returncode:
+        if process.returncode != status:
             raise RuntimeError(f"{words} ended with status {process.returncode}: {(output + errors).decode()}")
         return output.decode()
 
@@ -181,7 +181,9 @@ class Restores(Cluster):
 
     async def back_up(self, copies: list[Path], safe: float, cut: float) -> Backup:
         """The cluster goes on for a while, so that a restore has something to undo."""
-        output = await self.command("backup", "--to", self.folder / "archive", *copies)
+        # One node's snapshot may lack what the others have acknowledged, and the command must say so.
+        may_be_behind = 2 * len(copies) < len(self.nodes)
+        output = await self.command("backup", "--to", self.folder / "archive", *copies, status=int(may_be_behind))
         for copy in copies:
             shutil.rmtree(copy)
         await self.whole()
@@ -223,9 +225,8 @@ class Restores(Cluster):
                 node.process.send_signal(signal.SIGSTOP)
         self.era, self.libraries, self.replaced = self.era + 1, [], self.replaced + old
         self.nodes, source = self.machines(numbers), ("--from", self.folder / "archive")
-        plan = await self.command(
-            "restore", "plan", *source, "--backup", backup.name, "--nodes", ",".join(self.addresses)
-        )
+        choice = ["--replace", "--backup", backup.name] + ["--accept-data-loss"] * (backup.safe < backup.cut)
+        plan = await self.command("restore", "plan", *source, *choice, "--nodes", ",".join(self.addresses))
         for node in self.nodes:
             await self.command(
                 "restore", *source, "--plan", plan.strip(), "--address", node.address, "--data", node.data

@@ -91,6 +91,19 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "The last complete backup is over 26 hours old" }
 
+  - name: a cluster whose backups have never worked is told
+    interval: 1m
+    input_series:
+      - { series: 'runnel_backup_age_seconds{instance="a"}', values: 0x1620 }
+      - { series: 'runnel_backup_age_seconds{instance="b"}', values: 0x1620 }
+    alert_rule_test:
+      - { alertname: RunnelNoBackup, eval_time: 25h }
+      - alertname: RunnelNoBackup
+        eval_time: 27h
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The cluster has run for 26 hours, and has never been backed up" }
+
   - name: a bucket that keeps failing is told, and one failure is not
     interval: 1m
     input_series:

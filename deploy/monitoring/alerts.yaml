@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "The last complete backup is over 26 hours old"
 
+      - alert: RunnelNoBackup
+        expr: max without (instance) (runnel_backup_age_seconds) == 0
+        for: 26h
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster has run for 26 hours, and has never been backed up"
+
       - alert: RunnelDiskFilling
         expr: runnel_disk_free_bytes / runnel_disk_size_bytes < 0.2
         for: 5m

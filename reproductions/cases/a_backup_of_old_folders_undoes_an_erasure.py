@@ -11,7 +11,7 @@ import signal
 
 from cluster import Cluster
 from operator_steps import back_up, restore
-from verdict import judge, say
+from verdict import judge, require, say
 
 cluster = Cluster(3, shards=4)
 archive = f"{cluster.root}/archive"
@@ -24,7 +24,8 @@ cluster.found()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
 say(cluster.cli("cluster", "erase", "--archive", archive, check=True).stderr)
 if not os.environ.get("CONTROL"):
-    back_up(cluster, *copies)
+    taken = cluster.cli("backup", "--to", archive, *copies)
+    require(taken.returncode == 0 or "an older state" in taken.stderr, f"The backup failed: {taken.stderr}")
 say(cluster.cli("backup", "list", archive).stdout)
 
 restore(cluster, "--backup", first)

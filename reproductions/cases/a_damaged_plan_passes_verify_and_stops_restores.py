@@ -24,7 +24,7 @@ if os.environ.get("CONTROL") != "1":
 cluster.cli("backup", "--to", archive, "--full", check=True)
 verified = cluster.cli("backup", "verify", archive)
 say("The check:", verified.returncode, verified.stdout.strip(), verified.stderr.strip())
-restored = cluster.cli("restore", "--from", archive, "--data", f"{cluster.root}/restored")
+restored = cluster.cli("restore", "--replace", "--from", archive, "--data", f"{cluster.root}/restored")
 judge(
     verified.returncode or not restored.returncode,
     f"`verify` ends with {verified.returncode}, and the restore with {restored.returncode}. {restored.stderr.strip().splitlines()[-1:]}",

@@ -21,7 +21,7 @@ archive, url = f"{cluster.root}/archive", f"http://{ip(1)}:{HTTP_PORT}/v1/topics
 
 def make_plan():
     return cluster.cli(
-        "restore", "plan", "--from", archive, "--nodes", cluster.servers, check=True
+        "restore", "plan", "--replace", "--from", archive, "--nodes", cluster.servers, check=True
     ).stdout.strip()
 
 

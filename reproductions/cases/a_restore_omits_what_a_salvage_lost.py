@@ -35,7 +35,9 @@ if not os.environ.get("CONTROL"):
     restore(cluster)
     cluster.found()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
-cluster.cli("cluster", "erase", "--archive", f"{cluster.root}/archive", check=True)
+# The erasure is recorded even if the command can't vouch for the backup that has the lost channels.
+erased = cluster.cli("cluster", "erase", "--archive", f"{cluster.root}/archive")
+require(erased.returncode == 0 or whole in erased.stderr, f"The erasure failed: {erased.stderr}")
 
 restore(cluster, "--backup", whole, "--undelete")
 cluster.found()

@@ -54,6 +54,7 @@ cluster.kill(1)
 os.rename(cluster.data(1), f"{cluster.root}/original")
 run(
     "restore",
+    "--replace",
     "--from",
     f"{cluster.root}/archive",
     "--data",

@@ -68,7 +68,8 @@ fn write(sources: &[Source], archive: &Archive, options: BackupOptions, now: u64
         shards: shards.collect::<Result<_, Error>>()?,
         topics_may_be_behind: gathered.may_be_behind(ShardId::CONTROL),
         cluster: gathered.cluster.clone(),
-        follows_erasure: options.follows_erasure,
+        is_of_several_moments: gathered.is_of_several_moments(),
+        ..Manifest::default()
     };
     draft.finish(manifest)
 }

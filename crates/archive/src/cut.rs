@@ -31,7 +31,7 @@ const KEEP_ALIVE_GAP: Duration = Duration::from_secs(5);
 pub struct ClusterCut {
     /// The nodes know the backup by this.
     pub id: u64,
-    /// Everything that was acknowledged before this time of this machine's clock is in the cut.
+    /// Everything that was acknowledged before this time of the nodes' clocks is in the cut.
     pub taken_at: u64,
     pub shards: Vec<ShardCut>,
     _keep_alives: JoinSet<()>,
@@ -67,7 +67,7 @@ pub fn node_error(error: runnel_proto::Error) -> Error {
     }
 }
 
-/// Makes one attempt, in which no leader pauses for much longer than `pause_limit`. It brings `cluster` up to date.
+/// Makes one attempt, in which no leader pauses for much longer than `pause_limit`. It brings `cluster` up to the moment of the pause.
 pub async fn take_cut(
     client: &Builder,
     cluster: &mut Cluster,
@@ -78,9 +78,9 @@ pub async fn take_cut(
     attempt.connect(client).await?;
     // Nobody is paused unless that is likely to be of use.
     let leaders = attempt.repeat_until(Kind::Prepare, |attempt| attempt.shards_at(Stage::Prepared)).await?;
+    let taken_at = attempt.median_time();
     attempt.nodes.retain(|node| leaders.iter().any(|shard| shard.address == node.address));
 
-    let taken_at = crate::now();
     attempt.step(Kind::Pause, pause_limit).await?;
     attempt.step(Kind::Resume, attempt.answer_time()).await?;
     attempt.shards_at(Stage::Saving)?;
@@ -106,6 +106,13 @@ impl Attempt<'_> {
         ANSWER_TIME.max(8 * self.pause_limit)
     }
 
+    /// What the nodes' clocks have shown at their last answers. Prunes and alerts go by it, so no one clock may decide it.
+    fn median_time(&self) -> u64 {
+        let mut times = Vec::from_iter(self.nodes.iter().map(|node| node.status.time));
+        times.sort_unstable();
+        times[times.len() / 2]
+    }
+
     async fn connect(&mut self, client: &Builder) -> Result<(), Error> {
         let client = client.clone().cluster_id(Some(self.cluster.id)).deadline(self.answer_time());
         let opened =
@@ -127,7 +134,10 @@ impl Attempt<'_> {
 
     /// Has all nodes take a step at once, and leaves out from now on those that don't answer in time.
     async fn step(&mut self, kind: Kind, patience: Duration) -> Result<(), Error> {
-        let (pause_limit, cluster_version) = (self.pause_limit.as_millis() as u32, self.cluster.version);
+        // Once leaders go on, a description may have a change that came after calls which the cut lacks. So none is asked for.
+        let is_before_cut = matches!(kind, Kind::Prepare | Kind::Pause);
+        let cluster_version = if is_before_cut { self.cluster.version } else { u64::MAX };
+        let pause_limit = self.pause_limit.as_millis() as u32;
         let step = BackupStep { id: self.id, kind: kind.into(), pause_limit, cluster_version };
         let answers =
             join_all(self.nodes.iter_mut().map(|node| timeout(patience, node.connection.step(step)))).await;

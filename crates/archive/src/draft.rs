@@ -8,9 +8,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use runnel_proto::wire::Cluster;
 
-use crate::archive::{BACKUPS, backup_folder, backup_number, manifest_file};
+use crate::archive::{backup_folder, backup_number, backup_of, manifest_file};
+use crate::catalog::{Catalog, Listed};
 use crate::cold::PackCopies;
-use crate::format::{Manifest, ShardManifest};
+use crate::format::{Manifest, Plan, ShardManifest};
+use crate::lineage::{self, Kinship, Parent};
+use crate::sharing::Base;
 use crate::{Archive, Error};
 
 /// How a backup is taken, from whatever source.
@@ -35,19 +38,25 @@ pub struct Taken {
     pub left_out: Vec<Error>,
 }
 
-/// Its files are removed if it is dropped unfinished.
+/// Its files are removed if it is dropped before its manifest was tried.
 pub struct Draft<'a> {
     pub archive: &'a Archive,
     pub cold_packs: PackCopies,
     name: String,
-    /// The shards of the last backup, and then those that this one has finished. They may be of a cut that was lost since.
-    bases: Mutex<Vec<ShardManifest>>,
-    /// The last backup's files that are missing, or that it has mostly no use for. Their messages are copied afresh, so that
-    /// pruning can remove them.
-    retired_files: BTreeSet<String>,
+    options: BackupOptions,
+    cluster: Cluster,
+    /// The archive's backups when this one began, each with its lineage.
+    earlier: Vec<Listed>,
+    plans: Vec<Plan>,
+    /// The manifests that have been read of those, by name.
+    manifests: Mutex<BTreeMap<String, Manifest>>,
+    /// The last backup's files that are still mostly in use. What lies in others is copied afresh, so that pruning can remove them.
+    shareable_files: BTreeSet<String>,
+    /// The shards that are durable, oldest first. They may be of a cut that was lost since.
+    finished: Mutex<Vec<(ShardManifest, Kinship)>>,
     files: AtomicU32,
     written_bytes: AtomicU64,
-    is_finished: bool,
+    may_have_manifest: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -58,47 +67,77 @@ impl<'a> Draft<'a> {
         options: BackupOptions,
         now: u64,
     ) -> Result<Draft<'a>, Error> {
-        let bases = match last_backup_of(archive, cluster)? {
-            Some((name, last))
-                if !options.is_full
-                    && (last.cluster.id, last.cluster.epoch) == (cluster.id, cluster.epoch)
-                    && !archive.is_marked_damaged(&name)? =>
-            {
-                last.shards
-            }
-            _ => Vec::new(),
+        let (catalog, plans) = (Catalog::read(archive)?, archive.plans()?.intact);
+        refuse_outdated(archive, &Manifest { cluster: cluster.clone(), ..Manifest::default() }, &catalog)?;
+        // A backup without a lineage has shared by position alone, so it may have messages that the cluster has not.
+        let is_base = |last: &Manifest| {
+            !options.is_full
+                && last.has_lineage()
+                && (last.cluster.id, last.cluster.epoch) == (cluster.id, cluster.epoch)
         };
-        let number = archive.backup_folders()?.last().and_then(|name| backup_number(name)).unwrap_or(0) + 1;
+        let last = catalog.newest().filter(|last| last.outline.as_ref().is_some_and(is_base));
+        let last = last.map(|last| archive.manifest(&last.name)).transpose()?.unwrap_or_default();
+        let shareable_files = shareable_files(&last, &catalog.files);
+        let number = catalog.folders().last().and_then(|name| backup_number(name)).unwrap_or(0) + 1;
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(now));
-        let retired_files = retired_files(&bases, &archive.objects.sizes(BACKUPS)?);
         Ok(Draft {
             archive,
-            cold_packs: PackCopies::new(cluster, &bases, &retired_files)?,
+            cold_packs: PackCopies::new(
+                cluster,
+                last.files().filter(|it| shareable_files.contains(&it.name)),
+            )?,
             // Two commands that begin together must not write to one folder.
             name: format!(
                 "{number:06}-{}-{:04x}",
                 time.to_string().replace(['-', ':'], ""),
                 rand::random::<u16>()
             ),
-            retired_files,
-            bases: Mutex::new(bases),
+            options,
+            cluster: cluster.clone(),
+            earlier: lineage::traced(&catalog.backups, &plans),
+            plans,
+            manifests: Mutex::default(),
+            shareable_files,
+            finished: Mutex::default(),
             files: AtomicU32::new(0),
             written_bytes: AtomicU64::new(0),
-            is_finished: false,
+            may_have_manifest: false,
         })
     }
 
-    /// The newest copy in the archive of a shard that has all of these hashes. Shards split, and never merge.
-    pub fn base_for(&self, hashes: &Range<u64>) -> Option<ShardManifest> {
-        self.bases
-            .lock()
-            .iter()
-            .rfind(|base| base.first_hash <= hashes.start && hashes.end <= base.end_hash)
-            .cloned()
+    /// The newest copy in the archive of the shard with these hashes.
+    pub fn base_for(&self, hashes: &Range<u64>) -> Result<Base, Error> {
+        let base = |shard: &ShardManifest, is_of_same_cluster, kinship| Base {
+            // A tombstone may have been repaired since.
+            may_share: shard.damaged_messages == 0,
+            shard: shard.clone(),
+            is_of_same_cluster,
+            kinship,
+        };
+        if let Some((own, kinship)) = self.finished.lock().iter().rfind(|(it, _)| it.overlaps(hashes)) {
+            return Ok(base(own, true, Some(*kinship)));
+        }
+        let Some(parent) = Parent::find(&self.cluster, hashes, &self.earlier, &self.plans) else {
+            return Ok(Base::default());
+        };
+        let mut manifests = self.manifests.lock();
+        if !manifests.contains_key(parent.name) {
+            manifests.insert(parent.name.into(), self.archive.manifest(parent.name)?);
+        }
+        let shard = manifests[parent.name].shards.iter().find(|it| it.shard == parent.shard.shard);
+        Ok(shard.map(|it| base(it, parent.backup.cluster.id == self.cluster.id, None)).unwrap_or_default())
     }
 
     pub fn may_share(&self, file: &str) -> bool {
-        !self.retired_files.contains(file)
+        self.shareable_files.contains(file) || backup_of(file) == self.name
+    }
+
+    /// What has been read of an earlier backup, or `None` if this one does without it. A full backup needs none.
+    pub fn unless_unreadable<T>(&self, read: Result<T, Error>) -> Result<Option<T>, Error> {
+        match read {
+            Err(error) if self.options.is_full || matches!(error, Error::Damaged { .. }) => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     pub fn new_file_name(&self, shard: u32, extension: &str) -> String {
@@ -120,30 +159,47 @@ impl<'a> Draft<'a> {
     }
 
     /// Notes a shard whose files are durable.
-    pub fn shard_finished(&self, shard: ShardManifest) {
-        self.bases.lock().push(shard);
+    pub fn shard_finished(&self, shard: ShardManifest, kinship: Kinship) {
+        self.finished.lock().push((shard, kinship));
     }
 
     /// Writes the manifest, once every shard is finished.
-    pub fn finish(mut self, manifest: Manifest) -> Result<Taken, Error> {
-        // A prune may have taken this backup for an abandoned one, if a later one has overtaken it.
-        let objects = &self.archive.objects;
-        let mut sizes = objects.sizes(BACKUPS)?;
-        let files = || manifest.shards.iter().flat_map(|shard| &shard.files);
-        if let Some(file) = files().find(|file| sizes.get(&file.name) != Some(&file.bytes)) {
+    pub fn finish(mut self, mut manifest: Manifest) -> Result<Taken, Error> {
+        let (objects, catalog) = (&self.archive.objects, Catalog::read(self.archive)?);
+        refuse_outdated(self.archive, &manifest, &catalog)?;
+        // A prune would take this backup for an abandoned one.
+        if let Some(later) =
+            catalog.backups.last().filter(|it| backup_number(&it.name) > backup_number(&self.name))
+        {
+            return Err(Error::Refused(format!(
+                "backup {} has overtaken this one, which is given up",
+                later.name
+            )));
+        }
+        let mut sizes = catalog.files;
+        if let Some(file) = manifest.files().find(|file| sizes.get(&file.name) != Some(&file.bytes)) {
             return Err(Error::damaged(
                 &objects.path(&file.name),
                 "was removed or changed during the backup",
             ));
         }
-        for file in files() {
+        for file in manifest.files() {
             sizes.remove(&file.name);
         }
-        objects.remove(
-            sizes.into_keys().filter(|name| name.starts_with(&backup_folder(&self.name))).collect(),
-        )?;
+        objects.remove(sizes.into_keys().filter(|file| backup_of(file) == self.name).collect())?;
+
+        let kinships =
+            BTreeMap::from_iter(self.finished.get_mut().iter().map(|(it, kinship)| (it.shard, *kinship)));
+        lineage::trace(
+            &mut manifest,
+            (&self.earlier, &self.plans),
+            |it| kinships.get(&it.shard).copied().unwrap_or_default(),
+            rand::random,
+        );
+        manifest.follows_erasure = self.options.follows_erasure;
+        // An upload that has failed may still take effect, and the manifest must then find its files.
+        self.may_have_manifest = true;
         self.archive.write_sealed(&manifest_file(&self.name), &manifest)?;
-        self.is_finished = true;
         Ok(Taken {
             name: self.name.clone(),
             manifest,
@@ -155,40 +211,28 @@ impl<'a> Draft<'a> {
 
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
-        // The manifest goes first, in case the rest can't be removed. Without it, what remains only takes room.
-        let objects = &self.archive.objects;
-        if !self.is_finished && objects.remove(vec![manifest_file(&self.name)]).is_ok() {
-            let _ = objects.remove_folder(&backup_folder(&self.name));
+        if !self.may_have_manifest {
+            let _ = self.archive.objects.remove_folder(&backup_folder(&self.name));
         }
     }
 }
 
-/// The newest backup of this cluster, or of one that it has replaced. A restore takes the archive's newest backup and replaces
-/// all of its clusters, so an archive that has only others is refused.
-fn last_backup_of(archive: &Archive, cluster: &Cluster) -> Result<Option<(String, Manifest)>, Error> {
-    let mut other = None;
-    for backup in archive.intact_manifests()? {
-        let (name, manifest) = backup?;
-        if manifest.cluster.id == cluster.id || cluster.replaced_ids.contains(&manifest.cluster.id) {
-            return Ok(Some((name, manifest)));
-        }
-        other.get_or_insert(manifest.cluster.id);
-    }
-    other.map_or(Ok(None), |other| {
+/// Restores and prunes go by the backups' numbers, so a higher one must never have an older state.
+fn refuse_outdated(archive: &Archive, backup: &Manifest, catalog: &Catalog) -> Result<(), Error> {
+    lineage::why_outdated(backup, &catalog.backups).map_or(Ok(()), |why| {
         Err(Error::Refused(format!(
-            "{} has backups of cluster {other:016x}, and this is cluster {:016x}. Give each cluster a folder of its own",
-            archive.path().display(),
-            cluster.id
+            "{why}. This backup would pass for the newest in {}, so give it a folder of its own",
+            archive.path().display()
         )))
     })
 }
 
-fn retired_files(shards: &[ShardManifest], sizes: &BTreeMap<String, u64>) -> BTreeSet<String> {
+fn shareable_files(last: &Manifest, sizes: &BTreeMap<String, u64>) -> BTreeSet<String> {
     // The halves of a shard that has been split share its files.
     let mut used = BTreeMap::<(&String, u64), u64>::new();
-    for file in shards.iter().flat_map(|shard| &shard.files) {
+    for file in last.files() {
         *used.entry((&file.name, file.bytes)).or_default() += file.used_bytes;
     }
-    used.retain(|&(name, bytes), used| sizes.get(name) != Some(&bytes) || 2 * *used < bytes);
+    used.retain(|&(name, bytes), used| sizes.get(name) == Some(&bytes) && 2 * *used >= bytes);
     used.into_keys().map(|(name, _)| name.clone()).collect()
 }

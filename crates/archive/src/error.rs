@@ -10,7 +10,7 @@ pub enum Error {
     #[error("{0}")]
     Refused(String),
     /// A file of the archive is not as it was written.
-    #[error("the backup is damaged: {} {why}. Use another copy of it, or an earlier backup", path.display())]
+    #[error("the backup is damaged: {} {why}. Use another copy of the archive or another backup, or restore what is intact with --accept-data-loss", path.display())]
     Damaged {
         /// The file.
         path: PathBuf,

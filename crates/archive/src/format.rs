@@ -5,9 +5,9 @@
 //! backups/NAME/SHARD-N.records   blobs, each of a Block: the shard's summary, and its channels' names and records
 //! backups/NAME/SHARD-N.pack      blobs, each of an extent: consecutive messages of one life, with no channel's name
 //! backups/NAME/PACK.cold         a copy of a pack of cold history, whose extents are named by the records
-//! backups/NAME/damaged           empty: `verify` has found damage, so no later backup builds on this one
+//! backups/NAME/damaged           empty: the last `verify` has found damage
 //! plans/ID                       a sealed Plan
-//! plans/ID.node-N                empty: that node has been restored by that plan
+//! plans/ID.node-N                the random number of the one folder in which that plan has restored that node
 //!
 //! sealed  xxh3 (8) | format (4) | 0 | message                       little-endian; the hash covers the rest
 //!         xxh3 (8) | format (4) | 1 | nonce (12) | message | tag    AES-256-GCM with the operator's key
@@ -32,6 +32,9 @@ use runnel_model::summary::Summary;
 use runnel_proto::Position;
 use runnel_proto::wire::Cluster;
 
+/// How many of a shard's damaged messages the manifest names.
+const DAMAGED_NAMED: usize = 10;
+
 /// One backup.
 #[derive(Clone, PartialEq, Message)]
 pub struct Manifest {
@@ -50,6 +53,15 @@ pub struct Manifest {
     /// It was taken for an operator's erasure, so nothing brings back a channel of an earlier backup that this one lacks.
     #[prost(bool, tag = "5")]
     pub follows_erasure: bool,
+    /// It was taken from a running cluster, whose state is the present one whatever earlier backups have.
+    #[prost(bool, tag = "6")]
+    pub is_online: bool,
+    /// The cluster has since raised its `backed_up_at` above that in `cluster`.
+    #[prost(bool, tag = "7")]
+    pub is_noted: bool,
+    /// The sources are snapshots of nodes that went on, taken at different moments.
+    #[prost(bool, tag = "8")]
+    pub is_of_several_moments: bool,
 }
 
 /// One shard of a backup.
@@ -94,6 +106,23 @@ pub struct ShardManifest {
     /// The time of its last entry.
     #[prost(uint64, tag = "14")]
     pub time: u64,
+    /// The random name of its branch, which `lineage.rs` explains. It is 0 in format 6.
+    #[prost(fixed64, tag = "15")]
+    pub branch: u64,
+    /// The earlier branches of its history, oldest first.
+    #[prost(message, repeated, tag = "16")]
+    pub forks: Vec<Fork>,
+}
+
+/// How much of a branch is part of a shard's history.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Fork {
+    /// See [`ShardManifest::branch`].
+    #[prost(fixed64, tag = "1")]
+    pub branch: u64,
+    /// The shard has lost none of that branch's channels up to this life.
+    #[prost(uint64, tag = "2")]
+    pub last_life: u64,
 }
 
 /// A file of blobs, as one shard of one backup uses it.
@@ -108,6 +137,9 @@ pub struct File {
     /// How much of that the shard refers to.
     #[prost(uint64, tag = "3")]
     pub used_bytes: u64,
+    /// In a copy of a pack of cold history, the offsets of the shard's extents that could not be read when the backup was taken.
+    #[prost(uint32, repeated, tag = "4")]
+    pub lost_extents: Vec<u32>,
 }
 
 /// A message that no source had intact.
@@ -207,6 +239,29 @@ pub struct Plan {
     /// Later backups. A channel that had gone by one of them is not restored.
     #[prost(string, repeated, tag = "5")]
     pub later_backups: Vec<String>,
+    /// A message whose extent is damaged is restored as a tombstone.
+    #[prost(bool, tag = "6")]
+    pub accepts_loss: bool,
+    /// Damaged blocks, whose channels every node leaves out.
+    #[prost(message, repeated, tag = "7")]
+    pub lost_blocks: Vec<Blob>,
+    /// The archive in which it was made. Format 6 does not say.
+    #[prost(message, optional, tag = "8")]
+    pub home: Option<Home>,
+}
+
+/// What tells an archive from its copies.
+#[derive(Clone, PartialEq, Message)]
+pub struct Home {
+    /// Its address, if it is in a bucket.
+    #[prost(string, tag = "1")]
+    pub url: String,
+    /// Otherwise the inode of its folder `backups`, which is the same wherever its volume is mounted.
+    #[prost(uint64, tag = "2")]
+    pub inode: u64,
+    /// When that folder was created, in nanoseconds since the Unix epoch, if the file system says.
+    #[prost(uint64, optional, tag = "3")]
+    pub created_at: Option<u64>,
 }
 
 impl Manifest {
@@ -223,7 +278,7 @@ impl Manifest {
     /// How much of the archive's files it uses.
     pub fn bytes(&self) -> u64 {
         let mut used = BTreeMap::<&str, u64>::new();
-        for file in self.shards.iter().flat_map(|shard| &shard.files) {
+        for file in self.files() {
             // Both halves of a split shard count the whole of a pack of cold history.
             let bytes = used.entry(&file.name).or_default();
             *bytes = file.bytes.min(*bytes + file.used_bytes);
@@ -231,9 +286,21 @@ impl Manifest {
         used.values().sum()
     }
 
-    /// Whether it has every shard, and every message that those hold.
+    /// The files of all its shards.
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        self.shards.iter().flat_map(|shard| &shard.files)
+    }
+
+    /// Whether it is of one moment, and certainly has all that was acknowledged before.
     pub fn is_complete(&self) -> bool {
-        self.missing_shards().is_empty() && self.total(|shard| shard.damaged_messages) == 0
+        let is_whole =
+            |it: &ShardManifest| !it.blocks.is_empty() && it.damaged_messages == 0 && !it.may_be_behind;
+        self.shards.iter().all(is_whole) && !self.topics_may_be_behind && !self.is_of_several_moments
+    }
+
+    /// Whether its shards have their branches, which those of format 6 lack.
+    pub fn has_lineage(&self) -> bool {
+        self.shards.iter().all(|shard| shard.branch != 0)
     }
 }
 
@@ -248,9 +315,18 @@ impl ShardManifest {
         self.first_hash < hashes.end && hashes.start < self.end_hash
     }
 
-    /// Whether its state is no older than another's of the same history, so that each channel which it lacks has died.
-    pub fn follows(&self, earlier: &ShardManifest) -> bool {
-        !self.blocks.is_empty() && self.last_life >= earlier.last_life && self.time >= earlier.time
+    /// Counts some consecutive messages of a channel as lost.
+    pub(crate) fn note_lost(&mut self, channel: &Channel, first: u64, count: u64) {
+        self.messages = self.messages.saturating_sub(count);
+        self.damaged_messages += count;
+        if self.damaged.len() < DAMAGED_NAMED {
+            let position = Position::new(channel.life, first);
+            self.damaged.push(DamagedMessage {
+                topic: channel.topic,
+                channel: channel.name.to_vec(),
+                position,
+            });
+        }
     }
 }
 
@@ -274,7 +350,8 @@ mod tests {
 
     #[test]
     fn a_file_that_two_shards_use_counts_for_no_more_than_its_size() {
-        let file = |name: &str, used_bytes| File { name: name.into(), bytes: 100, used_bytes };
+        let file =
+            |name: &str, used_bytes| File { name: name.into(), bytes: 100, used_bytes, ..File::default() };
         let shard = ShardManifest { files: vec![file("whole", 100), file("part", 20)], ..Default::default() };
         assert_eq!(Manifest { shards: vec![shard; 2], ..Manifest::default() }.bytes(), 140);
     }

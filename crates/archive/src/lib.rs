@@ -6,7 +6,7 @@
 //! - [`Archive`]: the folder or bucket that holds a cluster's backups and the plans of its restores.
 //! - [`back_up_cluster`] and [`back_up`]: a running cluster, or stopped data folders, to a backup. They differ only in who
 //!   answers the [queries](runnel_model::backup).
-//! - [`verify`] and [`prune`]: upkeep.
+//! - [`Catalog`], [`verify`] and [`prune`]: what each backup is worth, and upkeep.
 //! - [`plan`] and [`restore`]: a backup to the data folders of a new cluster.
 //! - [`compare_folders`]: whether the replicas in stopped data folders are equal.
 //! - [`run_cold`] and [`prune_bucket`]: the bucket of [cold history](runnel_model::cold), whose packs are like a backup's.
@@ -15,6 +15,7 @@
 
 mod archive;
 mod backup;
+mod catalog;
 mod cold;
 mod comparison;
 mod cut;
@@ -22,17 +23,22 @@ mod draft;
 mod error;
 mod folders;
 pub mod format;
+mod lineage;
 mod objects;
 mod online;
 mod pack;
+mod plans;
+mod prune;
 mod replay;
 mod restore;
+mod scratch;
 mod sealing;
 mod selection;
 mod shard_reader;
 mod shard_writer;
+mod sharing;
 mod sources;
-mod upkeep;
+mod verify;
 
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -41,6 +47,7 @@ use tokio::runtime::{self, Runtime};
 
 pub use archive::{Archive, Location};
 pub use backup::back_up;
+pub use catalog::{Catalog, Listed, State};
 pub use cold::{
     Bucket, ColdFolder, ExtentCache, PackCensus, PruneBucketOptions, PrunedPacks, cold_failure, open_extent,
     prune_bucket, run_cold, try_bucket,
@@ -49,9 +56,12 @@ pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDi
 pub use draft::{BackupOptions, Taken};
 pub use error::Error;
 pub use online::{Progress, RunningCluster, back_up_cluster};
-pub use restore::{RestoreOptions, check_target, plan, restore};
+pub use plans::{Plans, RestoreOptions, plan};
+pub use prune::{Pruned, Retention, prune};
+pub use restore::{check_target, restore};
 pub use sealing::ArchiveKey;
-pub use upkeep::{Pruned, Retention, prune, verify};
+pub use selection::backups_beyond_erasure;
+pub use verify::{Damage, assess, verify};
 
 /// How many shards a restore or a check reads at once.
 const READING_THREADS: usize = 8;

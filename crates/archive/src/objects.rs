@@ -33,8 +33,6 @@ use object_store::{
 use crate::folders::{create_folder, names};
 use crate::{Error, RUNTIME};
 
-/// How many files are looked for at once.
-const CONCURRENT_LOOKUPS: usize = 16;
 /// So much of the end of each upload is read back.
 const READ_BACK_BYTES: usize = 4 << 10;
 /// For how long after its first failure a command repeats a call to a bucket that has worked, and the pause in between.
@@ -181,7 +179,6 @@ impl Objects {
     }
 
     /// Writes a file unless it exists, and gives what it has afterwards. Of several callers at once, all are given the same.
-    #[allow(dead_code)]
     pub fn put_if_absent(&self, name: &str, bytes: Vec<u8>) -> Result<Bytes, Error> {
         self.prepare_folder(name)?;
         let (key, bytes) = (&Key::from(name), &Bytes::from(bytes));
@@ -205,7 +202,11 @@ impl Objects {
 
     /// Reads a file that was written whole, so that it is damage if it is absent.
     pub fn get(&self, name: &str) -> Result<Bytes, Error> {
-        let verdict = RUNTIME.block_on(self.persist(name, || self.try_get(name)))?;
+        RUNTIME.block_on(self.download(name))
+    }
+
+    pub async fn download(&self, name: &str) -> Result<Bytes, Error> {
+        let verdict = self.persist(name, || self.try_get(name)).await?;
         verdict.map_err(|why| Error::damaged(&self.path(name), why))
     }
 
@@ -311,16 +312,6 @@ impl Objects {
             }
         };
         self.persist(name, attempt).await
-    }
-
-    /// Whether each of some files exists.
-    pub fn exist(&self, names: impl IntoIterator<Item = String>) -> Result<Vec<bool>, Error> {
-        let exists = async |name: String| Ok(self.size(&name).await?.is_some());
-        RUNTIME.block_on(stream::iter(names).map(exists).buffered(CONCURRENT_LOOKUPS).try_collect())
-    }
-
-    pub fn exists(&self, name: String) -> Result<bool, Error> {
-        Ok(RUNTIME.block_on(self.size(&name))?.is_some())
     }
 
     /// The sorted names of the files and folders that are directly in a folder, which may be missing.

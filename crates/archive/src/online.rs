@@ -74,25 +74,43 @@ pub enum Progress<'a> {
 }
 
 /// Adds a backup to the archive. It has every call that was acknowledged before this one.
+///
+/// `set_backed_up_at` sets that field of the cluster's description, and says whether it has.
 pub fn back_up_cluster(
     mut source: RunningCluster,
     archive: &Archive,
     options: BackupOptions,
+    set_backed_up_at: impl Fn(u64) -> bool,
 ) -> Result<Taken, Error> {
     // A cut keeps other backups out, so the one that this builds on stays the newest, which no prune removes.
     let (mut cut, mut cuts) = (source.cut()?, 1);
     let draft = Draft::begin(archive, &source.description, options, cut.taken_at)?;
     loop {
         match source.copy(&cut, &draft) {
-            Ok(manifest) => {
-                return draft.finish(Manifest { follows_erasure: options.follows_erasure, ..manifest });
-            }
+            Ok(manifest) => return finish(draft, manifest, set_backed_up_at),
             Err(Error::Unavailable(why)) if cuts < MAX_CUTS => (source.report)(Progress::Interrupted(&why)),
             Err(error) => return Err(error),
         }
         drop(cut);
         (cut, cuts) = (source.cut()?, cuts + 1);
     }
+}
+
+/// Before there can be a manifest, the cluster's date of its last backup rises by a millisecond. That quiets no alert. But the
+/// cluster then knows that it has backups, and folders that are put back can be [told](crate::lineage) by their lower date.
+fn finish(
+    draft: Draft,
+    mut manifest: Manifest,
+    set_backed_up_at: impl Fn(u64) -> bool,
+) -> Result<Taken, Error> {
+    let raised = manifest.cluster.backed_up_at.saturating_add(1);
+    let has_answered = set_backed_up_at(raised);
+    (manifest.is_online, manifest.is_noted) = (true, has_answered);
+    let taken = draft.finish(manifest)?;
+    if has_answered && taken.manifest.is_complete() {
+        set_backed_up_at(taken.manifest.taken_at);
+    }
+    Ok(taken)
 }
 
 impl RunningCluster<'_> {

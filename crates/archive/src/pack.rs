@@ -123,7 +123,7 @@ impl<'a> PackReader<'a> {
         }
     }
 
-    /// Fetches some blobs with as few requests as it can, in place of the last ones.
+    /// Fetches some blobs with as few requests as it can, in place of the last ones. Damage shows only when a blob is opened.
     pub fn fetch(&mut self, blobs: impl IntoIterator<Item = Blob>) -> Result<(), Error> {
         let mut blobs = Vec::from_iter(blobs);
         blobs.sort_unstable_by_key(|blob| (blob.file, blob.offset));
@@ -140,7 +140,14 @@ impl<'a> PackReader<'a> {
         let fetch_file = async |(number, ranges): (u32, Vec<Range<u64>>)| {
             let file =
                 files.get(number as usize).ok_or_else(|| Error::damaged(archive.path(), "lacks a file"))?;
-            let parts = archive.objects.get_ranges(&file.name, &ranges, Some(file.bytes)).await?;
+            let parts = match archive.objects.get_ranges(&file.name, &ranges, Some(file.bytes)).await {
+                // A file that is cut short still has its first blobs.
+                Err(Error::Damaged { .. }) => match archive.objects.download(&file.name).await {
+                    Err(Error::Damaged { .. }) => return Ok(Vec::new()),
+                    whole => return Ok(vec![((number, 0), whole?)]),
+                },
+                parts => parts?,
+            };
             Ok::<_, Error>(Vec::from_iter(ranges.iter().map(|range| (number, range.start)).zip(parts)))
         };
         self.fetched.clear();
@@ -153,9 +160,10 @@ impl<'a> PackReader<'a> {
     pub fn open(&mut self, blob: Blob) -> Result<Vec<u8>, Error> {
         let damaged =
             |why| Error::damaged(&self.archive.objects.path(&self.files[blob.file as usize].name), why);
-        let ((_, start), part) =
-            self.fetched.range(..=(blob.file, blob.offset.into())).next_back().expect("it has been fetched");
-        let sealed = &part[(u64::from(blob.offset) - start) as usize..][..blob.length as usize];
+        let part = self.fetched.range((blob.file, 0)..=(blob.file, blob.offset.into())).next_back();
+        let ((_, start), part) = part.ok_or_else(|| damaged("is missing"))?;
+        let from = (u64::from(blob.offset) - start) as usize;
+        let sealed = part.get(from..from + blob.length as usize).ok_or_else(|| damaged("is cut short"))?;
         open_blob(key_of(blob), sealed, &mut self.decompressor).map_err(damaged)
     }
 }

@@ -1,131 +1,236 @@
 //! Which of a backup's channels a restore brings back: those with the plan's prefix that no later backup shows to have died.
 //!
-//! A life is never used twice, so a channel has died if a later state of the same history lacks its life. The archive thus
-//! needs no list of deaths, which would keep the very names that are to be erased.
+//! A channel has died if a backup lacks it whose [history](crate::lineage) has its birth. The archive thus needs no list of
+//! deaths, which would keep the very names that are to be erased.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
-use runnel_proto::ShardId;
 
+use crate::archive::manifest_file;
+use crate::catalog::{Catalog, Listed, State};
 use crate::format::{Channel, Manifest, Plan, ShardManifest};
-use crate::shard_reader::{Channels, malformed};
+use crate::lineage::{self, last_common_life};
+use crate::shard_reader::{Channels, malformed, read_summary};
 use crate::{Archive, Error};
 
-/// The later backups that a restore of `backup` must go by: each that follows an erasure, and unless deletions are to be
-/// undone, the newest of each cluster and epoch that has gone on from it.
-pub fn later_backups(
-    archive: &Archive,
-    name: &str,
-    backup: &Manifest,
-    undelete: bool,
-) -> Result<Vec<String>, Error> {
-    let plans = archive.plans()?;
-    let restored_from = |name: &str| {
-        let whole = plans.iter().filter(|plan| plan.backup == name && !plan.is_copy);
-        Vec::from_iter(whole.map(|plan| plan.cluster.id))
+/// The backups that a restore of the first must go by: those that follow an erasure, and unless deletions are to be undone,
+/// all others. One is left out if a later one says all that it does.
+pub fn later_backups(backups: &[Listed], undelete: bool) -> Result<Vec<String>, Error> {
+    let branches = |it: &Manifest| {
+        (
+            BTreeSet::from_iter(it.shards.iter().map(|shard| shard.branch)),
+            it.cluster.id,
+            it.cluster.epoch,
+            it.missing_shards(),
+        )
     };
-    let mut heirs = [vec![backup.cluster.id], restored_from(name)].concat();
-    let mut newest = BTreeMap::new();
-    for later_name in archive.backups()?.into_iter().skip_while(|it| it != name).skip(1) {
-        let later = archive.manifest(&later_name).map_err(without_later_backup)?;
-        if !heirs.contains(&later.cluster.id) {
-            continue;
+    let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
+    for (place, later) in backups.iter().enumerate().skip(1).rev() {
+        if let Some(backup) = later.current().filter(|it| it.follows_erasure || !undelete) {
+            names.extend(seen.insert(branches(backup)).then(|| later.name.clone()));
         }
-        let follows = |shard: &ShardManifest| {
-            backup.shards.iter().all(|earlier| !earlier.overlaps(&shard.hashes()) || shard.follows(earlier))
-        };
-        let has_all_shards = later.shards.iter().all(follows);
-        if has_all_shards {
-            heirs.extend(restored_from(&later_name));
-        }
-        if later.follows_erasure || !undelete {
-            newest.insert((later.cluster.id, later.cluster.epoch, has_all_shards), later_name);
+        let before = || backups[..place].iter().rev().find_map(Listed::current);
+        if later.outline.is_none() && !before().is_some_and(|it| seen.contains(&branches(it))) {
+            return Err(without_later_backup(&manifest_file(&later.name)));
         }
     }
-    Ok(newest.into_values().collect())
+    names.reverse();
+    Ok(names)
 }
 
-fn without_later_backup(error: Error) -> Error {
-    let Error::Damaged { path, why } = error else { return error };
+/// [`later_backups`] for the backup with this name. An outdated one may also have what was erased before it was written.
+pub fn backups_to_go_by(catalog: &Catalog, name: &str, undelete: bool) -> Result<Vec<String>, Error> {
+    let since = catalog.since(name)?;
+    let earlier = &catalog.backups[..catalog.backups.len() - since.len()];
+    let erasures = earlier.iter().filter(|it| since[0].state == State::Outdated && follows_erasure(it));
+    Ok(erasures.map(|it| it.name.clone()).chain(later_backups(since, undelete)?).collect())
+}
+
+pub fn follows_erasure(backup: &Listed) -> bool {
+    backup.outline.as_ref().is_some_and(|it| it.follows_erasure)
+}
+
+fn without_later_backup(file: &dyn std::fmt::Display) -> Error {
     Error::Refused(format!(
-        "a later backup, which says what has been deleted since, is damaged: {} {why}. To restore without it, remove that \
-         backup's manifest and plan again",
-        path.display()
+        "a later backup, which says what has been deleted since, is damaged: {file}. If the cluster runs, take another \
+         backup, or for --undelete run `cluster erase --archive` again. Otherwise move that backup's manifest out of the \
+         archive and plan again, which brings back what only it shows to be deleted or erased"
     ))
 }
 
-/// See the module.
+/// The backups from which a restore could bring back a channel that is not in the backup `record`, which follows an erasure.
+pub fn backups_beyond_erasure(archive: &Archive, record: &str) -> Result<Vec<String>, Error> {
+    let (catalog, plans) = (Catalog::read(archive)?, archive.plans()?.intact);
+    let erased = archive.manifest(record)?;
+    let has_more = |listed: &Listed| {
+        let traced = lineage::traced(std::slice::from_ref(listed), &plans);
+        let is_covered = |shard: &ShardManifest| {
+            let mut later = erased.shards.iter().filter(|it| it.overlaps(&shard.hashes()));
+            later.all(|later| last_common_life(shard, later) >= Some(shard.last_life))
+        };
+        if traced[0].outline.iter().flat_map(|it| &it.shards).all(is_covered) {
+            return Ok(false);
+        }
+        let later_backups = backups_to_go_by(&catalog, &listed.name, true)?;
+        let plan = Plan { backup: listed.name.clone(), later_backups, ..Plan::default() };
+        Selection::of(archive, &catalog, &plan)?.has_more_than(&erased)
+    };
+    let (mut names, earlier) = (Vec::new(), catalog.backups.len() - catalog.since(record)?.len());
+    for listed in &catalog.backups[..earlier] {
+        match has_more(listed) {
+            Ok(false) => {}
+            Ok(true) | Err(Error::Damaged { .. } | Error::Refused(_)) => names.push(listed.name.clone()),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(names)
+}
+
+/// What one plan restores.
 pub struct Selection<'a> {
+    /// The backup, without the blocks that the plan has given up.
+    pub backup: Manifest,
     archive: &'a Archive,
-    prefix: &'a str,
+    plan: &'a Plan,
     later_shards: Vec<ShardManifest>,
 }
 
 impl<'a> Selection<'a> {
-    pub fn of(archive: &'a Archive, plan: &'a Plan, backup: &Manifest) -> Result<Selection<'a>, Error> {
+    pub fn of(archive: &'a Archive, catalog: &Catalog, plan: &'a Plan) -> Result<Selection<'a>, Error> {
+        // All nodes must select alike, so this depends on no earlier backup, which a prune may remove meanwhile.
+        let traced = lineage::traced(catalog.since(&plan.backup)?, &archive.plans()?.intact);
+        let read = |name: &String| {
+            let mut manifest = archive.manifest(name)?;
+            let outline = traced.iter().find(|it| it.name == *name).and_then(|it| it.outline.as_ref());
+            let branch = manifest.cluster.id ^ manifest.cluster.epoch;
+            for (place, shard) in manifest.shards.iter_mut().enumerate().filter(|(_, it)| it.branch == 0) {
+                let traced = outline.and_then(|it| it.shards.get(place));
+                (shard.branch, shard.forks) =
+                    traced.map_or((branch, Vec::new()), |it| (it.branch, it.forks.clone()));
+            }
+            Ok(manifest)
+        };
+        let mut backup = read(&plan.backup)?;
+        for shard in &mut backup.shards {
+            shard.blocks.retain(|block| !plan.lost_blocks.contains(block));
+        }
         let mut later_shards = Vec::new();
         for name in &plan.later_backups {
-            let Manifest { cluster, shards, .. } = archive.manifest(name).map_err(without_later_backup)?;
-            // What a salvage has lost was not deleted, and may be why the operator restores.
-            let has_lost_nothing = |shard: &ShardManifest| {
-                let placed = cluster.shard(ShardId(shard.shard));
-                placed.is_some_and(|it| it.salvaged_version.max(it.doubted_version) <= backup.cluster.version)
-            };
-            later_shards.extend(shards.into_iter().filter(has_lost_nothing));
+            let Manifest { shards, .. } = read(name).map_err(in_later_backup)?;
+            later_shards.extend(shards.into_iter().filter(|shard| !shard.blocks.is_empty()));
         }
-        Ok(Selection { archive, prefix: &plan.prefix, later_shards })
+        Ok(Selection { backup, archive, plan, later_shards })
     }
 
-    /// For one pass over the channels of a shard, which has this summary.
-    pub fn filter(&self, shard: &ShardManifest, summary: &Summary) -> Filter<'_> {
-        let later = self.later_shards.iter().filter(|it| it.overlaps(&shard.hashes()) && it.follows(shard));
+    /// The selected channels of one of the backup's shards, which has this summary.
+    pub fn channels(
+        &'a self,
+        shard: &'a ShardManifest,
+        summary: &Summary,
+    ) -> impl Iterator<Item = Result<Channel, Error>> + use<'a> {
+        let mut filter = self.filter(shard, summary);
+        Channels::new(self.archive, shard).filter_map(move |channel| {
+            channel.and_then(|it| Ok(filter.selects(&it)?.then_some(it))).transpose()
+        })
+    }
+
+    fn filter(&self, shard: &ShardManifest, summary: &Summary) -> Filter<'_> {
+        let later = self.later_shards.iter().filter_map(|it| Some((it, last_common_life(shard, it)?)));
+        self.filter_by(later, shard, summary)
+    }
+
+    fn filter_by<'b>(
+        &'b self,
+        later: impl Iterator<Item = (&'b ShardManifest, u64)>,
+        shard: &ShardManifest,
+        summary: &Summary,
+    ) -> Filter<'b> {
+        let later = later.filter(|(it, _)| it.overlaps(&shard.hashes()));
         Filter {
-            prefix: self.prefix,
+            prefix: &self.plan.prefix,
+            last_life: shard.last_life,
             topics: summary.topics.iter().map(|eras| (eras.topic().id, eras.topic().name.clone())).collect(),
-            later: later.map(|later| (later, Channels::new(self.archive, later))).collect(),
+            later: later
+                .map(|(shard, last_common_life)| Later {
+                    shard,
+                    last_common_life,
+                    channels: Channels::new(self.archive, shard),
+                })
+                .collect(),
         }
     }
 
-    /// Takes the channels that are left out off the stats in a shard's summary.
-    pub fn uncount_others(&self, shard: &ShardManifest, summary: &mut Summary) -> Result<(), Error> {
-        let (mut filter, time) = (self.filter(shard, summary), summary.time);
-        if filter.prefix.is_empty() && filter.later.is_empty() {
+    /// Whether it selects any channel that another backup lacks.
+    fn has_more_than(&self, other: &Manifest) -> Result<bool, Error> {
+        for shard in &self.backup.shards {
+            let summary = read_summary(self.archive, shard)?;
+            let mut in_other = self.filter_by(other.shards.iter().map(|it| (it, u64::MAX)), shard, &summary);
+            for channel in self.channels(shard, &summary) {
+                if !in_other.selects(&channel?)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes the stats in a shard's summary those of the selected channels.
+    pub fn recount(&self, shard: &ShardManifest, summary: &mut Summary) -> Result<(), Error> {
+        if self.plan.prefix.is_empty() && self.later_shards.is_empty() && self.plan.lost_blocks.is_empty() {
             return Ok(());
         }
-        for channel in Channels::new(self.archive, shard) {
+        let time = summary.time;
+        for eras in &mut summary.topics {
+            eras.stats.clear();
+        }
+        for channel in self.channels(shard, summary) {
             let channel = channel?;
-            if !filter.selects(&channel)? {
-                let topic = TopicId(channel.topic);
-                let record = summary.record(topic, &channel.record).map_err(|_| malformed(self.archive))?;
-                if let Some(eras) = summary.eras_mut(topic) {
-                    eras.stats.replace(record.stats_entry(eras.topic()), None, time);
-                }
+            let topic = TopicId(channel.topic);
+            let record = summary.record(topic, &channel.record).map_err(|_| malformed(self.archive))?;
+            if let Some(eras) = summary.eras_mut(topic) {
+                eras.stats.replace(None, record.stats_entry(eras.topic()), time);
             }
         }
         Ok(())
     }
 }
 
+fn in_later_backup(error: Error) -> Error {
+    let Error::Damaged { path, why } = error else { return error };
+    without_later_backup(&format_args!("{} {why}", path.display()))
+}
+
 /// Judges one shard's channels, in their order.
-pub struct Filter<'a> {
+struct Filter<'a> {
     prefix: &'a str,
+    last_life: u64,
     topics: BTreeMap<u32, String>,
-    later: Vec<(&'a ShardManifest, Channels<'a>)>,
+    later: Vec<Later<'a>>,
+}
+
+struct Later<'a> {
+    shard: &'a ShardManifest,
+    last_common_life: u64,
+    channels: Channels<'a>,
 }
 
 impl Filter<'_> {
-    pub fn selects(&mut self, channel: &Channel) -> Result<bool, Error> {
+    fn selects(&mut self, channel: &Channel) -> Result<bool, Error> {
         if !channel.name.starts_with(self.prefix.as_bytes()) {
             return Ok(false);
         }
         let topic = self.topics.get(&channel.topic).map_or("", String::as_str);
         let hash = u64::from(runnel_proto::name::hash(topic.as_bytes(), &channel.name));
-        for (_, channels) in self.later.iter_mut().filter(|(shard, _)| shard.hashes().contains(&hash)) {
-            let later = channels.seek(channel.key()).map_err(without_later_backup)?;
-            if later.is_none_or(|later| channel.life != 0 && later.life != channel.life) {
-                return Ok(false);
+        // A name that is only held or suspended may be as young as the backup.
+        let born = if channel.life == 0 { self.last_life } else { channel.life };
+        for later in &mut self.later {
+            if born <= later.last_common_life && later.shard.hashes().contains(&hash) {
+                let later = later.channels.seek(channel.key()).map_err(in_later_backup)?;
+                if later.is_none_or(|later| channel.life != 0 && later.life != channel.life) {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)

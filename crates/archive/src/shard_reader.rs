@@ -21,7 +21,7 @@ pub fn malformed(archive: &Archive) -> Error {
     Error::damaged(archive.path(), "has a file that can't be decoded")
 }
 
-fn read_block(archive: &Archive, shard: &ShardManifest, blob: Blob) -> Result<Block, Error> {
+pub fn read_block(archive: &Archive, shard: &ShardManifest, blob: Blob) -> Result<Block, Error> {
     let mut reader = PackReader::new(archive, shard);
     reader.fetch([blob])?;
     Block::decode(Bytes::from(reader.open(blob)?)).map_err(|_| malformed(archive))
@@ -78,6 +78,8 @@ pub enum Item<'a> {
     Channel(Key<'a>, &'a [u8]),
     /// A message of the last channel with its `seq`, as a log has it.
     Message(u64, &'a [u8]),
+    /// An extent of the last channel that can't be read, and why.
+    Damaged(&'a Channel, &'a Extent, Error),
 }
 
 /// Gives `take` some of a shard's channels, each followed by its messages, and nothing that has not passed its check.
@@ -87,24 +89,24 @@ pub fn read_messages(
     mut channels: impl Iterator<Item = Result<Channel, Error>>,
     mut take: impl FnMut(Item) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    let (mut packs, mut message) = (PackReader::new(archive, shard), Vec::new());
+    let mut message = Vec::new();
     loop {
         let batch = next_batch(&mut channels)?;
         if batch.is_empty() {
             return Ok(());
         }
-        let (mut unfetched, mut at_hand) = (batch.iter().flat_map(|channel| &channel.extents), 0);
+        let mut extents = Extents::new(archive, shard, &batch);
         for channel in &batch {
             let key = channel.key();
             take(Item::Channel(key, &channel.record))?;
             for extent in &channel.extents {
-                if at_hand == 0 {
-                    let blobs = next_blobs(&mut unfetched);
-                    at_hand = blobs.len();
-                    packs.fetch(blobs)?;
-                }
-                at_hand -= 1;
-                let bytes = packs.open(extent.blob)?;
+                let bytes = match extents.read_next() {
+                    Err(error @ Error::Damaged { .. }) => {
+                        take(Item::Damaged(channel, extent, error))?;
+                        continue;
+                    }
+                    bytes => bytes?,
+                };
                 let mut reader = Reader(&bytes);
                 for seq in extent.first..extent.first + extent.count {
                     let (time, content) = Messages::take(&mut reader).map_err(|_| malformed(archive))?;
@@ -130,14 +132,33 @@ fn next_batch(channels: &mut impl Iterator<Item = Result<Channel, Error>>) -> Re
     Ok(batch)
 }
 
-/// The same for extents, since one channel may be of any size.
-fn next_blobs<'a>(extents: &mut impl Iterator<Item = &'a Extent>) -> Vec<Blob> {
-    let (mut blobs, mut bytes) = (Vec::new(), 0);
-    while bytes < FETCH_BYTES
-        && let Some(extent) = extents.next()
-    {
-        bytes += extent.blob.length as usize;
-        blobs.push(extent.blob);
+/// Reads all extents of some channels in order. It fetches a few at a time, since one channel may be of any size.
+pub struct Extents<'a> {
+    packs: PackReader<'a>,
+    unread: vec::IntoIter<Blob>,
+    /// How many of those have been fetched.
+    at_hand: usize,
+}
+
+impl<'a> Extents<'a> {
+    pub fn new(archive: &'a Archive, shard: &'a ShardManifest, channels: &[Channel]) -> Extents<'a> {
+        let blobs = Vec::from_iter(channels.iter().flat_map(|channel| &channel.extents).map(|it| it.blob));
+        Extents { packs: PackReader::new(archive, shard), unread: blobs.into_iter(), at_hand: 0 }
     }
-    blobs
+
+    /// The next extent's messages. After an error it goes on with the extent after that.
+    pub fn read_next(&mut self) -> Result<Vec<u8>, Error> {
+        let mut fetched = Ok(());
+        if self.at_hand == 0 {
+            let (blobs, mut bytes) = (self.unread.as_slice(), 0);
+            while bytes < FETCH_BYTES && self.at_hand < blobs.len() {
+                bytes += blobs[self.at_hand].length as usize;
+                self.at_hand += 1;
+            }
+            fetched = self.packs.fetch(blobs[..self.at_hand].iter().copied());
+        }
+        let blob = self.unread.next().expect("no more are read than the channels have");
+        self.at_hand -= 1;
+        fetched.and_then(|()| self.packs.open(blob))
+    }
 }

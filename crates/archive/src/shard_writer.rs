@@ -1,7 +1,7 @@
 //! Copies one checkpoint of one shard into a backup.
 //!
-//! It lists the channels a page at a time, beside those of the **base**: the archive's last copy of the shard. Each channel
-//! takes over the base's extents that it still retains whole, and only its other messages are read from the source.
+//! It lists the channels a page at a time. Each takes over the extents that it can [share](crate::sharing) with the archive's last
+//! copy of the shard, and only its other messages are read from the source.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -11,18 +11,14 @@ use runnel_engine::offline::highest_number;
 use runnel_model::backup::{
     MAX_RANGES, MessageRange, MessageRanges, Messages, Page, Stop, StoredChannel, Wanted,
 };
-use runnel_model::cold::PackId;
 use runnel_model::summary::Summary;
-use runnel_proto::Position;
 
 use crate::Error;
 use crate::draft::Draft;
-use crate::format::{Blob, Block, Channel, DamagedMessage, Extent, File, ShardManifest};
+use crate::format::{Blob, Block, Channel, Extent, File, ShardManifest};
 use crate::pack::PackWriter;
-use crate::shard_reader::{Channels, read_summary};
+use crate::sharing::Comparison;
 
-/// How many of a shard's damaged messages the manifest names.
-const DAMAGED_NAMED: usize = 10;
 /// A query names twice as many ranges as the last page had room for, and this many more.
 const SPARE_RANGES: usize = 32;
 
@@ -40,26 +36,24 @@ pub fn write_shard(
     summary: &Summary,
     source: &mut impl ShardSource,
 ) -> Result<ShardManifest, Error> {
-    let base = usable_base(draft, &manifest, summary)?;
+    let base = draft.base_for(&manifest.hashes())?;
     let (highest_number, last_life, time) = (highest_number(summary), summary.lives, summary.time);
     let mut writer = ShardWriter {
-        draft,
         manifest: ShardManifest { highest_number, last_life, time, ..manifest },
         packs: PackWriter::new(draft, "pack"),
-        base: &base,
-        base_channels: Channels::new(draft.archive, &base),
+        base: &base.shard,
         shared_files: BTreeMap::new(),
-        cold_packs: BTreeMap::new(),
         ranges_per_query: SPARE_RANGES,
     };
+    let mut comparison = Comparison::begin(draft, &base, &writer.manifest, summary)?;
     let mut records = PackWriter::new(draft, "records");
     let (mut unwritten_summary, mut last) = (Some(summary.clone()), MessageRange::default());
     loop {
         let page = source.read(Wanted::ChannelsAfter(take(&mut last)))?;
         last = page.channels.last().map(|channel| channel.retained.clone()).unwrap_or_default();
-        page.channels.iter().try_for_each(|channel| writer.copy_cold_packs(channel, summary))?;
-        let block =
-            Block { summary: unwritten_summary.take(), channels: writer.copy(page.channels, source)? };
+        let shared = comparison.shared_extents(&page.channels, source)?;
+        let channels = writer.copy(page.channels, shared, source)?;
+        let block = Block { summary: unwritten_summary.take(), channels };
         let blob = records.push(&block.encode_to_vec(), &mut writer.manifest)?;
         writer.manifest.blocks.push(blob);
         if page.is_last {
@@ -68,38 +62,17 @@ pub fn write_shard(
     }
     writer.packs.close(&writer.manifest)?;
     records.close(&writer.manifest)?;
-    draft.shard_finished(writer.manifest.clone());
+    draft.cold_packs.add_to(&mut writer.manifest, summary, draft)?;
+    draft.shard_finished(writer.manifest.clone(), comparison.end());
     Ok(writer.manifest)
 }
 
-/// The base, or an empty shard if there is none. A base with tombstones is not used, since those may have been repaired.
-fn usable_base(draft: &Draft, shard: &ShardManifest, summary: &Summary) -> Result<ShardManifest, Error> {
-    let base = draft.base_for(&shard.hashes()).filter(|base| base.damaged_messages == 0).unwrap_or_default();
-    match read_summary(draft.archive, &base) {
-        Ok(earlier) if continues(summary, &earlier) => Ok(base),
-        Ok(_) | Err(Error::Damaged { .. }) => Ok(ShardManifest::default()),
-        Err(error) => Err(error),
-    }
-}
-
-/// Whether a state follows from an earlier one, so that a position means the same message in both.
-fn continues(summary: &Summary, earlier: &Summary) -> bool {
-    let ends = summary.term_ends();
-    let has_its_last_entry = ends.iter().any(|end| end.term == earlier.term && end.index >= earlier.index);
-    let has_forgotten_its_term = earlier.term < ends[0].term && earlier.index <= ends[0].index;
-    summary.generations == earlier.generations && (has_its_last_entry || has_forgotten_its_term)
-}
-
 struct ShardWriter<'a> {
-    draft: &'a Draft<'a>,
     manifest: ShardManifest,
     packs: PackWriter<'a>,
     base: &'a ShardManifest,
-    base_channels: Channels<'a>,
-    /// For each of the base's files that has been met, its place in `manifest` if it is shared.
-    shared_files: BTreeMap<u32, Option<u32>>,
-    /// The bucket's packs that have been met, and whether the backup has each.
-    cold_packs: BTreeMap<PackId, bool>,
+    /// For each of the base's files that is shared, its place in `manifest`.
+    shared_files: BTreeMap<u32, u32>,
     ranges_per_query: usize,
 }
 
@@ -114,11 +87,16 @@ impl ShardWriter<'_> {
     fn copy(
         &mut self,
         stored: Vec<StoredChannel>,
+        shared: Vec<Vec<Extent>>,
         source: &mut impl ShardSource,
     ) -> Result<Vec<Channel>, Error> {
         let (mut channels, mut gaps) = (Vec::with_capacity(stored.len()), VecDeque::new());
-        for (place, StoredChannel { retained, record }) in stored.into_iter().enumerate() {
-            let extents = self.share_extents(&retained)?;
+        for (place, (StoredChannel { retained, record }, mut extents)) in
+            stored.into_iter().zip(shared).enumerate()
+        {
+            for extent in &mut extents {
+                extent.blob = self.share(extent.blob);
+            }
             let firsts = [retained.first].into_iter().chain(extents.iter().map(|it| it.first + it.count));
             let lasts = extents.iter().map(|it| it.first - 1).chain([retained.last]);
             let between = firsts.zip(lasts).filter(|(first, last)| first <= last);
@@ -147,50 +125,15 @@ impl ShardWriter<'_> {
         Ok(channels)
     }
 
-    /// Has the backup include the packs in which a channel has messages.
-    fn copy_cold_packs(&mut self, channel: &StoredChannel, summary: &Summary) -> Result<(), Error> {
-        if !summary.has_cold {
-            return Ok(());
-        }
-        let record = summary.record(channel.retained.key().topic, &channel.record);
-        let record = record.map_err(|_| Error::Unavailable("a node has sent a malformed record".into()))?;
-        for extent in record.cold_extents() {
-            if !self.cold_packs.contains_key(&extent.pack) {
-                let file = self.draft.cold_packs.get(extent.pack, self.draft)?;
-                self.cold_packs.insert(extent.pack, file.is_some());
-                self.manifest.files.extend(file);
-            }
-            let (first, last) = (extent.first.max(record.first()), extent.last());
-            self.manifest.messages += last + 1 - first;
-            if !self.cold_packs[&extent.pack] {
-                self.note_lost(&MessageRange { first, last, ..channel.retained.clone() });
-            }
-        }
-        Ok(())
-    }
-
-    /// An extent of which some messages have died is not shared, so that those can't be read once the base is pruned.
-    fn share_extents(&mut self, retained: &MessageRange) -> Result<Vec<Extent>, Error> {
-        let earlier = match self.base_channels.seek(retained.key()) {
-            Err(Error::Damaged { .. }) => None,
-            found => found?.filter(|channel| channel.life == retained.life),
-        };
-        let is_retained =
-            |it: &Extent| retained.first <= it.first && it.first + it.count <= retained.last + 1;
-        let extents = earlier.into_iter().flat_map(|channel| channel.extents).filter(is_retained);
-        Ok(extents.filter_map(|extent| Some(Extent { blob: self.share(extent.blob)?, ..extent })).collect())
-    }
-
-    fn share(&mut self, blob: Blob) -> Option<Blob> {
+    /// Lists the file of one of the base's blobs.
+    fn share(&mut self, blob: Blob) -> Blob {
         let files = &mut self.manifest.files;
-        let file = (*self.shared_files.entry(blob.file).or_insert_with(|| {
-            let file =
-                self.base.files.get(blob.file as usize).filter(|file| self.draft.may_share(&file.name))?;
-            files.push(File { used_bytes: 0, ..file.clone() });
-            Some(files.len() as u32 - 1)
-        }))?;
+        let file = *self.shared_files.entry(blob.file).or_insert_with(|| {
+            files.push(File { used_bytes: 0, ..self.base.files[blob.file as usize].clone() });
+            files.len() as u32 - 1
+        });
         files[file as usize].used_bytes += u64::from(blob.length);
-        Some(Blob { file, ..blob })
+        Blob { file, ..blob }
     }
 
     /// Reads one page of messages.
@@ -206,10 +149,11 @@ impl ShardWriter<'_> {
         for messages in &page.messages {
             self.fill_first(gaps, channels, messages)?;
         }
-        if let Some(Gap { range, .. }) = gaps.front().filter(|_| page.stop() != Stop::Full) {
+        if let Some(Gap { place, range }) = gaps.front().filter(|_| page.stop() != Stop::Full) {
             let message = MessageRange { last: range.first, ..range.clone() };
-            let found =
-                source.recover(message.clone(), page.stop())?.unwrap_or_else(|| self.tombstone(&message));
+            let found = source
+                .recover(message.clone(), page.stop())?
+                .unwrap_or_else(|| self.tombstone(&channels[*place], message.first));
             self.fill_first(gaps, channels, &found)?;
         }
         Ok(())
@@ -230,45 +174,10 @@ impl ShardWriter<'_> {
         Ok(())
     }
 
-    fn note_lost(&mut self, lost: &MessageRange) {
-        self.manifest.messages -= lost.last + 1 - lost.first;
-        self.manifest.damaged_messages += lost.last + 1 - lost.first;
-        if self.manifest.damaged.len() < DAMAGED_NAMED {
-            let position = Position::new(lost.life, lost.first);
-            self.manifest.damaged.push(DamagedMessage {
-                topic: lost.topic,
-                channel: lost.name.to_vec(),
-                position,
-            });
-        }
-    }
-
-    fn tombstone(&mut self, lost: &MessageRange) -> Messages {
-        self.note_lost(lost);
+    fn tombstone(&mut self, channel: &Channel, seq: u64) -> Messages {
+        self.manifest.note_lost(channel, seq, 1);
         let mut bytes = Vec::new();
         Messages::put(&mut bytes, self.manifest.time, &[]);
         Messages { count: 1, bytes: bytes.into() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A state whose log has entries of these terms.
-    fn after(terms: &[u64]) -> Summary {
-        let mut summary = Summary::default();
-        (1..).zip(terms).for_each(|(index, &term)| summary.advance_to(index, term));
-        summary
-    }
-
-    #[test]
-    fn a_backup_builds_only_on_a_state_that_its_own_follows_from() {
-        let earlier = after(&[1, 2, 2]);
-        assert!(continues(&earlier, &earlier));
-        assert!(continues(&after(&[1, 2, 2, 2, 3]), &earlier));
-        assert!(continues(&after(&Vec::from_iter([1, 2].into_iter().chain(2..99))), &earlier));
-        assert!(!continues(&after(&[1, 2, 3, 3, 3]), &earlier), "its disk went back by one entry");
-        assert!(!continues(&Summary { generations: vec![1 << 40], ..earlier.clone() }, &earlier));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each folder is opened twice: once to compare the logs, and once to apply them. Only one folder's log is in memory at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use runnel_engine::offline::{LogOutline, StoppedNode};
@@ -11,10 +11,10 @@ use runnel_proto::wire::{Cluster, Shard};
 use runnel_proto::{NodeId, ShardId};
 use runnel_shard::StartError;
 use runnel_store::{Identity, Opened, Options, SpaceReader, StoppedFolder};
-use tempfile::TempDir;
 
 use crate::Error;
 use crate::replay::{Replay, outline_logs};
+use crate::scratch::Scratch;
 
 /// The index is read in order, so a small cache is enough. There is one for each folder.
 const INDEX_CACHE_BYTES: u64 = 8 << 20;
@@ -41,7 +41,7 @@ impl Source {
     }
 
     /// The folder's store in a new scratch folder, and its replicas.
-    pub fn open(&self) -> Result<(Opened, StoppedNode, TempDir), Error> {
+    pub fn open(&self) -> Result<(Opened, StoppedNode, Scratch), Error> {
         let failed = Error::folder(&self.path);
         let Identity { disk, address, cluster, latest, .. } = self.folder.identity().map_err(&failed)?;
         let member = cluster.iter().flat_map(|it| &it.members).find(|member| member.address == address);
@@ -51,8 +51,7 @@ impl Source {
                 self.path.display()
             )));
         };
-        let scratch = tempfile::Builder::new().prefix("runnel-backup-").tempdir();
-        let scratch = scratch.map_err(Error::io(&std::env::temp_dir()))?;
+        let scratch = Scratch::create().map_err(Error::io(&std::env::temp_dir()))?;
         let options = Options { index_cache_bytes: INDEX_CACHE_BYTES, ..Options::default() };
         let mut opened = self.folder.open(scratch.path(), options).map_err(&failed)?;
         match StoppedNode::recover(cluster, node, disk, std::mem::take(&mut opened.recovered)) {
@@ -74,9 +73,11 @@ pub struct Gathered<'a> {
     /// The newest description, with the newest topics.
     pub cluster: Cluster,
     logs: BTreeMap<ShardId, Vec<LogOutline>>,
+    /// The replicas in folders whose nodes are not known to have written more since, by shard and id.
+    final_replicas: BTreeSet<(u32, u64)>,
     /// Each shard's most complete copy comes first.
     copies: BTreeMap<ShardId, Vec<ShardCopy<'a>>>,
-    scratch: Vec<TempDir>,
+    scratch: Vec<Scratch>,
 }
 
 impl<'a> Gathered<'a> {
@@ -94,8 +95,16 @@ impl<'a> Gathered<'a> {
     }
 
     fn compare_logs(sources: &[Source]) -> Result<Gathered<'a>, Error> {
-        let (cluster, logs) = outline_logs(sources.iter().map(|it| Ok((it.path.as_path(), it.open()?.1))))?;
-        Ok(Gathered { cluster, logs, copies: BTreeMap::new(), scratch: Vec::new() })
+        let (mut found, mut heard) = (Vec::new(), Vec::new());
+        let (cluster, logs) = outline_logs(sources.iter().map(|source| {
+            let node = source.open()?.1;
+            heard.extend_from_slice(&node.witnessed);
+            found.extend(node.replicas.iter().map(|it| (node.own_mark, (it.shard.0, it.log.replica.0))));
+            Ok((source.path.as_path(), node))
+        }))?;
+        found.retain(|(own, _)| !heard.iter().any(|later| later.node == own.node && later.mark > own.mark));
+        let final_replicas = found.into_iter().map(|(_, replica)| replica).collect();
+        Ok(Gathered { cluster, logs, final_replicas, copies: BTreeMap::new(), scratch: Vec::new() })
     }
 
     fn apply_logs(&mut self, source: &'a Source, now: u64) -> Result<(), Error> {
@@ -138,7 +147,24 @@ impl<'a> Gathered<'a> {
         self.copies.get(&shard).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether the replicas that are not among the sources may have committed more than the most complete copy has.
+    /// Whether some entry was committed that most of its voters' folders lack. Those nodes have then gone on since, and may have
+    /// done so in any shard.
+    pub fn is_of_several_moments(&self) -> bool {
+        self.logs.iter().any(|(&shard, logs)| {
+            let (Some(best), Some(newest)) = (self.copies(shard).first(), LogOutline::newest_usable(logs))
+            else {
+                return false;
+            };
+            let lacks_it = |voter: &&u64| {
+                let end = logs.iter().filter(|log| log.replica.0 == **voter).map(|log| log.end().index).max();
+                end.is_some_and(|end| end < newest.committed)
+            };
+            let majorities = best.reader.summary.majorities().map(Vec::from_iter);
+            majorities.iter().all(|voters| 2 * voters.iter().filter(lacks_it).count() > voters.len())
+        })
+    }
+
+    /// Whether the replicas that are not among the sources, or only as they were earlier, may have committed more than the most complete copy has.
     pub fn may_be_behind(&self, shard: ShardId) -> bool {
         let Some(placed) = self.cluster.shard(shard) else { return true };
         let Some(copy) = self.copies(shard).first() else {
@@ -147,8 +173,9 @@ impl<'a> Gathered<'a> {
         let logs_of = |it: &Shard| self.logs.get(&ShardId(it.id)).map_or(&[][..], Vec::as_slice);
         let (summary, logs): (&Summary, _) = (&copy.reader.summary, logs_of(placed));
         // A voter that has not been split off yet has its parent's id, and nothing that its parent lacks.
-        let is_given =
-            |voter: &u64| self.cluster.lineage(placed).flat_map(logs_of).any(|log| log.replica.0 == *voter);
+        let is_given = |voter: &u64| {
+            self.cluster.lineage(placed).any(|it| self.final_replicas.contains(&(it.id, *voter)))
+        };
         // A copy from before the shard grew knows of too few voters.
         let settled = placed.nodes.len() + placed.leaving.len() - placed.joining.len();
         let absent_are_majority = summary.majorities().into_iter().any(|voters| {

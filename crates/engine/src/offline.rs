@@ -17,7 +17,7 @@ use runnel_model::codec::Malformed;
 use runnel_model::config::Config;
 use runnel_model::counters::Counters;
 use runnel_model::ids::{LogTime, ReplicaId, SpaceId};
-use runnel_model::notes::{Identity, Note};
+use runnel_model::notes::{Identity, Note, Witnessed};
 use runnel_model::storage::{Changes, EntryHeader, Log, Records, Recovered};
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_model::time::Instant;
@@ -36,6 +36,10 @@ pub struct StoppedNode {
     pub replicas: Vec<StoppedReplica>,
     /// The lowest space that has never been used.
     pub next_space: SpaceId,
+    /// How far its own disk has got.
+    pub own_mark: Witnessed,
+    /// How far it knows other nodes' disks to have got.
+    pub witnessed: Vec<Witnessed>,
 }
 
 impl StoppedNode {
@@ -71,7 +75,7 @@ pub struct LogOutline {
     /// The entry that the log follows, and then the last entry of each term.
     ends: Vec<LogEnd>,
     /// The highest index that the replica knew to be committed.
-    committed: u64,
+    pub committed: u64,
     /// The entries of a replica that has no copy of its shard to apply them to, since only another replica can use them.
     /// `None` if it has a copy.
     orphans: Option<Vec<(EntryHeader, Bytes)>>,
@@ -233,6 +237,8 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         let child = &mut cluster.shards[place];
         (child.nodes, child.founders, child.is_pending) = (nodes, Vec::new(), true);
     }
+    let is_zone = |zone: &&String| cluster.members.iter().any(|member| member.zone == **zone);
+    // Every field is named, so that nobody can add a setting without deciding what a restore does with it.
     Cluster {
         version: generation,
         topics_version: generation,
@@ -241,10 +247,27 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         // The backup may lack the control group's last entries, and a shard may still have records of what they created.
         last_id: before.last_id.saturating_add(salvage::IDS),
         heal_after: before.heal_after,
+        erase_within: before.erase_within,
+        backed_up_at: before.backed_up_at,
+        drained_zones: before.drained_zones.iter().filter(is_zone).cloned().collect(),
         splits_by_order_only: before.splits_by_order_only,
         bucket: before.bucket.clone(),
         cold_after: before.cold_after,
-        ..cluster
+
+        id,
+        members: cluster.members,
+        shards: cluster.shards,
+        shard_places: cluster.shard_places,
+        last_node: cluster.last_node,
+        epoch: cluster.epoch,
+        replaced_ids: cluster.replaced_ids,
+        replaced_epochs: cluster.replaced_epochs,
+        surviving_disks: cluster.surviving_disks,
+        // A backup has nothing that had died before it, so an order to erase has no work left.
+        erase_before: cluster.erase_before,
+        diffs_from: cluster.diffs_from,
+        removals: cluster.removals,
+        has_earlier_topics: cluster.has_earlier_topics,
     }
 }
 

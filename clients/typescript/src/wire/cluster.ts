@@ -234,6 +234,7 @@ export interface BackupStatus {
   cuts: BackupStatus_Cut[];
   cluster: Cluster | undefined;
   format: number;
+  time: bigint;
 }
 
 export const BackupStatus_Stage = {
@@ -2802,7 +2803,7 @@ export const BackupStep: MessageFns<BackupStep> = {
 };
 
 function createBaseBackupStatus(): BackupStatus {
-  return { stage: BackupStatus_Stage.NONE, cuts: [], cluster: undefined, format: 0 };
+  return { stage: BackupStatus_Stage.NONE, cuts: [], cluster: undefined, format: 0, time: 0n };
 }
 
 export const BackupStatus: MessageFns<BackupStatus> = {
@@ -2818,6 +2819,12 @@ export const BackupStatus: MessageFns<BackupStatus> = {
     }
     if (message.format !== 0) {
       writer.uint32(32).uint32(message.format);
+    }
+    if (message.time !== 0n) {
+      if (BigInt.asUintN(64, message.time) !== message.time) {
+        throw new globalThis.Error("value provided for field message.time of type uint64 too large");
+      }
+      writer.uint32(40).uint64(message.time);
     }
     return writer;
   },
@@ -2865,6 +2872,14 @@ export const BackupStatus: MessageFns<BackupStatus> = {
             }
 
             message.format = reader.uint32();
+            continue;
+          }
+          case 5: {
+            if (tag !== 40) {
+              break;
+            }
+
+            message.time = reader.uint64() as bigint;
             continue;
           }
         }

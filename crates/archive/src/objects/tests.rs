@@ -167,7 +167,7 @@ fn a_gateway_s_answer_is_an_outage_and_neither_damage_nor_absence() {
     objects.put("a/file", vec![7; 1_000]).unwrap();
     for gateway in [maintenance_page, |_: &_| Some(reply(404, "")), |_: &_| Some(reply(403, ""))] {
         store.set_gateway(gateway);
-        assert_outage(objects.exists("a/file".into()));
+        assert_outage(RUNTIME.block_on(objects.size("a/file")));
         assert_outage(objects.sizes("a"));
         assert_outage(objects.children("a"));
         for spares_listings in [false, true] {
@@ -178,7 +178,7 @@ fn a_gateway_s_answer_is_an_outage_and_neither_damage_nor_absence() {
             assert_outage(read_part(&objects, 5..10, 1_000));
             assert_outage(read_part(&objects, 900..1_000, 1_000));
         }
-        assert!(objects.exists("a/file".into()).unwrap());
+        assert!(RUNTIME.block_on(objects.size("a/file")).unwrap().is_some());
     }
 }
 
@@ -188,7 +188,7 @@ fn a_file_is_damaged_if_a_listing_agrees_even_where_missing_keys_are_denied() {
     objects.put("a/file-2", vec![7; 10]).unwrap();
     for status in [404, 403] {
         store.set_gateway(move |request| (!is_listing(request)).then(|| reply(status, "")));
-        assert!(!objects.exists("a/file".into()).unwrap());
+        assert!(RUNTIME.block_on(objects.size("a/file")).unwrap().is_none());
         assert_damage(objects.get("a/file"));
         assert_damage(read_part(&objects, 5..10, 1_000));
     }

@@ -75,7 +75,8 @@ impl Node {
             None => (Stage::None, Vec::new()),
         };
         let cluster = (step.cluster_version < self.view.cluster.version).then(|| self.view.cluster.clone());
-        let status = BackupStatus { stage: stage.into(), cuts, cluster, format: DISK_FORMAT.newest };
+        let (format, time) = (DISK_FORMAT.newest, self.view.clock.wall());
+        let status = BackupStatus { stage: stage.into(), cuts, cluster, format, time };
         self.workers.local_mut().clients.send(connection, event::Kind::BackupStatus(status));
     }
 

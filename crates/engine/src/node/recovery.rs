@@ -8,7 +8,7 @@ use runnel_cluster::excuse::Excuse;
 use runnel_cluster::witness::Witnessing;
 use runnel_model::config::{Boot, Config};
 use runnel_model::ids::SpaceId;
-use runnel_model::notes::Note;
+use runnel_model::notes::{Note, Witnessed};
 use runnel_model::storage::{Log, Logged, Recovered, Saved};
 use runnel_model::time::Instant;
 use runnel_proto::wire::Cluster;
@@ -203,6 +203,9 @@ impl Node {
         let replicas = self.workers.into_shards();
         let replicas =
             replicas.map(|replica| StoppedReplica::new(replica.identity(), replica.state)).collect();
-        StoppedNode { cluster: self.view.cluster, replicas, next_space }
+        let own_mark = Witnessed { node: self.view.node.0, mark: self.witnessing.at_start() };
+        let others = self.witnessing.others.iter();
+        let witnessed = others.map(|(node, disk)| Witnessed { node: node.0, mark: disk.recorded }).collect();
+        StoppedNode { cluster: self.view.cluster, replicas, next_space, own_mark, witnessed }
     }
 }

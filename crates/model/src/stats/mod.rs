@@ -242,6 +242,12 @@ impl Stats {
         *self = Stats { recount: version, deaths, full, holds, new_groups, ..Stats::default() };
     }
 
+    /// Forgets the channels that it has counted, for a caller that counts them all again.
+    pub fn clear(&mut self) {
+        let new_groups = std::mem::take(&mut self.new_groups);
+        self.reset(self.recount, new_groups);
+    }
+
     /// Begins again in one half of a shard that has split. Only the lower half keeps the count of deaths.
     pub fn halve(&mut self, recount: u64, now: LogTime) -> Stats {
         let (deaths, new_groups) = (self.deaths(now), std::mem::take(&mut self.new_groups));

@@ -93,8 +93,14 @@ fn warn_of_gaps(manifest: &Manifest) {
     let behind = Vec::from_iter(manifest.shards.iter().filter(|it| it.may_be_behind).map(|it| it.shard));
     if !behind.is_empty() {
         note!(
-            "warning: too few replicas were given of {}. They may be behind, and lack what those replicas had not received.",
+            "warning: too few up-to-date replicas were given of {}. They may be behind, and lack what those replicas had not received.",
             name_shards(&behind, manifest)
+        );
+    }
+    if manifest.is_of_several_moments {
+        note!(
+            "warning: the folders are of different moments. One shard may have a commit, and another lack the message that \
+             was sent before it."
         );
     }
     if manifest.topics_may_be_behind {
@@ -105,7 +111,7 @@ fn warn_of_gaps(manifest: &Manifest) {
     let damaged = manifest.total(|shard| shard.damaged_messages);
     if damaged > 0 {
         note!(
-            "warning: no source had an intact copy of {damaged} of the messages, which are MISSING. Among them:"
+            "warning: there is no intact copy of {damaged} of the messages, which are MISSING. Among them:"
         );
     }
     for message in manifest.shards.iter().flat_map(|shard| &shard.damaged) {

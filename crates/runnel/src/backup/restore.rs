@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use runnel_archive::format::Plan;
-use runnel_archive::{Archive, RestoreOptions, now};
+use runnel_archive::format::{Manifest, Plan};
+use runnel_archive::{Archive, Catalog, Damage, RestoreOptions, State, now};
 use runnel_proto::wire::Member;
 
 use super::{KeyFile, contents, warn_of_gaps};
-use crate::output::{note, say};
+use crate::output::{note, printable, say};
 use crate::serve::{DEFAULT_LISTEN, raise_open_file_limit};
 
 #[derive(Debug, clap::Args)]
@@ -25,7 +25,7 @@ pub struct RestoreArgs {
     #[arg(long, value_name = "HOST:PORT", default_value = DEFAULT_LISTEN)]
     address: String,
     /// What `runnel restore plan` has printed. Without it, the new cluster has only this node
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["backup", "as_copy", "accept_data_loss", "prefix", "undelete", "bucket"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["backup", "replace", "as_copy", "accept_data_loss", "prefix", "undelete", "bucket"])]
     plan: Option<String>,
 }
 
@@ -55,7 +55,10 @@ struct Choice {
     /// Which of its backups [default: the newest]
     #[arg(long, value_name = "NAME")]
     backup: Option<String>,
-    /// Found a cluster that runs beside the original, as for a drill. Otherwise the original's nodes stop when they meet it
+    /// Found a cluster that takes the original's place. The original's nodes STOP FOR GOOD when they meet it
+    #[arg(long, conflicts_with_all = ["as_copy", "prefix"])]
+    replace: bool,
+    /// Found a cluster that runs beside the original, as for a drill
     #[arg(long)]
     as_copy: bool,
     /// Restore only the channels whose names start so, in all topics. This founds a copy
@@ -64,7 +67,7 @@ struct Choice {
     /// Also restore the channels that later backups show to have been deleted, unless `cluster erase` has erased them
     #[arg(long)]
     undelete: bool,
-    /// Restore a backup that lacks shards or messages
+    /// Restore what there is of a backup that is incomplete or damaged
     #[arg(long)]
     accept_data_loss: bool,
     /// Where the new cluster keeps its cold history, in a folder of its own [default: the old cluster's bucket]
@@ -85,12 +88,7 @@ pub fn restore(RestoreArgs { step, choice, data, address, plan }: RestoreArgs) -
     runnel_archive::check_target(&data)?;
     let plan = match plan {
         None => choice.plan(vec![address.clone()], Vec::new())?,
-        Some(name) => archive.plans()?.into_iter().find(|plan| plan.name() == name).with_context(|| {
-            format!(
-                "{} has no plan {name:?}. Copy it again if the plan was made since",
-                archive.path().display()
-            )
-        })?,
+        Some(name) => find_plan(&archive, &name)?,
     };
     raise_open_file_limit();
     runnel_archive::restore(&archive, &plan, &address, &data)?;
@@ -114,9 +112,19 @@ impl Choice {
         runnel_node::check_founders(&founders)?;
 
         let archive = self.archive()?;
-        let backup = self.backup.clone().map_or_else(|| newest(&archive), Ok)?;
-        let manifest = archive.manifest(&backup)?;
+        ensure!(
+            self.replace || self.as_copy || self.prefix.is_some(),
+            "say what the restored cluster is for. With --replace it takes the original's place, whose nodes stop for good \
+             when they meet it. With --as-copy it runs beside the original, as for a drill"
+        );
+        let catalog = Catalog::read(&archive)?;
+        let backup = self.backup.clone().map_or_else(|| newest(&archive, &catalog), Ok)?;
+        let (state, mut manifest) = (catalog.since(&backup)?[0].state, archive.manifest(&backup)?);
         note!("backup {backup}\n{}", contents(&manifest));
+        if state == State::Outdated {
+            note!("warning: an earlier backup has a later state than this one.");
+        }
+        let damage = if self.accept_data_loss { assess(&archive, &mut manifest)? } else { Damage::default() };
         warn_of_gaps(&manifest);
         ensure!(
             manifest.is_complete() || self.accept_data_loss,
@@ -128,6 +136,8 @@ impl Choice {
             prefix,
             undelete: self.undelete,
             bucket: self.bucket.clone(),
+            accepts_loss: self.accept_data_loss,
+            lost_blocks: damage.lost_blocks,
         };
         let plan = runnel_archive::plan(&archive, &backup, founders, options, now())?;
         match plan.later_backups.iter().max() {
@@ -139,15 +149,51 @@ impl Choice {
             ),
             None => {}
         }
+        if !plan.is_copy {
+            let ids = Vec::from_iter(plan.cluster.replaced_ids.iter().map(|id| format!("{id:016x}")));
+            let nodes = Vec::from_iter(
+                manifest.cluster.members.iter().map(|it| printable(it.address.as_bytes()).to_string()),
+            );
+            note!(
+                "The new cluster REPLACES cluster {}, whose nodes were at {}. Any that still run stop for good when they meet \
+                 a restored node, and their clients end.",
+                ids.join(", "),
+                nodes.join(", ")
+            );
+        }
         Ok(plan)
     }
 }
 
+fn find_plan(archive: &Archive, name: &str) -> Result<Plan> {
+    let plans = archive.plans()?;
+    if let Some((_, path)) = plans.damaged.iter().find(|(_, path)| path.ends_with(name)) {
+        bail!("the plan {} is damaged. Make a new plan, and restore every node by it", path.display());
+    }
+    let plan = plans.intact.into_iter().find(|plan| plan.name() == name);
+    plan.with_context(|| format!("{} has no plan {name:?}", archive.path().display()))
+}
+
+/// Reads the whole backup, so that the operator learns what is lost before any node is restored.
+fn assess(archive: &Archive, manifest: &mut Manifest) -> Result<Damage> {
+    let damage = runnel_archive::assess(archive, manifest)?;
+    for (path, why) in &damage.files {
+        note!("warning: {} {why}.", path.display());
+    }
+    if damage.lost_channels > 0 {
+        note!(
+            "warning: the records of {} channels are damaged. Those channels are MISSING.",
+            damage.lost_channels
+        );
+    }
+    Ok(damage)
+}
+
 /// An unfinished backup may be a whole one that has lost its manifest, so only the operator may pass over it.
-fn newest(archive: &Archive) -> Result<String> {
-    match (archive.backups()?.pop(), archive.unfinished()?.pop()) {
+fn newest(archive: &Archive, catalog: &Catalog) -> Result<String> {
+    match (catalog.newest().map(|it| it.name.clone()), catalog.unfinished().pop()) {
         (None, _) => bail!("{} has no finished backup", archive.path().display()),
-        (Some(finished), Some(later)) if later > finished => bail!(
+        (Some(finished), Some(later)) => bail!(
             "the newest backup, {later}, was never finished or has lost its manifest. To restore the one before it, \
              add --backup {finished}"
         ),

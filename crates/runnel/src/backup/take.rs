@@ -73,17 +73,27 @@ pub fn run(args: Args, connection: &Connection) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Takes the backup by which restores know what `runnel cluster erase` has erased.
-pub fn record_erasure(location: &Location, client: Builder) -> Result<()> {
+/// Takes the backup by which restores know what `runnel cluster erase` has erased. Says why that is not enough, if it is not.
+pub fn record_erasure(location: &Location, client: Builder) -> Result<Option<String>> {
     let options = BackupOptions { is_full: false, follows_erasure: true };
     let patience = units::parse_finite_duration(DEFAULT_PATIENCE)?;
     let taken = back_up_cluster(|| Archive::open(location), client, options, DEFAULT_STREAMS, patience)?;
+    let beyond = runnel_archive::backups_beyond_erasure(&Archive::open(location)?, &taken.name)?;
+    if !beyond.is_empty() {
+        return Ok(Some(format!(
+            "a restore of these backups in {} may still bring back deleted channels: {}. They have channels that the cluster \
+             may have lost instead, by a salvage, a restore or folders that were put back, or they are damaged. Take from them \
+             what you need, and then remove them with `runnel backup prune`",
+            location.path.display(),
+            beyond.join(", ")
+        )));
+    }
     note!(
         "After backup {}, no restore from {} brings back what has been deleted.",
         taken.name,
         location.path.display()
     );
-    Ok(())
+    Ok(None)
 }
 
 /// The archive is opened only once the cluster has answered, so that a mistaken address creates no folder.
@@ -107,16 +117,17 @@ fn back_up_cluster(
     let streams_per_node = streams.into();
     let source =
         RunningCluster { client: client.clone(), description, streams_per_node, patience, report: &report };
-    let taken = match runnel_archive::back_up_cluster(source, &open()?, options) {
-        Err(Error::Denied(error)) => return Err(Failure::Refused(error).into()),
-        taken => taken?,
+    let set_backed_up_at = |time| {
+        let set = call(&client, async |client| client.record_backup(time).await);
+        set.inspect_err(|error| {
+            note!("warning: the cluster's metric of its last backup may not show this one: {error}")
+        })
+        .is_ok()
     };
-    if taken.manifest.is_complete()
-        && let Err(error) = call(&client, async |client| client.record_backup(taken.manifest.taken_at).await)
-    {
-        note!("warning: the backup is whole, but the cluster's metric of its age may not show it: {error}");
+    match runnel_archive::back_up_cluster(source, &open()?, options, set_backed_up_at) {
+        Err(Error::Denied(error)) => Err(Failure::Refused(error).into()),
+        taken => Ok(taken?),
     }
-    Ok(taken)
 }
 
 fn call<T>(builder: &Builder, call: impl AsyncFnOnce(&Client) -> Result<T, Failure>) -> Result<T> {

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use runnel_archive::{Archive, Error, Retention, now};
+use runnel_archive::{Archive, Catalog, Error, Listed, Retention, State, now};
 use serde_json::json;
 
 use super::{KeyFile, contents, to_json, warn_of_gaps};
@@ -24,7 +24,7 @@ pub enum Command {
         #[arg(long, value_name = "NAME")]
         backup: Option<String>,
     },
-    /// Remove old backups, and the files that no other needs. The newest complete one always stays
+    /// Remove old backups, and the files that no other needs. The newest that is complete and passes `verify` always stays
     #[command(group = clap::ArgGroup::new("keep").required(true).multiple(true))]
     Prune {
         #[command(flatten)]
@@ -71,35 +71,51 @@ fn list(archive: &Archive, output: &Connection) -> Result<()> {
     let unusable = |name: &str, state: &str| {
         output.answer(format!("{name}  {state}"), json!({ "backup": name, "state": state }))
     };
-    for name in archive.backups()? {
-        match archive.manifest(&name) {
-            Err(Error::Damaged { .. }) => unusable(&name, "damaged")?,
+    let catalog = Catalog::read(archive)?;
+    for Listed { name, state, .. } in &catalog.backups {
+        let state = match state {
+            State::Complete => "complete",
+            State::Incomplete => "incomplete",
+            State::Outdated => "outdated",
+            State::Damaged => "damaged",
+            State::Blocked => "blocked",
+        };
+        match archive.manifest(name) {
+            Err(Error::Damaged { .. }) => unusable(name, "damaged")?,
             Err(error) => return Err(error.into()),
             Ok(manifest) => {
-                let mut json = to_json(&name, &manifest);
-                if archive.is_marked_damaged(&name)? {
-                    json["state"] = "damaged".into();
-                }
-                let state = json["state"].as_str().unwrap_or_default();
+                let mut json = to_json(name, &manifest);
+                json["state"] = state.into();
                 output.answer(format!("{name}  {state:10}  {}", contents(&manifest)), json)?;
             }
         }
     }
-    archive.unfinished()?.iter().try_for_each(|name| unusable(name, "unfinished"))
+    catalog.unfinished().iter().try_for_each(|name| unusable(name, "unfinished"))
 }
 
 fn verify(archive: &Archive, backup: Option<String>, output: &Connection) -> Result<()> {
-    let name = match backup {
-        Some(name) => name,
-        None => archive
-            .backups()?
-            .pop()
+    let catalog = Catalog::read(archive)?;
+    let Listed { name, state, .. } = match backup {
+        Some(name) => &catalog.since(&name)?[0],
+        None => catalog
+            .newest()
             .with_context(|| format!("{} has no finished backup", archive.path().display()))?,
     };
-    let manifest = runnel_archive::verify(archive, &name)?;
+    let manifest = runnel_archive::verify(archive, &catalog, name)?;
     warn_of_gaps(&manifest);
     ensure!(manifest.is_complete(), "backup {name} is as it was written, but is INCOMPLETE");
-    output.answer(format!("backup {name} is intact\n{}", contents(&manifest)), to_json(&name, &manifest))
+    ensure!(
+        *state != State::Outdated,
+        "backup {name} is as it was written, but an earlier one has a later state"
+    );
+    if let Some((id, path)) = archive.plans()?.damaged.first() {
+        bail!(
+            "backup {name} is intact and can be restored, but the plan {} is damaged. Remove that file once cluster {id:016x} \
+             is gone, or has a backup in this archive",
+            path.display()
+        );
+    }
+    output.answer(format!("backup {name} is intact\n{}", contents(&manifest)), to_json(name, &manifest))
 }
 
 fn prune(archive: &Archive, retention: Retention, is_dry_run: bool, output: &Connection) -> Result<()> {

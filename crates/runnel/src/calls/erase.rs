@@ -45,9 +45,10 @@ pub async fn erase(
     Args { timeout, archive, key, ignore_backups }: Args,
     connection: &Connection,
 ) -> Result<()> {
+    let mut shortfalls = Vec::new();
     for archive in &archive {
         let (location, client) = (key.locate(archive)?, connection.builder()?);
-        tokio::task::spawn_blocking(move || record_erasure(&location, client)).await??;
+        shortfalls.extend(tokio::task::spawn_blocking(move || record_erasure(&location, client)).await??);
     }
     let (began, mut cutoff) = (Instant::now(), 0);
     let request = async |client: &Client| {
@@ -71,6 +72,9 @@ pub async fn erase(
             Err(_) => vec![format!("no node serves at {}", connection.servers.join(", "))],
         };
         if unfinished.is_empty() {
+            if !shortfalls.is_empty() {
+                bail!("every node has erased what was deleted, but {}", shortfalls.join(". Also, "));
+            }
             let text = format!(
                 "Every node has erased what was deleted or had expired before {}.",
                 units::time(cutoff)

@@ -18,6 +18,7 @@ use runnel_proto::wire::{Salvage, Source};
 use serde_json::json;
 
 use super::connection::Connection;
+use crate::exit;
 use crate::output::note;
 
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
@@ -147,7 +148,7 @@ fn leads(status: &NodeStatus, shard: u32) -> bool {
 async fn survey(connection: &Connection) -> Result<(Cluster, Vec<NodeStatus>)> {
     let mut cluster = connection.client()?.ready().await?;
     loop {
-        let statuses = ask(connection, &cluster.members.iter().collect::<Vec<_>>()).await;
+        let statuses = ask(connection, &cluster.members.iter().collect::<Vec<_>>()).await?;
         let Some((ahead, _)) = statuses.iter().find(|(_, status)| status.cluster_version > cluster.version)
         else {
             return Ok(((*cluster).clone(), statuses.into_iter().map(|(_, status)| status).collect()));
@@ -156,11 +157,14 @@ async fn survey(connection: &Connection) -> Result<(Cluster, Vec<NodeStatus>)> {
     }
 }
 
-async fn ask(connection: &Connection, members: &[&Member]) -> Vec<(String, NodeStatus)> {
-    let ask = async |member: &&Member| {
-        let asker = connection.builder().ok()?.deadline(NODE_PATIENCE);
-        let status = asker.probe_node(&member.address).await.ok()?;
-        (status.node == member.id).then(|| (member.address.clone(), status))
+/// The statuses of those that answer. A node that refuses the caller is not silent, and must not be taken for lost.
+async fn ask(connection: &Connection, members: &[&Member]) -> Result<Vec<(String, NodeStatus)>, Failure> {
+    let asker = connection.builder()?.deadline(NODE_PATIENCE);
+    let ask = async |member: &&Member| match asker.probe_node(&member.address).await {
+        Ok(status) => (status.node == member.id).then(|| Ok((member.address.clone(), status))),
+        Err(failure) => {
+            matches!(failure.error().code(), Code::Forbidden | Code::Unauthenticated).then_some(Err(failure))
+        }
     };
     join_all(members.iter().map(ask)).await.into_iter().flatten().collect()
 }
@@ -249,7 +253,9 @@ async fn until_led(connection: &Connection, cluster: &Cluster, surveyed: &[NodeS
     let began = Instant::now();
     let mut forgotten_since = BTreeMap::new();
     loop {
-        let statuses = ask(connection, members).await;
+        let statuses = ask(connection, members)
+            .await
+            .map_err(|it| exit::after_effect(it.into(), "the salvage has been ordered"))?;
         let unreached = statuses.iter().filter(|(_, status)| awaits_epoch(status, cluster));
         let are_all_reached = join_all(unreached.map(|(address, _)| hand_over(address))).await.is_empty();
         let informed =

@@ -182,7 +182,7 @@ async fn encrypted_backups_in_a_bucket_are_taken_checked_pruned_and_restored() {
     assert_eq!(operate("backup list ARCHIVE --json").await.json()["messages"], 160);
     operate("backup verify ARCHIVE").await.ok();
     cluster.kill_all();
-    let plan = operate(&format!("restore plan --from ARCHIVE --nodes {servers}")).await.ok();
+    let plan = operate(&format!("restore plan --replace --from ARCHIVE --nodes {servers}")).await.ok();
     for node in cluster.nodes() {
         let (address, data) = (cluster.address(node), cluster.folder(node));
         disk::wipe(&data).unwrap();
@@ -218,4 +218,13 @@ async fn only_an_operator_may_take_a_backup_and_an_encrypted_one_shows_no_name_o
     for file in disk::files(&archive) {
         assert_eq!(memchr::memmem::find(&fs::read(&file).unwrap(), b"private"), None, "in {file:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_does_not_take_a_node_that_refuses_its_token_for_a_lost_one() {
+    let guarded = Guarded::start(1, &[]);
+    let mut command = runnel(&format!("cluster salvage --servers {}", guarded.cluster.servers()));
+    guarded.cluster.introduce_to(&mut command);
+    let token = guarded.token("somebody", &[on_prefix(Action::Admin, "default", "")]);
+    run(command.env("RUNNEL_TOKEN", token)).await.failed(3, "FORBIDDEN");
 }

@@ -38,7 +38,7 @@ async fn restore_and_verify(cluster: &mut Cluster, archive: &Path, ledger: &Ledg
 }
 
 async fn restore_one_node(archive: &Path, data: &Path, flags: &str) -> Ended {
-    run(runnel(&format!("restore {flags} --from")).arg(archive).arg("--data").arg(data)).await
+    run(runnel(&format!("restore --replace {flags} --from")).arg(archive).arg("--data").arg(data)).await
 }
 
 /// All that anybody can tell of a folder's files.
@@ -114,8 +114,8 @@ async fn a_backup_takes_each_shard_s_newest_replica_and_says_when_it_may_be_behi
 
     let alone = back_up(archive.path(), std::slice::from_ref(&behind)).await;
     assert!(alone.stderr.contains("all shards. They may be behind"), "{alone:?}");
-    assert!(alone.ok().contains("0 messages"));
-    assert!(cluster.plan_restore(archive.path(), "").await.stderr.contains("may be behind"));
+    assert!(alone.failed(1, "is incomplete").stdout.contains("0 messages"));
+    cluster.plan_restore(archive.path(), "").await.failed(1, "may be behind");
     let twice = back_up(archive.path(), &[behind.clone(), behind.clone()]).await;
     assert!(twice.stderr.contains("may be behind"), "one replica was counted twice");
 
@@ -125,6 +125,17 @@ async fn a_backup_takes_each_shard_s_newest_replica_and_says_when_it_may_be_behi
         assert!(majority.ok().contains("80 messages"));
     }
     restore_and_verify(&mut cluster, archive.path(), &ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_copy_of_a_folder_does_not_make_a_majority_with_a_node_that_has_seen_it_go_on() {
+    let ((mut cluster, _), archive) = (killed_after_writing(Cluster::start(3)).await, tempdir().unwrap());
+    let earlier = crate::harness::disasters::copy_folder(&cluster, NodeId(1));
+    cluster.start_all();
+    cluster.kill(NodeId(3)).unwrap();
+    cluster.client().await.send("later", "than the copy").await.unwrap();
+    cluster.kill_all();
+    back_up(archive.path(), &[earlier, cluster.folder(NodeId(2))]).await.failed(1, "may be behind");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -299,7 +310,7 @@ async fn an_interrupted_backup_or_restore_is_not_taken_for_a_whole_one() {
     let bytes = fs::read(pack).unwrap();
     fs::remove_file(pack).unwrap();
     rustix::fs::mkfifoat(rustix::fs::CWD, pack, rustix::fs::Mode::RUSR).unwrap();
-    let mut command = runnel(&format!("restore {address} --from"));
+    let mut command = runnel(&format!("restore --replace {address} --from"));
     let restoring = Running::start(command.arg(archive.path()).arg("--data").arg(&data));
     let is_kept = |file: &PathBuf| file.extension() == Some("kept".as_ref());
     until("some messages are restored", async || disk::files(&data).iter().any(is_kept)).await;
@@ -335,14 +346,14 @@ async fn a_plan_restores_each_node_once_and_replaces_every_earlier_plan_but_a_co
         let folder = runnel_store::Folder::lock(data.path().join(folder)).unwrap();
         folder.identity().unwrap().unwrap().cluster.unwrap()
     };
-    let first = plan("").await;
+    let first = plan("--replace").await;
     let copy = plan("--as-copy").await;
     restore(&first, "a:1", "first").await.ok();
     restore(&first, "a:1", "again").await.failed(1, "has restored a:1 before");
     restore(&first, "d:1", "other").await.failed(1, "only at a:1, b:1, c:1");
     restore("0123", "a:1", "other").await.failed(1, "has no plan");
 
-    let second = plan("--zones x,y,z").await;
+    let second = plan("--replace --zones x,y,z").await;
     restore(&first, "b:1", "late").await.failed(1, &format!("replaced by plan {second}"));
     restore(&second, "b:1", "second").await.ok();
     restore(&copy, "b:1", "copy").await.ok();
@@ -373,7 +384,7 @@ async fn mistaken_folders_and_addresses_are_refused() {
         ("--nodes a", "not HOST:PORT"),
         ("--nodes a:1,0.0.0.0:1", "can't reach"),
         ("--nodes a:1,b:1 --zones x", "one zone for each"),
-        ("--nodes a:1 --backup ../plans", "does not exist"),
+        ("--replace --nodes a:1 --backup ../plans", "does not exist"),
     ] {
         run(runnel(&format!("restore plan {flags} --from")).arg(archive.path())).await.failed(1, words);
     }

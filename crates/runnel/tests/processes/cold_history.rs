@@ -173,6 +173,40 @@ async fn only_one_copy_of_a_data_folder_may_prune() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_change_in_a_pack_is_noticed_and_costs_backups_and_restores_only_its_extent() {
+    let (mut site, archive, node) = (Site::start(1).await, tempdir().unwrap(), NodeId(1));
+    let conversations = site.fill(&site.cluster.client().await).await;
+    let (from, data) = (archive.path().display(), site.cluster.folder(node));
+    site.operate(&format!("backup --to {from}")).await.ok();
+    let copies = disk::files(archive.path()).into_iter().filter(|it| it.extension() == Some("cold".as_ref()));
+    let copy = copies.max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    // Adding the CRC's own polynomial leaves the CRC as it was.
+    let mut bytes = fs::read(&copy).unwrap();
+    bytes.iter_mut().zip(0x1_db71_0641_u64.to_le_bytes()).for_each(|(byte, change)| *byte ^= change);
+    fs::write(&copy, bytes).unwrap();
+    site.operate(&format!("backup verify {from}")).await.failed(1, "fails its checksum");
+
+    // The first restore puts the changed pack in a bucket, and the second is of a backup of that.
+    let address = site.cluster.address(node);
+    for _ in 0..2 {
+        site.cluster.kill_all();
+        disk::wipe(&data).unwrap();
+        let restore =
+            format!("restore --replace --from {from} --address {address} --data {}", data.display());
+        assert_eq!(site.operate(&restore).await.status, Some(1));
+        site.operate(&format!("{restore} --accept-data-loss")).await.ok();
+        site.cluster.start_all();
+        let (client, mut whole) = (site.cluster.client().await, 0);
+        for (name, messages) in &conversations {
+            whole +=
+                u64::from(client.read(name, Start::Oldest, 0).await.is_ok_and(|it| it.messages == *messages));
+        }
+        assert_eq!(whole, CHANNELS - 1);
+        site.operate(&format!("backup --to {from}")).await.failed(1, "is incomplete");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
     let (mut site, folder, node) = (Site::start(1).await, tempdir().unwrap(), NodeId(1));
     let (client, archive) = (site.cluster.client().await, folder.path().join("archive"));
@@ -195,12 +229,14 @@ async fn a_backup_has_the_cold_history_and_no_cluster_s_prune_harms_another() {
     let intact = fs::read(&first_copies[0]).unwrap();
     fs::write(&first_copies[0], [&[!intact[0]], &intact[1..]].concat()).unwrap();
     site.operate(&format!("backup verify {from}")).await.failed(1, "fails its checksum");
-    site.operate(&restore).await.failed(1, "fails its checksum");
+    site.operate(&format!("{restore} --replace")).await.failed(1, "fails its checksum");
     fs::write(&first_copies[0], intact).unwrap();
     site.operate(&format!("backup verify {from}")).await.ok();
 
     // A copy, then the original, then its replacement. Each empties its own folder of the bucket before the next starts.
-    for flags in [Some("--as-copy".to_owned()), None, Some(format!("--bucket s3://{BUCKET}/elsewhere"))] {
+    for flags in
+        [Some("--as-copy".to_owned()), None, Some(format!("--replace --bucket s3://{BUCKET}/elsewhere"))]
+    {
         match flags {
             Some(flags) => drop(site.operate(&format!("{restore} {flags}")).await.ok()),
             None => fs::rename(&original, &data).unwrap(),

@@ -24,6 +24,7 @@ mod connections;
 mod console;
 mod copies;
 mod damage;
+mod damaged_archives;
 mod dev;
 mod disasters;
 mod disks;
@@ -50,6 +51,7 @@ mod http_calls;
 mod http_holds;
 mod leases;
 mod light_generator;
+mod lineages;
 mod live_reads;
 mod metrics;
 #[cfg(target_os = "linux")]
@@ -72,6 +74,7 @@ mod relays;
 #[cfg(target_os = "linux")]
 mod replaced;
 mod reserve;
+mod restores;
 mod rights;
 mod scenarios;
 mod serve;
@@ -81,6 +84,8 @@ mod status;
 mod stopping;
 #[cfg(target_os = "linux")]
 mod stored;
+#[cfg(target_os = "linux")]
+mod stored_archives;
 mod stream_access;
 mod streams;
 mod tls;

@@ -214,9 +214,13 @@ async fn a_damaged_message_is_backed_up_once_it_is_repaired_or_else_reported() {
     cluster.kill_all();
     cluster.nodes().for_each(|node| _ = cluster.damage_in_log(node, &body));
     cluster.start_all();
+    let dated = cluster.description().await.backed_up_at;
     let ended = cluster.begin_backup(archive.path(), "").end().await.failed(1, "is incomplete");
     assert!(ended.stderr.contains("in channel chat of topic default"), "{ended:?}");
-    assert_eq!(cluster.description().await.backed_up_at, 0, "an incomplete backup must not quiet the alert");
+    assert!(
+        cluster.description().await.backed_up_at <= dated + 1,
+        "an incomplete backup must not quiet the alert"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -221,8 +221,8 @@ async fn three_nodes_are_restored_from_a_snapshot_of_one_and_that_machine_stops_
     disk::copy(&cluster.folder(B), &own_disk).unwrap();
 
     let archive = cluster.root().join("archive");
-    back_up(&archive, &[snapshot]).await.ok();
-    cluster.restore(&archive, "").await;
+    back_up(&archive, &[snapshot]).await.failed(1, "may be behind");
+    cluster.restore(&archive, "--accept-data-loss").await;
     cluster.start_all();
     let client = cluster.client().await;
     ledger.verify(&client).await;
@@ -242,7 +242,7 @@ async fn restore_a_single_node() -> (Cluster, Client, Ledger) {
     let archive = cluster.root().join("archive");
     back_up(&archive, &[cluster.folder(A)]).await.ok();
     disk::wipe(&cluster.folder(A)).unwrap();
-    let mut restore = runnel(&format!("restore --address {} --from", cluster.address(A)));
+    let mut restore = runnel(&format!("restore --replace --address {} --from", cluster.address(A)));
     run(restore.arg(&archive).arg("--data").arg(cluster.folder(A))).await.ok();
     cluster.start_node(A).unwrap();
     cluster.vouch(A);

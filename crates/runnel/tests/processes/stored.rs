@@ -21,7 +21,7 @@ use crate::harness::web::{Scrape, expect};
 const PORTS: [u16; 3] = [7400, 7401, 7402];
 const JOIN: &str = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
 
-fn unpack(name: &str) -> TempDir {
+pub fn unpack(name: &str) -> TempDir {
     let root = tempfile::tempdir().unwrap();
     let archive = format!("{}/tests/folders/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
@@ -56,7 +56,7 @@ async fn until_healthy() {
 
 /// Later builds may say more, and any node may lead.
 #[track_caller]
-fn assert_says_the_same(today: &Value, then: &Value) {
+pub fn assert_says_the_same(today: &Value, then: &Value) {
     match (today, then) {
         (_, Value::Object(fields)) => fields
             .iter()
@@ -196,7 +196,7 @@ async fn copied_folders_of_format_5_are_backed_up_and_restored() {
         let before = checksums(&root.path().join("7400"));
         command("backup --to archive 7400 7401 7402").await;
         assert!(checksums(&root.path().join("7400")) == before, "the old folder has changed");
-        let plan = command(&format!("restore plan --from archive --nodes {JOIN}")).await;
+        let plan = command(&format!("restore plan --replace --from archive --nodes {JOIN}")).await;
         for port in PORTS {
             let node = format!("--address 127.0.0.1:{port} --data new/{port}");
             command(&format!("restore --from archive --plan {plan} {node}")).await;

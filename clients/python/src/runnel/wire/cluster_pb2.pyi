@@ -343,7 +343,7 @@ class BackupStep(_message.Message):
     def __init__(self, id: _Optional[int] = ..., kind: _Optional[_Union[BackupStep.Kind, str]] = ..., pause_limit: _Optional[int] = ..., cluster_version: _Optional[int] = ...) -> None: ...
 
 class BackupStatus(_message.Message):
-    __slots__ = ("stage", "cuts", "cluster", "format")
+    __slots__ = ("stage", "cuts", "cluster", "format", "time")
     class Stage(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         NONE: _ClassVar[BackupStatus.Stage]
@@ -377,11 +377,13 @@ class BackupStatus(_message.Message):
     CUTS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
     stage: BackupStatus.Stage
     cuts: _containers.RepeatedCompositeFieldContainer[BackupStatus.Cut]
     cluster: Cluster
     format: int
-    def __init__(self, stage: _Optional[_Union[BackupStatus.Stage, str]] = ..., cuts: _Optional[_Iterable[_Union[BackupStatus.Cut, _Mapping]]] = ..., cluster: _Optional[_Union[Cluster, _Mapping]] = ..., format: _Optional[int] = ...) -> None: ...
+    time: int
+    def __init__(self, stage: _Optional[_Union[BackupStatus.Stage, str]] = ..., cuts: _Optional[_Iterable[_Union[BackupStatus.Cut, _Mapping]]] = ..., cluster: _Optional[_Union[Cluster, _Mapping]] = ..., format: _Optional[int] = ..., time: _Optional[int] = ...) -> None: ...
 
 class BackupQuery(_message.Message):
     __slots__ = ("id", "shard", "query")

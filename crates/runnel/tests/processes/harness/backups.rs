@@ -28,9 +28,12 @@ impl Cluster {
         self.nodes().map(|node| self.folder(node)).collect()
     }
 
-    /// Runs `runnel restore plan` for this cluster's addresses, with further `flags`.
+    /// Runs `runnel restore plan` for this cluster's addresses, with further `flags`. Unless those ask for a copy, it replaces the cluster.
     pub async fn plan_restore(&self, archive: &Path, flags: &str) -> Ended {
-        run(runnel(&format!("restore plan --nodes {} {flags} --from", self.servers())).arg(archive)).await
+        let purpose =
+            if flags.contains("--as-copy") || flags.contains("--prefix") { "" } else { "--replace" };
+        run(runnel(&format!("restore plan --nodes {} {purpose} {flags} --from", self.servers())).arg(archive))
+            .await
     }
 
     /// Kills the nodes, and replaces their folders with a restore of the archive's newest backup. It does not start them.

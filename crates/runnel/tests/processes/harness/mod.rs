@@ -9,6 +9,7 @@ pub mod bucket;
 mod cluster;
 pub mod disasters;
 pub mod guarded;
+pub mod history;
 pub mod holder;
 #[cfg(target_os = "linux")]
 pub mod isolation;

@@ -1,0 +1,171 @@
+//! How the backups of an archive descend from each other.
+//!
+//! A shard's backups are on one **branch** for as long as each has all that happened before the last. A restore, a salvage and
+//! folders that were put back each begin another, which remembers how far it shares the earlier ones. That is counted in lives,
+//! which rise along a history. So for any two backups there may be a life up to which both have seen every birth, and a
+//! channel of such a life that one of them lacks has died there. The absence of any other channel says nothing.
+
+use std::ops::Range;
+
+use runnel_proto::ShardId;
+use runnel_proto::wire::Cluster;
+
+use crate::catalog::Listed;
+use crate::format::{Fork, Manifest, Plan, ShardManifest};
+
+/// What a comparison of a shard with its parent has shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Kinship {
+    /// The highest life that is shown to be the same channel in both.
+    pub shown_life: u64,
+    /// The shard's log has an entry with the term and index of the parent's last.
+    pub has_last_entry: bool,
+    /// The shard can't have come from the parent's state.
+    pub has_diverged: bool,
+    /// They are in different generations. A salvage or the parent's uncommitted entries then explain a divergence.
+    pub is_other_generation: bool,
+}
+
+impl Kinship {
+    /// The kinship with a grandparent, if `earlier` is the parent's.
+    pub fn after(self, earlier: Kinship) -> Kinship {
+        Kinship {
+            shown_life: self.shown_life.min(earlier.shown_life),
+            has_last_entry: self.has_last_entry && earlier.has_last_entry,
+            has_diverged: self.has_diverged || earlier.has_diverged,
+            is_other_generation: self.is_other_generation || earlier.is_other_generation,
+        }
+    }
+}
+
+/// The last state in the archive from which a shard is thought to have gone on.
+pub struct Parent<'a> {
+    pub name: &'a str,
+    pub backup: &'a Manifest,
+    pub shard: &'a ShardManifest,
+    /// A restore has left out some of its channels, because their records were damaged.
+    is_partly_restored: bool,
+}
+
+impl<'a> Parent<'a> {
+    /// Looks among the `earlier` backups for the cluster's own last one, and then for that from which it was restored.
+    pub fn find(
+        cluster: &Cluster,
+        hashes: &Range<u64>,
+        earlier: &'a [Listed],
+        plans: &[Plan],
+    ) -> Option<Parent<'a>> {
+        let within = |listed: &'a Listed| {
+            let backup = listed.outline.as_ref()?;
+            let shard = backup.shards.iter().find(|it| it.overlaps(hashes) && !it.blocks.is_empty())?;
+            Some(Parent { name: &listed.name, backup, shard, is_partly_restored: false })
+        };
+        let is_own = |listed: &&Listed| listed.current().is_some_and(|it| it.cluster.id == cluster.id);
+        earlier.iter().rev().filter(is_own).find_map(within).or_else(|| {
+            let plan = plans.iter().find(|plan| plan.cluster.id == cluster.id && plan.prefix.is_empty())?;
+            let parent = within(earlier.iter().find(|it| it.name == plan.backup)?)?;
+            let is_partly_restored = plan.lost_blocks.iter().any(|it| parent.shard.blocks.contains(it));
+            Some(Parent { is_partly_restored, ..parent })
+        })
+    }
+
+    /// Whether no restore or salvage lies between the parent and this cluster.
+    pub fn is_of(&self, cluster: &Cluster) -> bool {
+        (self.backup.cluster.id, self.backup.cluster.epoch) == (cluster.id, cluster.epoch)
+    }
+
+    /// Whether the cluster knows less of its backups than it did at this one, which only older folders explain.
+    fn is_forgotten_by(&self, cluster: &Cluster) -> bool {
+        let Manifest { cluster: then, taken_at, is_noted, .. } = self.backup;
+        // A date from a clock that was ahead is replaced by a lower one.
+        then.backed_up_at < *taken_at && cluster.backed_up_at < then.backed_up_at + u64::from(*is_noted)
+    }
+
+    fn was_salvaged_since(&self, cluster: &Cluster, shard: u32) -> bool {
+        let mut ancestors = cluster.shard(ShardId(shard)).into_iter().flat_map(|it| cluster.lineage(it));
+        ancestors.any(|it| it.salvaged_version.max(it.doubted_version) > self.backup.cluster.version)
+    }
+}
+
+/// Gives each shard of a backup its branch and its forks. `new_branch` names a branch that begins here.
+pub fn trace(
+    backup: &mut Manifest,
+    (earlier, plans): (&[Listed], &[Plan]),
+    kinship_of: impl Fn(&ShardManifest) -> Kinship,
+    new_branch: impl Fn() -> u64,
+) {
+    let Manifest { cluster, shards, .. } = backup;
+    let parents = Vec::from_iter(
+        shards.iter().map(|it| Some((Parent::find(cluster, &it.hashes(), earlier, plans)?, kinship_of(it)))),
+    );
+    // Folders are put back for all shards at once, and not every shard need show it.
+    let has_gone_back = parents.iter().flatten().any(|(parent, kinship)| {
+        parent.is_of(cluster)
+            && (parent.is_forgotten_by(cluster) || kinship.has_diverged && !kinship.is_other_generation)
+    });
+    for (shard, parent) in shards.iter_mut().zip(parents) {
+        shard.branch = new_branch().max(1);
+        let Some((parent, kinship)) = parent else { continue };
+        let may_have_lost = has_gone_back
+            || kinship.has_diverged
+            || !kinship.has_last_entry && parent.was_salvaged_since(cluster, shard.shard);
+        if parent.is_of(cluster) && !may_have_lost {
+            (shard.branch, shard.forks) = (parent.shard.branch, parent.shard.forks.clone());
+        } else if !parent.is_partly_restored {
+            let limit = if may_have_lost { kinship.shown_life } else { u64::MAX };
+            shard.forks =
+                history(parent.shard).map(|it| Fork { last_life: it.last_life.min(limit), ..it }).collect();
+        }
+    }
+}
+
+/// These backups, with a lineage for those of format 6, which have recorded none.
+pub fn traced(backups: &[Listed], plans: &[Plan]) -> Vec<Listed> {
+    let mut traced = Vec::<Listed>::with_capacity(backups.len());
+    for mut listed in backups.iter().cloned() {
+        if let Some(backup) = listed.outline.as_mut().filter(|it| !it.has_lineage()) {
+            let branch = backup.cluster.id ^ backup.cluster.epoch;
+            trace(backup, (&traced, plans), |_| Kinship::default(), || branch);
+        }
+        traced.push(listed);
+    }
+    traced
+}
+
+fn history(shard: &ShardManifest) -> impl Iterator<Item = Fork> {
+    shard.forks.iter().copied().chain([Fork { branch: shard.branch, last_life: shard.last_life }])
+}
+
+/// The life up to which two copies of a shard have seen the same births. `None` if they are not known to be related.
+pub fn last_common_life(one: &ShardManifest, other: &ShardManifest) -> Option<u64> {
+    let common =
+        |own: Fork| Some(history(other).find(|it| it.branch == own.branch)?.last_life.min(own.last_life));
+    history(one).filter_map(common).max()
+}
+
+/// Why a backup must not pass for newer than the `earlier` ones, if that is so.
+pub fn why_outdated(backup: &Manifest, earlier: &[Listed]) -> Option<String> {
+    let (name, last) = earlier.iter().rev().find_map(|it| Some((&it.name, &it.current()?.cluster)))?;
+    let cluster = &backup.cluster;
+    if last.replaced_ids.contains(&cluster.id) {
+        return Some(format!(
+            "a restore has replaced cluster {:016x}, and backup {name} is of its successor",
+            cluster.id
+        ));
+    }
+    if last.id != cluster.id {
+        return (!cluster.replaced_ids.contains(&last.id)).then(|| {
+            format!("this is cluster {:016x}, and backup {name} is of cluster {:016x}", cluster.id, last.id)
+        });
+    }
+    if cluster.salvaged_version() < last.salvaged_version() {
+        return Some(format!("these nodes have missed a salvage, and backup {name} is from after it"));
+    }
+    // A cluster that serves has the present state, even if its folders were put back.
+    backup.shards.iter().filter(|shard| !backup.is_online && !shard.blocks.is_empty()).find_map(|shard| {
+        let parent = Parent::find(cluster, &shard.hashes(), earlier, &[])?;
+        (parent.is_of(cluster) && shard.time < parent.shard.time).then(|| {
+            format!("these folders have an older state of shard {} than backup {}", shard.shard, parent.name)
+        })
+    })
+}

@@ -1,0 +1,197 @@
+//! Compares a shard that is being backed up with its **base**, the archive's last copy of it, to find what need not be copied.
+//!
+//! A position does not identify a message, since folders that are put back give out terms, lives and `seq`s again. So a channel
+//! shares the base's extents only if its record is unchanged, or the source has the last of their messages, with its time.
+//! And each extent is read back first, so that no backup is built on a damaged one.
+
+use runnel_model::backup::{MAX_RANGES, MessageRange, MessageRanges, Messages, Stop, StoredChannel, Wanted};
+use runnel_model::codec::Reader;
+use runnel_model::summary::Summary;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Error;
+use crate::draft::Draft;
+use crate::format::{Channel, Extent, ShardManifest};
+use crate::lineage::Kinship;
+use crate::shard_reader::{Channels, Extents, read_summary};
+use crate::shard_writer::ShardSource;
+
+/// The copy of a shard with which a new one is compared. It is empty if there is none.
+#[derive(Clone, Default)]
+pub struct Base {
+    pub shard: ShardManifest,
+    /// It has the new copy's cluster id, so that their logs can be compared.
+    pub is_of_same_cluster: bool,
+    pub may_share: bool,
+    /// Its own kinship with the shard's parent, if it is from an earlier cut of the same backup.
+    pub kinship: Option<Kinship>,
+}
+
+/// One pass over a shard's channels, in their order.
+pub struct Comparison<'a> {
+    draft: &'a Draft<'a>,
+    base: &'a Base,
+    /// `None` once a part of the base could not be read.
+    channels: Option<Channels<'a>>,
+    kinship: Kinship,
+}
+
+/// A message that the source must have if the channel at `place` is to share anything.
+struct Probe {
+    place: usize,
+    message: MessageRange,
+    hash: u128,
+}
+
+impl<'a> Comparison<'a> {
+    pub fn begin(
+        draft: &'a Draft,
+        base: &'a Base,
+        shard: &ShardManifest,
+        summary: &Summary,
+    ) -> Result<Comparison<'a>, Error> {
+        let then = &base.shard;
+        // Shards split, and never merge.
+        let has_diverged = shard.last_life < then.last_life
+            || shard.first_hash < then.first_hash
+            || shard.end_hash > then.end_hash;
+        let mut kinship = Kinship { has_diverged, ..Kinship::default() };
+        let earlier = draft.unless_unreadable(read_summary(draft.archive, then))?;
+        if let Some(earlier) = earlier.as_ref().filter(|_| base.is_of_same_cluster) {
+            let has_entry = has_last_entry(summary, earlier);
+            kinship.has_last_entry = has_entry == Some(true) && shard.shard == then.shard;
+            kinship.has_diverged |= has_entry == Some(false) && shard.shard == then.shard;
+            kinship.is_other_generation = summary.generations != earlier.generations;
+        }
+        Ok(Comparison { draft, base, channels: earlier.map(|_| Channels::new(draft.archive, then)), kinship })
+    }
+
+    /// The shard's kinship with its parent.
+    pub fn end(self) -> Kinship {
+        self.base.kinship.map_or(self.kinship, |earlier| self.kinship.after(earlier))
+    }
+
+    /// For each of the next channels, the base's extents that it can share.
+    pub fn shared_extents(
+        &mut self,
+        stored: &[StoredChannel],
+        source: &mut impl ShardSource,
+    ) -> Result<Vec<Vec<Extent>>, Error> {
+        let earlier = stored.iter().map(|it| self.counterpart(it)).collect::<Result<Vec<_>, _>>()?;
+        let mut reader = Extents::new(self.draft.archive, &self.base.shard, &earlier);
+        let (mut shared, mut probes) = (Vec::with_capacity(stored.len()), Vec::new());
+        for (place, (now, then)) in stored.iter().zip(&earlier).enumerate() {
+            let (mut intact, mut last) = (Vec::new(), None);
+            for extent in &then.extents {
+                if let Some(messages) = self.draft.unless_unreadable(reader.read_next())? {
+                    intact.push(*extent);
+                    last = Some((extent.first + extent.count - 1, messages));
+                }
+            }
+            if let Some((seq, messages)) = last.filter(|_| now.record != then.record) {
+                let message = MessageRange { first: seq, last: seq, ..now.retained.clone() };
+                probes.push(Probe { place, message, hash: xxh3_128(last_message(&messages)) });
+            }
+            shared.push(intact);
+        }
+        for (probe, found) in probes.iter().zip(hashes_at_source(&probes, source)?) {
+            if found == Some(probe.hash) {
+                self.kinship.shown_life = self.kinship.shown_life.max(probe.message.life);
+            } else {
+                self.kinship.has_diverged |= found.is_some();
+                shared[probe.place].clear();
+            }
+        }
+        Ok(shared)
+    }
+
+    /// The same life in the base, with only the extents that it may share. It is empty if there is none.
+    fn counterpart(&mut self, StoredChannel { retained, record }: &StoredChannel) -> Result<Channel, Error> {
+        let Some(channels) = &mut self.channels else { return Ok(Channel::default()) };
+        let Some(found) = self.draft.unless_unreadable(channels.seek(retained.key()))? else {
+            self.channels = None;
+            return Ok(Channel::default());
+        };
+        let Some(mut earlier) = found.filter(|channel| channel.life == retained.life) else {
+            self.kinship.has_diverged |= (1..=self.base.shard.last_life).contains(&retained.life);
+            return Ok(Channel::default());
+        };
+        if earlier.record == record {
+            self.kinship.shown_life = self.kinship.shown_life.max(retained.life);
+        }
+        let is_beyond_end = |it: &Extent| it.first + it.count > retained.last + 1;
+        self.kinship.has_diverged |= earlier.extents.iter().any(is_beyond_end);
+        let is_in_kept_file = |it: &Extent| {
+            self.base
+                .shard
+                .files
+                .get(it.blob.file as usize)
+                .is_some_and(|file| self.draft.may_share(&file.name))
+        };
+        // An extent of which some messages have died is not shared, so that those can't be read once the base is pruned.
+        earlier.extents.retain(|it| {
+            self.base.may_share && retained.first <= it.first && !is_beyond_end(it) && is_in_kept_file(it)
+        });
+        Ok(earlier)
+    }
+}
+
+/// The last of an extent's messages, as a page would have it alone.
+fn last_message(messages: &[u8]) -> &[u8] {
+    let (mut reader, mut last) = (Reader(messages), messages);
+    while Messages::take(&mut reader).is_ok() && !reader.0.is_empty() {
+        last = reader.0;
+    }
+    last
+}
+
+/// For each probe, the hash of the source's message, unless that can't be read.
+fn hashes_at_source(probes: &[Probe], source: &mut impl ShardSource) -> Result<Vec<Option<u128>>, Error> {
+    let (mut hashes, hash) = (Vec::with_capacity(probes.len()), |it: &Messages| xxh3_128(&it.bytes));
+    while hashes.len() < probes.len() {
+        let ranges = probes[hashes.len()..].iter().take(MAX_RANGES).map(|it| it.message.clone()).collect();
+        let page = source.read(Wanted::Messages(MessageRanges { ranges }))?;
+        hashes.extend(page.messages.iter().map(hash).map(Some));
+        match (page.stop(), probes.get(hashes.len())) {
+            (Stop::Damaged, Some(probe)) => {
+                hashes.push(source.recover(probe.message.clone(), Stop::Damaged)?.as_ref().map(hash));
+            }
+            (Stop::Gone, Some(_)) => hashes.push(None),
+            _ => {}
+        }
+    }
+    Ok(hashes)
+}
+
+/// Whether a state's log has an entry in the place of an earlier state's last. `None` if it has forgotten that term.
+fn has_last_entry(summary: &Summary, earlier: &Summary) -> Option<bool> {
+    let ends = summary.term_ends();
+    let has_forgotten_its_term = earlier.term < ends[0].term && earlier.index <= ends[0].index;
+    (!has_forgotten_its_term)
+        .then(|| ends.iter().any(|end| end.term == earlier.term && end.index >= earlier.index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A state whose log has entries of these terms.
+    fn after(terms: &[u64]) -> Summary {
+        let mut summary = Summary::default();
+        (1..).zip(terms).for_each(|(index, &term)| summary.advance_to(index, term));
+        summary
+    }
+
+    #[test]
+    fn a_log_shows_whether_it_has_an_earlier_state_s_last_entry() {
+        let earlier = after(&[1, 2, 2]);
+        assert_eq!(has_last_entry(&earlier, &earlier), Some(true));
+        assert_eq!(has_last_entry(&after(&[1, 2, 2, 2, 3]), &earlier), Some(true));
+        assert_eq!(has_last_entry(&after(&Vec::from_iter([1, 2].into_iter().chain(2..99))), &earlier), None);
+        assert_eq!(
+            has_last_entry(&after(&[1, 2, 3, 3, 3]), &earlier),
+            Some(false),
+            "it went back by one entry"
+        );
+    }
+}

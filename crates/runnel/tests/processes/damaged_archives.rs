@@ -1,0 +1,134 @@
+//! What backups, checks, prunes and restores make of an archive whose files have changed.
+
+use std::fs;
+
+use runnel_client::{Code, NodeId, Start};
+
+use crate::harness::history::{History, flip_first_bit};
+use crate::harness::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_shares_no_damaged_extent_although_nobody_has_verified_it() {
+    let mut history = History::begin();
+    history.send(&["a", "b"], "hello").await;
+    let first = history.back_up().await;
+    flip_first_bit(&history.file(&first, ".pack"));
+    history.back_up().await;
+    history.run(&format!("backup verify archive --backup {first}")).await.failed(1, "fails its checksum");
+    assert_eq!(history.states().await, ["damaged", "complete"]);
+    history.restore("").await;
+    assert_eq!([history.bodies("a").await, history.bodies("b").await], [["hello"], ["hello"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_costs_a_restore_only_the_messages_and_records_that_it_touches() {
+    let mut history = History::of(Cluster::start_sharded(1, 2, 0));
+    let client = history.cluster.client().await;
+    let names =
+        |shard| Vec::from_iter(names_in(&client, runnel_client::ShardId(shard), "default", "chat").take(3));
+    let (mut first, second) = (names(1), names(2));
+    first.sort_unstable();
+    for name in first.iter().chain(&second) {
+        client.send(name, "hello").await.unwrap();
+    }
+    let backup = history.back_up().await;
+    let folder = history.archive.join("backups").join(&backup);
+    let file_of = |shard: &str, extension: &str| {
+        let files = runnel_bench::cluster::disk::files(&folder);
+        let is_it = |name: &str| name.starts_with(shard) && name.ends_with(extension);
+        files.into_iter().find(|file| is_it(file.file_name().unwrap().to_str().unwrap())).unwrap()
+    };
+    let (pack, bytes) = (file_of("1-", "pack"), fs::read(file_of("1-", "pack")).unwrap());
+    fs::write(&pack, &bytes[..bytes.len() - 1]).unwrap();
+    flip_first_bit(&pack);
+    flip_first_bit(&file_of("2-", "records"));
+
+    let planned = history.cluster.plan_restore(&history.archive, "--as-copy --accept-data-loss").await;
+    assert!(
+        planned.stderr.contains("records of 3 channels") && planned.stderr.contains("2 of the messages"),
+        "{planned:?}"
+    );
+    history.restore("--accept-data-loss").await;
+    assert_eq!(history.channels().await, first);
+    assert_eq!(history.cluster.status(NodeId(1)).await.topics[0].channels, 3);
+    assert_eq!(history.bodies(&first[1]).await, ["hello"]);
+    let client = history.cluster.client().await;
+    for name in [&first[0], &first[2]] {
+        assert_refused(client.read(name, Start::Oldest, 0).await, Code::Damaged);
+    }
+    // Nobody has deleted the channels whose records were damaged.
+    history.run("backup --to archive --wait 1m").await.failed(1, "is incomplete");
+    flip_first_bit(&file_of("2-", "records"));
+    history.restore(&format!("--backup {backup} --accept-data-loss")).await;
+    assert_eq!(history.channels().await.len(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prune_relies_only_on_a_backup_that_it_has_read() {
+    let history = History::begin();
+    history.send(&["chat"], "hello").await;
+    let mut packs = Vec::new();
+    for _ in 0..4 {
+        let name = history.cluster.back_up(&history.archive, "--full").await["backup"].clone();
+        packs.push(history.file(name.as_str().unwrap(), ".pack"));
+    }
+    flip_first_bit(&packs[2]);
+    fs::remove_file(&packs[3]).unwrap();
+    assert_eq!(history.states().await, ["complete", "complete", "complete", "damaged"]);
+    history.run("backup prune archive --keep-last 1").await.ok();
+    assert_eq!(history.states().await, ["complete", "damaged", "damaged"]);
+    flip_first_bit(&packs[1]);
+    history.run("backup prune archive --keep-last 1").await.failed(1, "nothing was removed");
+    assert_eq!(history.states().await.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_manifest_blocks_earlier_backups_only_until_the_next() {
+    let mut history = History::begin();
+    history.send(&["chat", "deleted"], "hello").await;
+    let first = history.back_up().await;
+    history.run("channel delete deleted --force").await.ok();
+    flip_first_bit(&history.file(&history.back_up().await, "manifest"));
+    assert_eq!(history.states().await, ["blocked", "damaged"]);
+    history.run(&format!("backup verify archive --backup {first}")).await.failed(1, "a later backup");
+    history.back_up().await;
+    history.run("backup prune archive --keep-last 3").await.ok();
+    assert_eq!(history.states().await, ["complete", "damaged", "complete"]);
+    history.restore(&format!("--backup {first}")).await;
+    assert_eq!(history.channels().await, ["chat"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_manifest_or_plan_passes_under_another_s_name() {
+    let history = History::begin();
+    fs::write(history.place.path().join("key"), "c3".repeat(32)).unwrap();
+    let run = async |words: &str| history.run(&format!("{words} --key-file key")).await;
+    let (mut manifests, mut plans) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        let name = run("backup --json --to archive").await.json()["backup"].clone();
+        manifests.push(history.file(name.as_str().unwrap(), "manifest"));
+        let plan = run("restore plan --as-copy --nodes a:1 --from archive").await.ok();
+        plans.push(history.archive.join("plans").join(plan.trim()));
+    }
+    fs::copy(&plans[0], &plans[1]).unwrap();
+    run("backup verify archive").await.failed(1, "the plan");
+    fs::copy(&manifests[0], &manifests[1]).unwrap();
+    run("backup verify archive").await.failed(1, "is another backup's");
+    run("restore --as-copy --data restored --from archive").await.failed(1, "is another backup's");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_plan_is_reported_and_its_cluster_is_still_replaced() {
+    let mut history = History::begin();
+    history.back_up().await;
+    let plan = history.cluster.plan_restore(&history.archive, "").await.ok();
+    flip_first_bit(&history.archive.join("plans").join(plan.trim()));
+    history.run("backup verify archive").await.failed(1, "is damaged");
+    history
+        .run(&format!("restore --plan {plan} --data restored --from archive"))
+        .await
+        .failed(1, "make a new plan");
+    history.restore("").await;
+    let id = u64::from_str_radix(plan.trim(), 16).unwrap();
+    assert!(history.cluster.description().await.replaced_ids.contains(&id));
+}

@@ -1,0 +1,171 @@
+//! Backups of a history that forks, by restores, salvages and folders that are put back.
+
+use runnel_bench::cluster::disk;
+use runnel_client::NodeId;
+
+use crate::harness::disasters::{A, B, C, salvage};
+use crate::harness::history::History;
+use crate::harness::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_after_folders_were_put_back_has_only_the_cluster_s_own_messages() {
+    let mut history = History::begin();
+    history.send(&["chat"], "before").await;
+    history.copy_folders("copy");
+    history.send(&["chat"], "undone").await;
+    history.back_up().await;
+    history.put_folders_back("copy");
+    // The log must get beyond the undone one's end.
+    send_numbers(&history.cluster.client().await, "chat", 2).await;
+    history.send(&["other"; 40], "filler").await;
+    let live = history.bodies("chat").await;
+    history.back_up().await;
+    history.restore("").await;
+    assert_eq!(history.bodies("chat").await, live);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_channel_that_was_lost_by_going_back_is_not_taken_for_deleted() {
+    let mut history = History::begin();
+    history.send(&["deleted", "kept"], "hello").await;
+    history.copy_folders("copy");
+    history.send(&["lost"], "hello").await;
+    let undone = history.back_up().await;
+    history.put_folders_back("copy");
+    // This channel gets the lost one's life, and leaves no trace.
+    history.send(&["brief"; 40], "hello").await;
+    for name in ["brief", "deleted"] {
+        history.run(&format!("channel delete {name} --force")).await.ok();
+    }
+    history.run("cluster erase --archive archive").await.failed(1, &undone);
+    history.restore(&format!("--backup {undone} --undelete")).await;
+    assert_eq!(history.channels().await, ["kept", "lost"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_older_folders_nor_a_replaced_cluster_become_the_newest_backup() {
+    let mut history = History::begin();
+    history.send(&["alice/1", "order"], "placed").await;
+    history.copy_folders("old");
+    history.run("channel purge alice/ --force").await.ok();
+    history.back_up().await;
+    history.run("backup --to archive old-1").await.failed(1, "an older state");
+
+    history.restore("").await;
+    history.send(&["order"], "paid").await;
+    history.back_up().await;
+    history.put_folders_back("old");
+    history.run("backup --to archive").await.failed(1, "a restore has replaced");
+    assert_eq!(history.states().await, ["complete", "complete"]);
+    history.run("backup prune archive --keep-last 1").await.ok();
+    history.restore("").await;
+    assert_eq!(history.bodies("order").await, ["placed", "paid"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_covers_a_backup_that_a_restore_has_passed_over_or_names_it() {
+    let mut history = History::begin();
+    history.send(&["alice/1", "bob/1"], "hello").await;
+    let (monday, tuesday) = (history.back_up().await, history.back_up().await);
+    history.send(&["alice/2"], "hello").await;
+    let wednesday = history.back_up().await;
+    history.restore(&format!("--backup {monday}")).await;
+    history.run("channel purge alice/ --force").await.ok();
+    let erased = history.run("cluster erase --archive archive").await.failed(1, &wednesday);
+    assert!(!erased.stderr.contains(&tuesday), "{erased:?}");
+
+    history.run("backup prune archive --keep-last 3").await.ok();
+    history.restore(&format!("--backup {tuesday} --undelete")).await;
+    assert_eq!(history.channels().await, ["bob/1"]);
+}
+
+/// Two of three nodes lose their disks.
+async fn salvage_from_the_first(history: &mut History) {
+    history.cluster.kill_all();
+    for node in [B, C] {
+        disk::wipe(&history.cluster.folder(node)).unwrap();
+    }
+    for node in [A, B, C] {
+        history.cluster.start_node(node).unwrap();
+    }
+    salvage(&history.cluster, &[]).await;
+}
+
+fn three_nodes() -> History {
+    History::of(Cluster::start_with(3, |options| {
+        options.uses_join = true;
+        options.serve_args = vec!["--shards=1".into()];
+    }))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_salvage_a_restore_has_what_was_lost_and_not_what_was_erased() {
+    let mut history = three_nodes();
+    history.send(&["alice/1", "kept"], "hello").await;
+    history.send(&["later"], "the first node has this").await;
+    let has_it = async || history.cluster.find_in_log(A, b"the first node has this").is_some();
+    until("the first node has the messages", has_it).await;
+    history.cluster.kill(A).unwrap();
+    history.send(&["lost"], "hello").await;
+    let whole = history.back_up().await;
+    salvage_from_the_first(&mut history).await;
+    history.back_up().await;
+    history.run("channel purge alice/ --force").await.ok();
+    history.back_up().await;
+    history.restore(&format!("--as-copy --backup {whole}")).await;
+    assert_eq!(history.channels().await, ["kept", "later", "lost"]);
+
+    history.restore("").await;
+    history.run("cluster erase --archive archive").await.failed(1, &whole);
+    history.restore(&format!("--backup {whole} --undelete")).await;
+    assert_eq!(history.channels().await, ["kept", "later", "lost"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshots_of_different_moments_make_no_complete_backup() {
+    let history = History::of(Cluster::start_sharded(5, 5, 0));
+    let snapshot = |node: NodeId| {
+        history.cluster.pause(node).unwrap();
+        disk::copy(&history.cluster.folder(node), &history.place.path().join(node.to_string())).unwrap();
+        history.cluster.resume(node).unwrap();
+    };
+    let client = history.cluster.client().await;
+    let mut ledger = Ledger::new(&client, "job").await;
+    (1..5).map(NodeId).for_each(snapshot);
+    ledger.write(&client).await;
+    let description = history.cluster.description().await;
+    let shard = runnel_client::ShardId(description.shards_on(NodeId(5)).last().unwrap().id);
+    let (name, body) = (names_in(&client, shard, "default", "last").next().unwrap(), random_body(100));
+    send_numbers(&client, &name, 1).await;
+    client.send(&name, body.clone()).await.unwrap();
+    until("the last node has it", async || history.cluster.find_in_log(NodeId(5), &body).is_some()).await;
+    snapshot(NodeId(5));
+    history.run("backup --to archive 1 2 3 4 5").await.failed(1, "of different moments");
+    assert_eq!(history.states().await, ["incomplete"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_no_topic_s_deletion_without_the_send_before_it() {
+    let mut history = History::begin();
+    let client = history.cluster.client().await;
+    let tenants = Vec::from_iter((0..150).map(|number| format!("tenant-{number}")));
+    for tenant in &tenants {
+        client.create_topic(topic(tenant)).await.unwrap();
+    }
+    let mut backups = Vec::new();
+    for round in tenants.chunks(50) {
+        let merge = async {
+            for tenant in round {
+                client.send(tenant, "moved").await.unwrap();
+                client.delete_topic(tenant).await.unwrap();
+            }
+        };
+        backups.push(tokio::join!(history.back_up(), merge).0);
+    }
+    for backup in backups {
+        history.restore(&format!("--as-copy --backup {backup}")).await;
+        let (moved, cluster) = (history.channels().await, history.cluster.description().await);
+        let lost = tenants.iter().find(|it| cluster.topic(it.as_bytes()).is_none() && !moved.contains(it));
+        assert_eq!(lost, None);
+    }
+}
