@@ -587,3 +587,39 @@ async def test_a_save_waits_out_a_quota_and_a_full_topic_fails_the_task(
     with pytest.raises(runnel.Refused, match="TOPIC_FULL"):
         await save(store, task(FAILED), version)
     assert (await store.get("task", CONTEXT)).task == task(FAILED, "more")
+
+
+async def test_a_follow_up_does_not_bring_a_deleted_task_back(store: RunnelTaskStore) -> None:
+    agent, card = AskingAgent(), agent_card("http://127.0.0.1/")
+    agent.may_complete.set()
+    handler = RunnelRequestHandler(agent, store, card, event_stream=RunnelTaskEventStream(store))
+    follow_up, context = SendMessageRequest(message=message("more")), ServerCallContext()
+    follow_up.message.task_id, follow_up.message.context_id = "task", "chat"
+    await save(store, task(INPUT_REQUIRED))
+    async with contextlib.aclosing(handler):
+        await handler.on_message_send(follow_up, context)
+    await store.delete("task", context)
+    # The follow-up's round saves this if it finds its task gone.
+    with pytest.raises(TaskNotFoundError):
+        await store.save(
+            task(WORKING), event=task(WORKING), prev_version=TaskVersion.MISSING, context=context
+        )
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+async def test_an_agent_s_cancellation_waits_through_an_outage(
+    is_stored: bool, client: runnel.Client, store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def fail_once(*arguments: Any, **options: Any) -> None:
+        monkeypatch.undo()
+        if is_stored:
+            await client.append(*arguments, **options)
+        raise runnel.Unknown(runnel.Code.DEADLINE)
+
+    agent, card = PausingAgent(status_event(COMPLETED)), agent_card("http://127.0.0.1/")
+    handler = RunnelRequestHandler(agent, store, card, event_stream=RunnelTaskEventStream(store))
+    answer = handler.on_message_send_stream(SendMessageRequest(message=message("begin")), ServerCallContext())
+    async with contextlib.aclosing(handler), contextlib.aclosing(answer):
+        request = CancelTaskRequest(id=(await anext(answer)).id)
+        monkeypatch.setattr(client, "append", fail_once)
+        assert (await handler.on_cancel_task(request, ServerCallContext())).status.state == CANCELED

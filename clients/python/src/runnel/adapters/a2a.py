@@ -33,6 +33,7 @@ from a2a.server.owner_resolver import OwnerResolver, resolve_user_scope
 from a2a.server.request_handlers import DefaultRequestHandler
 from a2a.server.tasks import InMemoryTaskStore
 from a2a.types.a2a_pb2 import (
+    CancelTaskRequest,
     ListTasksRequest,
     ListTasksResponse,
     Message,
@@ -64,8 +65,10 @@ __all__ = ["RunnelRequestHandler", "RunnelTaskEventStream", "RunnelTaskStore"]
 MAX_REMEMBERED_TASKS = 10_000
 # A round's load or save that has a transient failure is repeated, after a pause of so many seconds.
 OUTAGE_PAUSE = 0.5
-# In the `state` of a call that sends a message: the `id` of the asyncio task that serves the call.
+# In the `state` of a call that sends a message or cancels: the `id` of the asyncio task that serves the call.
 _SERVING_TASK = "runnel.serving_task"
+# Also there: the id of the task that the message names, if it is a follow-up.
+_NAMED_TASK = "runnel.named_task"
 # A record starts with the `seq` of the latest snapshot, or 0 if it holds one itself, and its event's size.
 # The event and the snapshot follow.
 _RECORD_HEADER = struct.Struct(">QI")
@@ -123,11 +126,17 @@ class RunnelTaskStore(VersionedTaskStore):
     ) -> TaskVersion:
         """Stores the task and its event in one step. A task in a terminal state never changes again."""
         log, expected = self._log(task.id, context), _position_of(prev_version)
-        if event is None and prev_version.is_missing and log.channel in self._conflicted:
+        if prev_version.is_missing and (
+            context.state.get(_NAMED_TASK) == task.id or (event is None and log.channel in self._conflicted)
+        ):
             # The SDK has found its task gone, and would go on with an empty one that passes for the whole.
             raise TaskNotFoundError(f"the task {task.id} has expired or been deleted")
         try:
-            return await self._save(log, expected, task, event, prev)
+            if task.status.state == TaskState.TASK_STATE_CANCELED:
+                cancel = _cancel_patiently if _is_for_round(context) else _cancel
+                self._saved.pop(log.channel, None)
+                return _version_of(await cancel(log, expected, _copy(task), event, prev))
+            return await self._save(log, expected, task, event)
         except ConcurrentTaskModificationError:
             if not prev_version.is_missing:
                 self._conflicted.append(log.channel)
@@ -137,13 +146,8 @@ class RunnelTaskStore(VersionedTaskStore):
                 await _fail_without_record(log, expected, task.status.state)
             raise
 
-    async def _save(
-        self, log: RecordLog, expected: Position, task: Task, event: Event | None, prev: Task | None
-    ) -> TaskVersion:
+    async def _save(self, log: RecordLog, expected: Position, task: Task, event: Event | None) -> TaskVersion:
         task, saved = _copy(task), self._saved.pop(log.channel, None)
-        if task.status.state == TaskState.TASK_STATE_CANCELED:
-            return _version_of(await _cancel(log, expected, task, event, prev))
-
         is_terminal = task.status.state in TERMINAL_TASK_STATES
         record = _encode(event, snapshot_seq=saved.snapshot_seq) if saved else b""
         if (
@@ -166,17 +170,12 @@ class RunnelTaskStore(VersionedTaskStore):
         return _version_of(position)
 
     async def get(self, task_id: str, context: ServerCallContext) -> StoredTask | None:
-        """Waits through an outage if a running round asks, since the SDK would take an error for the agent's.
-
-        A round runs in the background, with the context of the call that sent its message.
-        """
-        own_id = id(asyncio.current_task())
-        is_for_round = context.state.get(_SERVING_TASK, own_id) != own_id
+        """Waits through an outage if a round asks, since the SDK would take an error for the agent's."""
         while True:
             try:
                 return await _load(self._log(task_id, context))
             except (Refused, Unknown) as error:
-                if not is_transient(error) or not is_for_round:
+                if not is_transient(error) or not _is_for_round(context):
                     raise
             await asyncio.sleep(OUTAGE_PAUSE)
 
@@ -253,17 +252,22 @@ class RunnelRequestHandler(DefaultRequestHandler):
         self._subscription_handler = DefaultRequestHandler(*arguments, **options)
 
     async def on_message_send(self, params: SendMessageRequest, context: ServerCallContext) -> Message | Task:
-        context.state[_SERVING_TASK] = id(asyncio.current_task())
+        _note_message(params, context)
         answer: Message | Task = await super().on_message_send(params, context)
         return answer
 
     async def on_message_send_stream(
         self, params: SendMessageRequest, context: ServerCallContext
     ) -> AsyncGenerator[Event, None]:
-        context.state[_SERVING_TASK] = id(asyncio.current_task())
+        _note_message(params, context)
         async with aclosing(super().on_message_send_stream(params, context)) as events:
             async for event in events:
                 yield event
+
+    async def on_cancel_task(self, params: CancelTaskRequest, context: ServerCallContext) -> Task | None:
+        context.state[_SERVING_TASK] = id(asyncio.current_task())
+        task: Task | None = await super().on_cancel_task(params, context)
+        return task
 
     async def on_subscribe_to_task(
         self, params: SubscribeToTaskRequest, context: ServerCallContext
@@ -271,6 +275,17 @@ class RunnelRequestHandler(DefaultRequestHandler):
         async with aclosing(self._subscription_handler.on_subscribe_to_task(params, context)) as events:
             async for event in events:
                 yield event
+
+
+def _note_message(params: SendMessageRequest, context: ServerCallContext) -> None:
+    context.state[_SERVING_TASK] = id(asyncio.current_task())
+    context.state[_NAMED_TASK] = params.message.task_id
+
+
+def _is_for_round(context: ServerCallContext) -> bool:
+    """A round runs in the background, with the context of the call that sent its message, or cancels it."""
+    own_id = id(asyncio.current_task())
+    return bool(context.state.get(_SERVING_TASK, own_id) != own_id)
 
 
 async def _append_after(
@@ -331,6 +346,24 @@ async def _cancel(
         if error.code in (Code.CHANNEL_CLOSED, Code.NO_SUCH_CHANNEL):
             raise ConcurrentTaskModificationError(task.id) from None
         raise
+
+
+async def _cancel_patiently(
+    log: RecordLog, expected: Position, task: Task, event: Event | None, prev: Task | None
+) -> Position:
+    """Waits through an outage, since the SDK would answer an error by saving `FAILED`."""
+    may_be_stored = False
+    while True:
+        try:
+            stored = await _load(log) if may_be_stored else None
+            if stored and stored.task.status == task.status:
+                return _position_of(stored.version)
+            return await _cancel(log, expected, task, event, prev)
+        except (Refused, Unknown) as error:
+            may_be_stored = may_be_stored or isinstance(error, Unknown)
+            if not is_transient(error):
+                raise
+        await asyncio.sleep(OUTAGE_PAUSE)
 
 
 async def _fail_without_record(log: RecordLog, expected: Position, state: TaskState) -> None:
