@@ -201,6 +201,29 @@ async def test_the_chat_loses_no_message_and_says_when_it_is_cut_off(page: Page)
     await expect(page.locator("#notice")).to_have_text(re.compile("opened: [^{]*230 bytes at most[^}]*$"))
 
 
+async def test_a_reply_shows_as_pending_and_a_loser_keeps_its_error(page: Page) -> None:
+    await ask(page, "Refund order 63")
+    other = await page.context.new_page()
+    await other.goto(page.url)
+    await page.route(re.compile("/reply$"), lambda route: route.fulfill(status=503))
+    await page.get_by_role("button", name="Approve").click()
+    await expect(page.locator(".note")).to_have_text("approving…")
+    await expect(page.get_by_role("button", name="Decline")).to_be_disabled()
+    await other.get_by_role("button", name="Decline").click()
+    await expect(page.locator(".answer")).to_have_text("I have refunded nothing.")
+    await page.unroute_all()
+    await expect(page.locator(".note")).to_contain_text("completed. Approving failed")
+
+
+async def test_a_double_click_discards_one_message(page: Page) -> None:
+    await page.route(re.compile("/messages$"), lambda route: route.fulfill(status=400))
+    for question in ("first", "second"):
+        await ask(page, question)
+    await expect(page.locator("[data-status=unsent]")).to_have_count(2)
+    await page.get_by_role("button", name="Discard").first.dblclick()
+    assert await page.locator(".question").all_text_contents() == ["second"]
+
+
 async def test_the_chat_stops_one_turn_shows_a_suspension_and_works_in_many_tabs(page: Page) -> None:
     await expect(page.locator("#hint")).to_be_visible()
     tabs = [await page.context.new_page() for _ in range(7)]

@@ -6,11 +6,15 @@ const $ = (selector, parent = document) => parent.querySelector(selector);
 location.hash ||= crypto.randomUUID().slice(0, 8);
 const name = location.hash.slice(1);
 let [watchError, actionError, isStopOnItsWay] = ["", "", false];
+const replyErrors = new Map();
 const chat = new Conversation(`/chat/${encodeURIComponent(name)}`, draw, {
   onStatus: draw,
   onError: (error) => (watchError = error.message),
   storage: sessionStorage,
 });
+
+// By the second click of a double click, another turn or message may be under the pointer.
+const once = (action) => (event) => event.detail > 1 || action();
 
 function draw() {
   const [log, scroller, rows] = [$("#log"), $("#scroller"), [...chat.turns, ...chat.pending]];
@@ -22,9 +26,9 @@ function draw() {
     $(".question", row).textContent = turn.content;
     $(".answer", row).textContent = turn.text ?? "";
     drawTool($(".tool", row), turn);
-    $(".note", row).textContent = noteOn(turn);
-    $(".retry", row).onclick = () => send(turn.content, turn.id);
-    $(".discard", row).onclick = () => chat.discard(turn.id);
+    $(".note", row).textContent = noteOnReply(turn) ?? noteOn(turn);
+    $(".retry", row).onclick = once(() => send(turn.content, turn.id));
+    $(".discard", row).onclick = once(() => chat.discard(turn.id));
   });
   if (!chat.current) actionError = "";
   const notices = { connecting: "Connecting…", closed: `This conversation can't be opened: ${watchError}` };
@@ -40,12 +44,22 @@ function drawTool(box, turn) {
   if (!call) return;
   $("code", box).textContent = `${call.name}(${JSON.stringify(call.arguments)})${result ? ` → ${result.result}` : ""}`;
   for (const button of box.querySelectorAll("button")) {
-    button.onclick = async () => {
-      actionError = "";
-      await chat.reply(turn, button.value === "true").catch((error) => (actionError = `Replying failed: ${error.message}`));
+    button.disabled = chat.pendingReply(turn) !== undefined;
+    button.onclick = once(async () => {
+      replyErrors.delete(turn.id);
+      const value = button.value === "true";
+      await chat.reply(turn, value).catch(({ message }) => replyErrors.set(turn.id, { value, message }));
       draw();
-    };
+    });
   }
+}
+
+function noteOnReply(turn) {
+  const [pending, failed] = [chat.pendingReply(turn), replyErrors.get(turn.id)];
+  if (pending !== undefined) return pending ? "approving…" : "declining…";
+  // A reply whose outcome was unknown may have counted after all.
+  if (!failed || turn.replies?.approval === failed.value) return undefined;
+  return `${noteOn(turn)}. ${failed.value ? "Approving" : "Declining"} failed: ${failed.message}`;
 }
 
 function noteOn({ status, resumed, until, stopping, suspended, error, cursor, attempt, replies }) {
@@ -70,14 +84,12 @@ $("form").onsubmit = (event) => {
   $("input").value = "";
   $("#scroller").scrollTop = $("#scroller").scrollHeight;
 };
-$("#stop").onclick = async (event) => {
-  // The second click of a double click would stop the next turn.
-  if (event.detail > 1) return;
+$("#stop").onclick = once(async () => {
   [actionError, isStopOnItsWay] = ["", true];
   draw();
   await chat.stop().catch((error) => (actionError = `Stopping failed: ${error.message}`));
   isStopOnItsWay = false;
   draw();
-};
+});
 addEventListener("hashchange", () => location.hash.slice(1) === name || location.reload());
 draw();

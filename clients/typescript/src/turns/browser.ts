@@ -76,18 +76,19 @@ export interface PendingMessage<Content = unknown> {
 }
 
 export type TurnEvent<Content = unknown> =
-  | { type: "snapshot"; turns: TurnState<Content>[]; more?: true; resumes?: true }
+  | { type: "snapshot"; turns: TurnState<Content>[]; more?: true; resumes?: true; first?: number }
   | { type: "turn"; turn: TurnState<Content> }
   | { type: "text"; id: string; text: string; index?: number; part?: Part }
   | { type: "part"; id: string; index: number; part: Part }
-  | { type: "heartbeat" };
+  | { type: "heartbeat" }
+  | { type: "reconnect" };
 
 export interface ConversationOptions {
   // This gains that a page opens as quickly with 5,000 turns as with 5. It is off because the page must then
   // offer `loadEarlier`. Turn it on for conversations that grow long (journal 1761).
   /** Loads only so many of the latest turns at first. */
   last?: number;
-  /** Is called when `pending` or `connection` has changed. */
+  /** Is called when `pending`, `pendingReply` or `connection` has changed. */
   onStatus?: () => void;
   // This gains that a reload loses no message that was on its way. It is off because it leaves users' text in
   // the browser, and sends it for whoever has the tab next. Turn it on in a chat (journal 1380).
@@ -169,7 +170,9 @@ export function applyEvent<Content>(
   switch (event.type) {
     case "snapshot": {
       const kept = event.resumes ? turns.findIndex(({ cursor }) => cursor === event.turns[0]?.cursor) : 0;
-      return [...turns.slice(0, kept), ...event.turns.map(withParts)];
+      const isHeld = ({ cursor }: TurnState<Content>) =>
+        !event.first || Number(cursor.split("-")[2]) >= event.first;
+      return [...turns.slice(0, kept).filter(isHeld), ...event.turns.map(withParts)];
     }
     case "turn":
       if (!turns.some(({ id }) => id === event.turn.id)) return [...turns, withParts(event.turn)];
@@ -210,6 +213,10 @@ export class Conversation<Content = unknown> {
   readonly #inDoubt = new Set<string>();
   /** The id of the latest message, unless that was refused. */
   #lastSent: string | undefined;
+  /** The parents that this page's messages have named, so that an edit which is sent again stays an edit. */
+  readonly #parents = new Map<string, string | null | undefined>();
+  /** This page's replies, from when they are made unless they fail, by their turns' cursors and their waits' names. */
+  readonly #replies = new Map<string, { value: unknown; made: Promise<void> }>();
 
   /**
    * @param url The conversation's address, such as `/chat/42`.
@@ -228,6 +235,7 @@ export class Conversation<Content = unknown> {
     for (const { id, content, status, parent } of this.pending) {
       // An attempt from before the reload may have been stored.
       this.#inDoubt.add(`messages ${id}`);
+      this.#parents.set(id, parent);
       // A failure shows in `pending`.
       if (status === "sending") this.send(content, id, parent).catch(() => {});
     }
@@ -267,11 +275,30 @@ export class Conversation<Content = unknown> {
     return this.send(content, undefined, turn.parent);
   }
 
-  /** Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. */
-  async reply({ id, wait }: TurnState<Content>, value: unknown): Promise<void> {
+  /**
+   * Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. Replies to one
+   * question keep their order, so the first counts.
+   */
+  async reply(turn: TurnState<Content>, value: unknown): Promise<void> {
+    const { id, cursor, wait } = turn;
     if (!wait) throw new HttpError(409, "the turn is not waiting");
-    const body = JSON.stringify({ id, name: wait.name, value });
-    await this.#post("reply", id, body, (status) => status === 204);
+    const [body, key] = [JSON.stringify({ id, name: wait.name, value }), `${cursor} ${wait.name}`];
+    const post = () => this.#post("reply", id, body, (status) => status === 204);
+    const earlier = this.#replies.get(key)?.made;
+    if (earlier) return earlier.then(post, () => this.reply(turn, value));
+    const made = this.#inOrder(Infinity, post).catch((error: unknown) => {
+      this.#replies.delete(key);
+      this.#tellStatus();
+      throw error;
+    });
+    this.#replies.set(key, { value, made });
+    this.#tellStatus();
+    return made;
+  }
+
+  /** This page's reply to what a turn is still seen to ask, or `undefined`. */
+  pendingReply({ cursor, wait }: TurnState<Content>): unknown {
+    return wait ? this.#replies.get(`${cursor} ${wait.name}`)?.value : undefined;
   }
 
   /**
@@ -279,6 +306,8 @@ export class Conversation<Content = unknown> {
    * `HttpError` means that it was not stored, and an `UnknownOutcome` that it may be.
    */
   async send(content: Content, id: string = randomId(), parent?: string | null): Promise<string> {
+    if (parent === undefined) parent = this.#parents.get(id);
+    else this.#parents.set(id, parent);
     const before = this.#lastSent;
     this.#lastSent = id;
     const message = parent === undefined ? { id, content } : { id, content, parent };
@@ -370,8 +399,10 @@ export class Conversation<Content = unknown> {
   async #watch(onError: (error: unknown) => void) {
     for (let failures = 0; !this.#isClosed; await pause(failures++)) {
       try {
+        let isRenewal = false;
         for await (const events of this.#readEvents()) {
           failures = 0;
+          isRenewal = events[events.length - 1]?.type === "reconnect";
           const before = this.turns;
           this.turns = events.reduce(applyEvent, before);
           for (const event of events)
@@ -385,7 +416,7 @@ export class Conversation<Content = unknown> {
           if (mustYieldConnection(this.#url)) break;
         }
         if (mustYieldConnection(this.#url)) await shownOrAfter(HIDDEN_POLL_MS);
-        else this.#setConnection("connecting");
+        else if (!isRenewal) this.#setConnection("connecting");
       } catch (error) {
         if (this.#isClosed) return;
         this.#setConnection(error instanceof HttpError && error.isFinal ? "closed" : "connecting");

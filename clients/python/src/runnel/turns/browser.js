@@ -63,7 +63,8 @@ export function applyEvent(turns, event) {
     switch (event.type) {
         case "snapshot": {
             const kept = event.resumes ? turns.findIndex(({ cursor }) => cursor === event.turns[0]?.cursor) : 0;
-            return [...turns.slice(0, kept), ...event.turns.map(withParts)];
+            const isHeld = ({ cursor }) => !event.first || Number(cursor.split("-")[2]) >= event.first;
+            return [...turns.slice(0, kept).filter(isHeld), ...event.turns.map(withParts)];
         }
         case "turn":
             if (!turns.some(({ id }) => id === event.turn.id))
@@ -102,6 +103,10 @@ export class Conversation {
     #inDoubt = new Set();
     /** The id of the latest message, unless that was refused. */
     #lastSent;
+    /** The parents that this page's messages have named, so that an edit which is sent again stays an edit. */
+    #parents = new Map();
+    /** This page's replies, from when they are made unless they fail, by their turns' cursors and their waits' names. */
+    #replies = new Map();
     /**
      * @param url The conversation's address, such as `/chat/42`.
      * @param onChange Is called with all the turns when they have loaded, and after each change.
@@ -115,6 +120,7 @@ export class Conversation {
         for (const { id, content, status, parent } of this.pending) {
             // An attempt from before the reload may have been stored.
             this.#inDoubt.add(`messages ${id}`);
+            this.#parents.set(id, parent);
             // A failure shows in `pending`.
             if (status === "sending")
                 this.send(content, id, parent).catch(() => { });
@@ -152,18 +158,41 @@ export class Conversation {
     edit(turn, content = turn.content) {
         return this.send(content, undefined, turn.parent);
     }
-    /** Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. */
-    async reply({ id, wait }, value) {
+    /**
+     * Answers what a waiting turn asks. It gets 409 if the turn has had another reply, or waits no longer. Replies to one
+     * question keep their order, so the first counts.
+     */
+    async reply(turn, value) {
+        const { id, cursor, wait } = turn;
         if (!wait)
             throw new HttpError(409, "the turn is not waiting");
-        const body = JSON.stringify({ id, name: wait.name, value });
-        await this.#post("reply", id, body, (status) => status === 204);
+        const [body, key] = [JSON.stringify({ id, name: wait.name, value }), `${cursor} ${wait.name}`];
+        const post = () => this.#post("reply", id, body, (status) => status === 204);
+        const earlier = this.#replies.get(key)?.made;
+        if (earlier)
+            return earlier.then(post, () => this.reply(turn, value));
+        const made = this.#inOrder(Infinity, post).catch((error) => {
+            this.#replies.delete(key);
+            this.#tellStatus();
+            throw error;
+        });
+        this.#replies.set(key, { value, made });
+        this.#tellStatus();
+        return made;
+    }
+    /** This page's reply to what a turn is still seen to ask, or `undefined`. */
+    pendingReply({ cursor, wait }) {
+        return wait ? this.#replies.get(`${cursor} ${wait.name}`)?.value : undefined;
     }
     /**
      * Sends a message, and answers with its turn's id. It is stored once, however often it is repeated. An
      * `HttpError` means that it was not stored, and an `UnknownOutcome` that it may be.
      */
     async send(content, id = randomId(), parent) {
+        if (parent === undefined)
+            parent = this.#parents.get(id);
+        else
+            this.#parents.set(id, parent);
         const before = this.#lastSent;
         this.#lastSent = id;
         const message = parent === undefined ? { id, content } : { id, content, parent };
@@ -250,8 +279,10 @@ export class Conversation {
     async #watch(onError) {
         for (let failures = 0; !this.#isClosed; await pause(failures++)) {
             try {
+                let isRenewal = false;
                 for await (const events of this.#readEvents()) {
                     failures = 0;
+                    isRenewal = events[events.length - 1]?.type === "reconnect";
                     const before = this.turns;
                     this.turns = events.reduce(applyEvent, before);
                     for (const event of events)
@@ -270,7 +301,7 @@ export class Conversation {
                 }
                 if (mustYieldConnection(this.#url))
                     await shownOrAfter(HIDDEN_POLL_MS);
-                else
+                else if (!isRenewal)
                     this.#setConnection("connecting");
             }
             catch (error) {
