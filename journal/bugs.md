@@ -531,3 +531,22 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2305](2305-a-bad-url-logged-its-token.md) A malformed URL put its token into the debug log.
 - [2306](2306-a-stop-cut-a-paced-array.md) A stop cut an append that waited for its quota.
 - [2307](2307-a-trace-failed-an-append.md) A trace context failed an append within its quota.
+- [2411](2411-an-outage-hid-conversations-from-a-list.md) An outage hid conversations from a list.
+- [2412](2412-a-sender-without-consume-emptied-a-list.md) A sender without consume emptied a list.
+- [2413](2413-a-list-was-not-in-the-order-of-messages.md) A list was not in the order of messages.
+- [2414](2414-deleted-conversations-kept-their-names.md) Deleted conversations kept their names.
+- [2415](2415-trimmed-words-stayed-readable.md) Trimmed words stayed readable.
+- [2416](2416-a-trimmed-message-was-answered-again.md) A trimmed message was answered again.
+- [2417](2417-a-page-kept-trimmed-turns.md) A page kept trimmed turns.
+- [2418](2418-a-stream-outlasted-its-authorization.md) A stream outlasted its authorization.
+- [2419](2419-a-retried-edit-was-no-edit.md) A retried edit was no edit.
+- [2420](2420-a-refund-ran-after-decline.md) A refund ran after Decline.
+- [2421](2421-a-double-click-discarded-two-messages.md) A double click discarded two messages.
+- [2422](2422-the-tutorials-check-failed-innocent-turns.md) The tutorial's check failed innocent turns.
+- [2423](2423-a-crashing-handler-parked-innocent-turns.md) A crashing handler parked innocent turns.
+- [2424](2424-a-fast-server-clock-trimmed-new-turns.md) A fast server clock trimmed new turns.
+- [2425](2425-a-slow-server-clock-refused-a-timely-reply.md) A slow server clock refused a timely reply.
+- [2426](2426-a-retried-step-gave-two-results.md) A retried step gave two results.
+- [2427](2427-an-approval-went-to-the-wrong-ag-ui-agent.md) An approval went to the wrong AG-UI agent.
+- [2428](2428-a-deleted-task-returned-with-a-follow-up.md) A deleted task returned with a follow-up.
+- [2429](2429-an-outage-failed-a-cancelled-task.md) An outage failed a cancelled task.

@@ -1,7 +1,6 @@
 """Two servers have the tutorial's check for poison messages, and are restarted. One poison message comes among twenty answers of 20 s.
 
-docs/tutorial.md: other conversations may "share the first two of those processes, but Runnel then keeps them apart from the poison
-message. That is why the check waits for a third death." docs/turns.md has the caveat that an innocent turn "can reach 3".
+docs/turns.md: one poison message neither parks nor fails an innocent turn. It fails itself, or is parked if it shared its third server.
 """
 
 # CONTROL=1 has only one innocent turn.
@@ -56,13 +55,13 @@ async def main():
 
         async def ends():
             found = [(await statuses(turns, name))[0] for name in ("poison", *INNOCENT)]
-            return found if set(found) <= {"failed", "completed"} else None
+            return found if set(found) <= {"failed", "parked", "completed"} else None
 
         found = await until(ends, 120)
-        require(found and found[0] == "failed", "The turns did not end.")
+        require(found and found[0] != "completed", "The turns did not end.")
         judge(
-            "failed" not in found[1:],
-            f"The poison message has failed, and the innocent turns are {dict(collections.Counter(found[1:]))}.",
+            set(found[1:]) == {"completed"},
+            f"The poison message is {found[0]}, and the innocent turns are {dict(collections.Counter(found[1:]))}.",
         )
 
 

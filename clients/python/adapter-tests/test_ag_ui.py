@@ -261,3 +261,22 @@ async def test_a_token_may_be_half_of_an_emoji(turns: Turns, page: FrontEnd) -> 
         await page.gets("TEXT_MESSAGE_CONTENT")
         has_first_half.set()
         assert await page.messages() == [("user", "hi"), ("assistant", "Hi 😀")]
+
+
+async def test_a_reply_goes_to_the_one_of_two_agents_that_has_asked(turns: Turns) -> None:
+    async def agent(name: str, input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.TextMessageChunkEvent(message_id="m", delta=f"{name} {bool(input.resume)}. ")
+        asking = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason="tool_call")])
+        asks = name == "refunds" and not input.resume
+        yield core.RunFinishedEvent(thread_id="c", run_id="r", outcome=asking if asks else None)
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for name in ("triage", "refunds"):
+            async for part in ag_ui.run(partial(agent, name), turn):
+                yield part
+
+    async with answering(turns, answer):
+        id = await turns.send("c", "Refund it")
+        await latest(turns, status="waiting")
+        await turns.reply("c", id, True)
+        await latest(turns, status="completed", text="triage False. refunds False. refunds True. ")

@@ -13,7 +13,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 from cluster import PATIENCE, PROGRAM, Cluster, free_ports, until
-from turns_kit import background, statuses
+from turns_kit import background, echo, statuses
 
 import runnel
 from runnel import Code
@@ -229,3 +229,20 @@ async def test_a_quota_delays_a_turn_s_records_and_repeats_nothing(
         spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
         await completed(turns, "c")
         assert ((await turns.read("c"))[0]["attempt"], runs) == (1, list(range(12)))
+
+
+async def test_a_sender_without_consume_is_listed_and_can_rename(guarded: Cluster, clean_loop: None) -> None:
+    async def is_listed() -> bool:
+        return [it["title"] for it in await turns.list("ada/")] == ["first", "Renamed"]
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "web --send --read") as web,
+        background() as spawn,
+    ):
+        spawn((turns := await Turns.open(ops)).serve(echo))
+        for leaf, count in (("first", 1), ("second", 1), ("first", 2)):
+            await Turns(web, "turns").send(f"ada/{leaf}", leaf)
+            await completed(turns, f"ada/{leaf}", count)
+        await Turns(web, "turns").rename("ada/second", "Renamed")
+        await until(is_listed)

@@ -365,3 +365,51 @@ async def test_writes_that_wait_for_each_other_keep_their_own_deadlines(clean_lo
         assert all(isinstance(each, runnel.Refused) for each in await asyncio.wait_for(calls, 60))
     finally:
         await client.close()
+
+
+async def test_a_step_that_is_cancelled_while_it_is_stored_keeps_that_result(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    amounts = [900, 90]
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        def plan() -> int:
+            first.cancel()
+            return amounts.pop(0)
+
+        first: asyncio.Task[int] = asyncio.create_task(turn.step("plan", plan))
+        await asyncio.wait([first])
+        yield str(await turn.step("plan", plan))
+
+    spawn(turns.serve(answer))
+    turn = await device.sees(await turns.send("c", "?"), status="completed")
+    assert (turn["text"], amounts) == ("900", [90])
+
+
+@pytest.mark.parametrize(("names", "blamed"), [("a", 3), ("ab", 2)])
+async def test_a_third_failure_counts_for_a_handler_only_if_no_other_suspect_ran_beside_it(
+    names: str, blamed: int, client: runnel.Client, topic: str, spawn: Spawn
+) -> None:
+    turns, seen = await Turns.open(client, topic, max_attempts=0), dict[str, int]()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        seen[turn.conversation] = turn.failures
+        yield "?"
+        await asyncio.Event().wait()
+
+    async def fail(name: str, times: int) -> None:
+        async with client.attach(name, topic=topic) as hold:
+            for _ in range(times):
+                await hold.next()
+                await hold.fail()
+
+    for times, expected in ((2, 2), (1, blamed)):
+        for name in names:
+            await turns.send(name, "?", id="a")
+        await asyncio.gather(*(fail(name, times) for name in names))
+        seen.clear()
+        serving = spawn(turns.serve(answer, deadline=PATIENCE))
+        await until(lambda: len(seen) == len(names))
+        assert set(seen.values()) == {expected}
+        serving.cancel()
+        await asyncio.wait([serving])

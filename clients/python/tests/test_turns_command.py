@@ -15,11 +15,12 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from cluster import PATIENCE, PROGRAM, ROOT, Cluster, free_ports, until
-from turns_kit import Device, Spawn, events_from
+from fastapi import FastAPI
+from turns_kit import Device, Spawn, events_from, serving
 
 import runnel
 from runnel.turns import Turns
-from runnel.turns.fastapi import BROWSER_JS
+from runnel.turns.fastapi import BROWSER_JS, router
 
 DONE = '{"done": true}\n'
 TRACE = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01"
@@ -260,3 +261,59 @@ async def test_only_a_204_lets_a_request_in(
                 assert response.status == 403
     assert puppet.calls[0] == {"conversation": "a&b", "action": "messages"}
     assert [turn["id"] for turn in await turns.read("a&b")] == ["204"]
+
+
+async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    turns, together = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
+    names: set[str] = set()
+
+    async def handle(request: web.BaseRequest) -> web.Response:
+        name, is_first = (await request.json())["conversation"], not together.is_set()
+        names.add(name)
+        if len(names) == 2:
+            together.set()
+        await together.wait()
+        return web.Response(text="" if is_first or name == "poison" else DONE)
+
+    async def ends() -> list[str]:
+        found = [(await turns.read(name))[0]["status"] for name in ("poison", "innocent")]
+        return [*found] if set(found) <= {"parked", "completed"} else []
+
+    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
+        for name in ("poison", "innocent"):
+            await turns.send(name, "?")
+        await until(ends)
+        assert await ends() == ["parked", "completed"]
+
+
+@pytest.mark.parametrize("host", ["command", "fastapi"])
+async def test_events_do_not_pass_to_a_name_s_next_owner(
+    host: str, cluster: Cluster, topic: str, turns: Turns, http: aiohttp.ClientSession
+) -> None:
+    members = {"bob"}
+
+    async def may(_: web.BaseRequest) -> web.Response:
+        return web.Response(status=204 if members else 403)
+
+    async with contextlib.AsyncExitStack() as stack:
+        if host == "command":
+            url = f"http://127.0.0.1:{(await stack.enter_async_context(RawTestServer(may))).port}"
+            url = (await stack.enter_async_context(command(cluster, topic, url, "--authorize", url))).url
+        else:
+            url, app = "", FastAPI()
+            app.include_router(
+                router(None, authorize=lambda *_: bool(members), topic=topic, connect=cluster.client)
+            )
+            http = await stack.enter_async_context(serving(app))
+        await turns.send("deleted", "his own")
+        for name in ("deleted", "unborn"):
+            members.add("bob")
+            async with http.get(f"{url}/{name}/events") as response:
+                assert b"snapshot" in await response.content.readline()
+                members.clear()
+                await turns.delete(name)
+                await turns.send(name, "secret")
+                async for line in response.content:
+                    assert b"secret" not in line

@@ -5,12 +5,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import subprocess
 import time
 from collections.abc import AsyncIterator
 from typing import Any
 
 import pytest
-from cluster import Cluster, until
+from cluster import PROGRAM, Cluster, until
 from fastapi import FastAPI
 from turns_kit import Device, Spawn, echo, serving
 
@@ -222,7 +223,7 @@ async def test_old_turns_are_trimmed_and_free_their_room(
     assert device.turns["c"]["text"] == "a b" and await turns.read("ada/c") == list(device.turns.values())
     assert await ids(turns, "ada/c", last=9, before=device.turns["c"]["cursor"]) == ["a", "b"]
     assert not [it async for it in client.replay("ada/c", topic=topic) if b"xxxxxxxxxx" in it.body]
-    assert await titles(turns) == [("ada/c", "Question 0")]
+    assert await titles(turns) == [("ada/c", "?")]
 
 
 async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
@@ -249,3 +250,115 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
         ("e", False),
     ]
     assert (await client.read("c", topic=topic)).messages[0].position.seq > 1
+
+
+async def stored(client: runnel.Client, topic: str, name: str) -> bytes:
+    return b"".join(it.body for it in (await client.follow(name, topic=topic)).messages)
+
+
+async def trim_all(turns: Turns, name: str, left: int = 0) -> None:
+    async def is_trimmed() -> bool:
+        await turns.trim(name, 0)
+        return len(await turns.read(name)) == left
+
+    await until(is_trimmed)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+async def test_a_trim_leaves_no_copy_of_an_earlier_title(
+    is_renamed: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    spawn(turns.serve(names_history))
+    await turns.send("ada/c", "secret question")
+    await store_turns(client, topic, range(9), "ada/c")
+    await settle(client, topic, "ada/c")
+    records = await stored(client, topic, "ada/c")
+    assert b"checkpoint" in records and records.count(b"secret") == 1
+    for title in ("secret title", "Refunds") * is_renamed:
+        await turns.rename("ada/c", title)
+    for content in ("second", "third"):
+        await settle(client, topic, "ada/c")
+        await trim_all(turns, "ada/c")
+        await turns.send("ada/c", content)
+        await settle(client, topic, "ada/c")
+        assert await titles(turns) == [("ada/c", "Refunds" if is_renamed else content)]
+    assert b"secret" not in await stored(client, topic, "ada/c")
+
+
+async def test_the_ids_of_trimmed_turns_stay_known(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    spawn(turns.serve(echo))
+    for batch in (range(600), range(600, 1200)):
+        await store_turns(client, topic, batch)
+        await settle(client, topic)
+        await turns.send("c", "?")
+        await trim_all(turns, "c")
+    for id in ("0", "599", "600", "1199", "new"):
+        await turns.send("c", "?", id=id)
+    assert await ids(turns) == ["new"]
+
+
+async def test_only_a_new_message_moves_a_conversation_up(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    for name in ("ada/older", "ada/newer"):
+        await turns.send(name, "?", id="a")
+    await turns.reindex()
+    before = await turns.list("ada/")
+    await turns.send("ada/older", "?", id="a")
+    assert await turns.list("ada/") == before
+    spawn(turns.serve(echo))
+    await settle(client, topic, "ada/older")
+    assert await turns.list("ada/") == before
+
+
+async def test_a_new_server_lists_what_a_dead_one_has_answered_and_not_listed(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await store_turns(client, topic, range(1), "ada/c")
+    await client.append("ada/c/0", ["{}"], close=True, topic=f"{topic}.output")
+    async with client.attach("ada/c", topic=topic) as hold:
+        await hold.commit((await client.read("ada/c", topic=topic)).end)
+    spawn(turns.serve(echo))
+    await until(lambda: titles(turns))
+
+
+@pytest.mark.parametrize("way", ["together", "command", "unnoticed"])
+async def test_an_index_keeps_no_deleted_name(
+    way: str, cluster: Cluster, client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    async def is_clean() -> bool:
+        return b"gone" not in await stored(client, topic, "ada/.conversations")
+
+    names = [f"ada/gone-{number}" for number in range(20 if way == "together" else 2)]
+    for name in ("ada/kept", *names):
+        await store_turns(client, topic, range(1), name)
+    await turns.reindex()
+    if way == "together":
+        await asyncio.gather(*map(turns.delete, names))
+    elif way == "command":
+        for name in names:
+            command = [PROGRAM, "channel", "delete", name, "--topic", topic, "--force"]
+            await asyncio.to_thread(subprocess.check_call, command, env=cluster.environment())
+    else:
+        await asyncio.gather(*(client.delete(name, topic=topic, force=True) for name in names))
+        await turns.list("ada/")
+        await until(is_clean)
+    assert await is_clean() and await titles(turns) == [("ada/kept", "Question 0")]
+
+
+@pytest.mark.parametrize("days", [-2, 2])
+async def test_a_server_s_wrong_clock_trims_nothing_and_ends_no_wait(
+    days: int, turns: Turns, spawn: Spawn, device: Device, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield str(await turn.wait("approval", timeout=3600))
+
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + days * 86_400)
+    spawn(turns.serve(answer))
+    await device.sees(await turns.send("c", "?", id="a"), status="waiting")
+    await turns.reply("c", "a", True)
+    await device.sees("a", status="completed", text="True")
+    assert await turns.trim("c", 86_400) == 0

@@ -1139,3 +1139,86 @@ test("the route's span is active in the handler, and the first token is timed", 
   await sees(await turns.send("c", ""), { text: "span none", status: "completed" });
   match(await turns.metrics(), /^runnel_first_token_seconds_count\S+ 3$/m);
 });
+
+/** A page whose requests go straight to the routes, unless `refuse` gives a status for them. */
+function pageOf(
+  t: TestContext,
+  turns: Turns<string>,
+  refuse: (url: string, body: unknown) => number | false,
+) {
+  const handle = fetchHandler(turns, OPEN);
+  const page = new Conversation<string>("http://app/c", () => {}, {
+    onError() {},
+    async fetch(url, init) {
+      const status = refuse(url, init.body);
+      if (status) return new Response(null, { status });
+      const response = await handle(new Request(url, init));
+      return new Response(
+        response.body?.pipeThrough(new TransformStream(), { signal: init.signal! }),
+        response,
+      );
+    },
+  });
+  t.after(() => page.close());
+  return page;
+}
+
+test("an edit that is sent again stays an edit", async (t) => {
+  const { turns } = await setUp(t);
+  let isLoggedOut = false;
+  const page = pageOf(t, turns, (url) => isLoggedOut && url.endsWith("messages") && 401);
+  await page.send("Send 900 euros");
+  await until(() => page.turns.length);
+  isLoggedOut = true;
+  await rejects(page.edit(page.turns[0]!, "Send 90 euros"));
+  isLoggedOut = false;
+  await page.send(page.pending[0]!.content, page.pending[0]!.id);
+  deepEqual(
+    (await turns.read("c")).map(({ parent }) => parent),
+    [null, null],
+  );
+});
+
+test("a page's first reply counts, although it is held up", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  let refusals = 3;
+  const page = pageOf(t, turns, (_, body) => String(body).includes("first") && refusals-- > 0 && 503);
+  serve(async function* (turn) {
+    yield (await turn.wait<string>("approval"))!;
+  });
+  const waiting = await sees(await turns.send("c", "?"), { status: "waiting" });
+  await Promise.all([page.reply(waiting, "first"), rejects(page.reply(waiting, "second"), { status: 409 })]);
+  await sees(waiting.id, { text: "first" });
+});
+
+test("a reader that was away during a trim drops the trimmed turns, and its events end after a while", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  serve(echo);
+  await sees(await turns.send("c", "old"), { status: "completed" });
+  const { cursor: from } = await sees(await turns.send("c", "hang"), { text: "hang" });
+  const before = await turns.read("c");
+  await until(() => turns.trim("c", 0));
+  let text = "";
+  const request = { conversation: "c", from, sse: true, lasts: 1 };
+  for await (const piece of turns[LINK].watch(request, AbortSignal.timeout(PATIENCE_MS))) text += piece;
+  const events = text
+    .trim()
+    .split("\n\n")
+    .map((line) => JSON.parse(line.slice(5)) as TurnEvent<string>);
+  const shown = events.reduce(applyEvent, before).map(({ content }) => content);
+  deepEqual([shown, events.at(-1)], [["hang"], { type: "reconnect" }]);
+});
+
+test("events do not pass to a name's next owner", async (t) => {
+  const { turns } = await setUp(t);
+  await turns.send("deleted", "his own");
+  for (const name of ["deleted", "unborn"]) {
+    let checks = 0;
+    const response = await fetchHandler(turns, { authorize: () => !checks++ })(
+      new Request(`http://app/${name}/events`),
+    );
+    await turns.delete(name);
+    await turns.send(name, "secret");
+    for await (const piece of response.body!) ok(!Buffer.from(piece).includes("secret"));
+  }
+});

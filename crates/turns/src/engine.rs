@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use runnel_client_core::{CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Output};
+use runnel_client_core::{CallId, Ending, HoldEvent, HoldId, Instant, Machine, MemberId, Output, Reply};
 
 use crate::io::{Answerer, Deliveries, Event, Io, Loan, Membership, Request};
 use crate::request::{self, Control};
@@ -89,6 +89,11 @@ impl Engine {
     pub fn claim(&mut self, machine: &mut Machine, now: Instant, output: Output) -> Option<Output> {
         match output {
             Output::Ended(id, Ending::Done(outcome)) if id.0 > Io::FIRST_NUMBER => {
+                if let Ok(Reply::Channel(info)) = &outcome
+                    && info.time != 0
+                {
+                    self.io.queues().cluster_time = Some((now, info.time));
+                }
                 _ = self.calls.remove(&id)?.send(outcome);
             }
             Output::Lent(id) if id.0 > Io::FIRST_NUMBER => self.take_loans(machine, now, id),

@@ -52,8 +52,10 @@ pub enum Request {
 
 pub struct Queues {
     pub now: Instant,
-    /// A moment, and its time in milliseconds since the Unix epoch.
+    /// A moment, and its time on the host's clock, in milliseconds since the Unix epoch.
     pub time_of_day: (Instant, u64),
+    /// The same on the cluster's clock, from the latest inspect.
+    pub cluster_time: Option<(Instant, u64)>,
     pub requests: Vec<Request>,
     pub events: VecDeque<Event>,
     pub timers: BTreeMap<(Instant, u64), Waker>,
@@ -105,8 +107,15 @@ impl Io {
 
     pub fn new(now: Instant, timeout: Duration) -> Io {
         let (requests, events, timers) = Default::default();
-        let queues =
-            Queues { now, time_of_day: (now, 0), requests, events, timers, last_number: Io::FIRST_NUMBER };
+        let queues = Queues {
+            now,
+            time_of_day: (now, 0),
+            cluster_time: None,
+            requests,
+            events,
+            timers,
+            last_number: Io::FIRST_NUMBER,
+        };
         Io { queues: Arc::new(Mutex::new(queues)), began: now, timeout, shared_deadline: None }
     }
 
@@ -134,9 +143,11 @@ impl Io {
         self.queues().now
     }
 
-    /// Milliseconds since the Unix epoch, on the host's clock.
+    /// Milliseconds since the Unix epoch, on the clock that dates records. The host's stands in for it only until
+    /// the first conversation has been loaded.
     pub fn time(&self) -> u64 {
-        let Queues { now, time_of_day: (then, time), .. } = *self.queues();
+        let Queues { now, time_of_day, cluster_time, .. } = *self.queues();
+        let (then, time) = cluster_time.unwrap_or(time_of_day);
         time + now.saturating_duration_since(then).as_millis() as u64
     }
 

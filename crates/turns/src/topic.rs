@@ -16,6 +16,7 @@ use crate::conversation::Shared;
 use crate::io::{Io, refused, unless};
 use crate::server::draft::Draft;
 use crate::server::metrics::Metrics;
+use crate::server::suspects::Suspects;
 use crate::watched::{Watched, lock};
 
 const OUTPUT_IDLE: u64 = 3_600_000;
@@ -30,6 +31,7 @@ pub struct Registry {
     /// The number of each conversation's latest write that has not ended, and what tells of its end.
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,
+    pub suspects: Suspects,
     /// By topic.
     metrics: BTreeMap<String, Metrics>,
 }

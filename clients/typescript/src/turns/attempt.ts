@@ -61,6 +61,14 @@ function momentOf(end: number | Date): number {
   return Math.max(moment, 0);
 }
 
+/** The core counts a span from the cluster's time, since this machine's clock may be wrong. */
+function dueOf(end: number | Date): { at: number } | { after: number } {
+  const at = momentOf(end);
+  return end instanceof Date ? { at } : { after: limits.span("a delay", end, Infinity) };
+}
+
+const DUE = Symbol("due");
+
 /**
  * A handler throws this to be called again after so many milliseconds, or at a time.
  *
@@ -69,10 +77,13 @@ function momentOf(end: number | Date): number {
 export class Postpone extends Error {
   override readonly name = "Postpone";
   readonly untilMs: number;
+  /** @hidden */
+  readonly [DUE]: object;
 
   constructor(end: number | Date) {
     super("the turn has been postponed");
     this.untilMs = momentOf(end);
+    this[DUE] = dueOf(end);
   }
 }
 
@@ -142,7 +153,7 @@ export class Attempt<Content> {
       const reason = { code: String(code).toWellFormed(), message: message.toWellFormed() };
       ending =
         error instanceof Postpone
-          ? { status: "postponed", until: error.untilMs }
+          ? { status: "postponed", until: error[DUE] }
           : { status: "failed", error: reason };
       if (!(error instanceof Postpone || error instanceof Fail || turn.signal.aborted))
         onError(error, turn.conversation);
@@ -210,7 +221,7 @@ export class Attempt<Content> {
 
   async #wait(name: string, prompt: unknown, options: { timeout?: number | Date }): Promise<never> {
     limits.checkOptions(options, ["timeout"]);
-    const [{ signal }, until] = [this.#cancellation, momentOf(options.timeout ?? DEFAULT_WAIT_MS)];
+    const [{ signal }, until] = [this.#cancellation, dueOf(options.timeout ?? DEFAULT_WAIT_MS)];
     for (const own of enclosingSteps.getStore() ?? []) own.end();
     for (let step; (step = [...this.#begun.values()].find(({ hasEnded }) => !hasEnded));) await step.ended;
     await this.#note({ wait: { wait: { name, prompt }, until } });

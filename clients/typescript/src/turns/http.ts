@@ -9,6 +9,8 @@ import { TRACE_HEADERS, activeHeaders } from "./tracing.js";
 import { Busy, LINK, NotWaiting, type Turns, type WhenBusy } from "./turns.js";
 
 const MAX_PAGE_TURNS = 100;
+/** The piece of events which says that a conversation has begun under the name. It may be somebody else's. */
+const BEGUN = Buffer.from(": begun\n\n");
 /** Any other error is a 503, after which the browser repeats the request with the same id. */
 const STATUSES: Partial<Record<Code, number>> = { BAD_REQUEST: 400, BAD_NAME: 400, MESSAGE_TOO_LARGE: 413 };
 
@@ -43,10 +45,11 @@ export function fetchHandler<Content>(
     if (request.method !== (action === "events" || action === "turns" ? "GET" : "POST"))
       throw new HttpError(405, "this route takes another method");
     const conversation = decodeName(name);
-    if (authorize !== "everybody" && (await authorize(request, conversation)) !== true)
-      throw new HttpError(403, "you may not use this conversation");
+    const isAllowed = async () =>
+      authorize === "everybody" || (await authorize(request, conversation)) === true;
+    if (!(await isAllowed())) throw new HttpError(403, "you may not use this conversation");
     if (action === "events")
-      return eventResponse(turns, conversation, {
+      return checkedEvents(turns, conversation, isAllowed, {
         last: lastIn(query),
         from: query.get("from") ?? undefined,
       });
@@ -87,7 +90,17 @@ export function fetchHandler<Content>(
 export async function eventResponse<Content>(
   turns: Turns<Content>,
   conversation: string,
-  { last, from }: { last?: number | undefined; from?: string | undefined } = {},
+  options: { last?: number | undefined; from?: string | undefined } = {},
+): Promise<Response> {
+  // The application's route checks when the browser connects again.
+  return checkedEvents(turns, conversation, async () => false, options);
+}
+
+async function checkedEvents<Content>(
+  turns: Turns<Content>,
+  conversation: string,
+  isStillAllowed: () => Promise<boolean>,
+  { last, from }: { last?: number | undefined; from?: string | undefined },
 ): Promise<Response> {
   const cancellation = new AbortController();
   const pieces = turns[LINK].watch({ conversation, last, from, sse: true }, cancellation.signal);
@@ -101,7 +114,11 @@ export async function eventResponse<Content>(
     async pull(stream) {
       try {
         const { value } = unsent.pop() ?? (await pieces.next());
-        if (value && !cancellation.signal.aborted) stream.enqueue(value);
+        const goesOn = value && (!value.equals(BEGUN) || (await isStillAllowed().catch(() => false)));
+        if (cancellation.signal.aborted) return;
+        if (goesOn) return stream.enqueue(value);
+        cancellation.abort();
+        stream.close();
       } catch (error) {
         if (!(error instanceof RunnelError)) throw error;
         // The browser connects again, perhaps to a server that can reach the cluster.

@@ -54,7 +54,7 @@ export class Link {
     }
     // A watcher that is aborted while it waits at a `yield` may never reach the `finally`.
     const unwatch = signal && onAbort(signal, end);
-    ended.catch(end);
+    ended.then(end, end);
     try {
       while (!hasEnded) {
         const pulled = new Promise<Buffer | undefined>((resolve) => (take = resolve));

@@ -926,6 +926,7 @@ export interface ChannelInfo {
   form: Form | undefined;
   suspendedWithoutGroupsUntil: bigint;
   lastCold: Position | undefined;
+  time: bigint;
   generation: bigint;
 }
 
@@ -6272,6 +6273,7 @@ function createBaseChannelInfo(): ChannelInfo {
     form: undefined,
     suspendedWithoutGroupsUntil: 0n,
     lastCold: undefined,
+    time: 0n,
     generation: 0n,
   };
 }
@@ -6337,6 +6339,12 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
     }
     if (message.lastCold !== undefined) {
       Position.encode(message.lastCold, writer.uint32(1762).fork()).join();
+    }
+    if (message.time !== 0n) {
+      if (BigInt.asUintN(64, message.time) !== message.time) {
+        throw new globalThis.Error("value provided for field message.time of type uint64 too large");
+      }
+      writer.uint32(19200).uint64(message.time);
     }
     if (message.generation !== 0n) {
       if (BigInt.asUintN(64, message.generation) !== message.generation) {
@@ -6480,6 +6488,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.lastCold = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 2400: {
+            if (tag !== 19200) {
+              break;
+            }
+
+            message.time = reader.uint64() as bigint;
             continue;
           }
           case 30: {

@@ -7,7 +7,7 @@ use runnel_proto::limits::MAX_NAME_BYTES;
 use super::connection::{Connection, Named};
 use crate::output::note;
 
-/// Runs a channel's deletion, and then deletes its outputs if it is a conversation.
+/// Runs a channel's deletion, and then deletes its outputs and its entry in a list if it is a conversation.
 ///
 /// The outputs are listed first, so that those of a new conversation with the same name are spared.
 pub async fn delete_with_outputs(
@@ -37,6 +37,19 @@ pub async fn delete_with_outputs(
                 return Err(anyhow!("{} is deleted, but not all its answers: {failure}", named.channel));
             }
             _ => {}
+        }
+    }
+    if client
+        .ready()
+        .await
+        .is_ok_and(|it| it.topic(named.topic.as_bytes()).is_some_and(|topic| topic.holds_turns))
+    {
+        let request = serde_json::json!({ "conversation": named.channel }).to_string();
+        if let Err(failure) = client.turns(&named.topic, u64::MAX).ask("unlist", &request).await {
+            return Err(anyhow!(
+                "{} is deleted, but its name may still be in its folder's index: {failure}",
+                named.channel
+            ));
         }
     }
     Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use axum::http::{HeaderValue, StatusCode, header};
@@ -34,7 +34,7 @@ pub struct Handler {
 
 pub enum Ending {
     Completed,
-    /// Until so many milliseconds since the Unix epoch.
+    /// For so many milliseconds.
     Postponed(u64),
     Failed {
         code: String,
@@ -67,9 +67,9 @@ pub fn note<T: Serialize>(
     link.ask("attempt", &Fields::of("attempt", attempt).with("note", note).encode())
 }
 
-fn moment_after(seconds: f64) -> Result<u64> {
+fn delay_millis(seconds: f64) -> Result<u64> {
     anyhow::ensure!(seconds < 1e12, "a turn cannot be postponed, or wait, for ever");
-    Ok((UNIX_EPOCH.elapsed()? + Duration::from_secs_f64(seconds.max(0.0))).as_millis() as u64)
+    Ok(Duration::from_secs_f64(seconds.max(0.0)).as_millis() as u64)
 }
 
 /// With its causes, and without the URL, which may have a password.
@@ -90,7 +90,9 @@ impl Handler {
     pub fn end(&self, attempt: u64, ending: Ending) {
         let last = match ending {
             Ending::Completed => json!({ "done": { "status": "completed" } }),
-            Ending::Postponed(until) => json!({ "done": { "status": "postponed", "until": until } }),
+            Ending::Postponed(span) => {
+                json!({ "done": { "status": "postponed", "until": { "after": span } } })
+            }
             Ending::Failed { code, message } => {
                 json!({ "done": { "status": "failed", "error": { "code": code, "message": message } } })
             }
@@ -135,7 +137,7 @@ impl Handler {
             "postponing a turn, since the handler is unavailable: {why}"
         );
         let doubled = FIRST_PAUSE * 2_u32.saturating_pow(attempt.turn.attempt.saturating_sub(1));
-        moment_after(asked_pause.unwrap_or(doubled.min(LONGEST_PAUSE)).as_secs_f64()).map(Ending::Postponed)
+        delay_millis(asked_pause.unwrap_or(doubled.min(LONGEST_PAUSE)).as_secs_f64()).map(Ending::Postponed)
     }
 
     async fn read(&self, attempt: u64, response: Response) -> Result<Ending> {
@@ -172,7 +174,7 @@ impl Handler {
         let (told, ending) = match directive {
             Directive::Resume(false) | Directive::Done(false) => return Ok(None),
             Directive::Done(true) => return Ok(Some(Ending::Completed)),
-            Directive::Postpone { seconds } => return Ok(Some(Ending::Postponed(moment_after(seconds)?))),
+            Directive::Postpone { seconds } => return Ok(Some(Ending::Postponed(delay_millis(seconds)?))),
             Directive::Fail { code, message } => {
                 return Ok(Some(Ending::Failed { code: code.unwrap_or_else(|| "failed".into()), message }));
             }
@@ -181,7 +183,10 @@ impl Handler {
             Directive::Wait { name, prompt, timeout_seconds } => {
                 let wait = Fields::of("wait", Fields::of("name", name).with("prompt", prompt));
                 (
-                    Fields::of("wait", wait.with("until", moment_after(timeout_seconds)?)),
+                    Fields::of(
+                        "wait",
+                        wait.with("until", Fields::of("after", delay_millis(timeout_seconds)?)),
+                    ),
                     Some(Ending::Cancelled),
                 )
             }

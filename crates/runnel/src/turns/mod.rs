@@ -157,6 +157,7 @@ async fn serve(args: &Serve, link: TurnsLink, connection: &Connection) -> Result
     let settings = json!({
         "concurrency": args.concurrency,
         "deadline": millis(LOAN_DEADLINE),
+        "has_separate_handler": true,
         "history": args.history,
         "keep": args.keep.map(millis),
         "flush_interval": millis(args.flush_interval),

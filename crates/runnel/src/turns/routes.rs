@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
-use runnel_client::TurnsLink;
+use runnel_client::{Code, TurnsLink};
 use serde::{Deserialize, Serialize};
 
 use super::access::Access;
@@ -20,6 +20,8 @@ use super::problem::{Problem, read_object};
 
 pub const TRACE_HEADERS: [&str; 2] = ["traceparent", "tracestate"];
 const BROWSER_JS: &str = include_str!("../../../../clients/python/src/runnel/turns/browser.js");
+/// The piece of events which says that a conversation has begun under the name. It may be somebody else's.
+const BEGUN: &str = ": begun\n\n";
 const MAX_PAGE_TURNS: u32 = 100;
 
 pub struct Routes {
@@ -83,7 +85,7 @@ async fn dispatch(
     routes.access.check(&routes.http, &head.headers, conversation, action).await?;
     let call = Fields::of("conversation", conversation);
     match action {
-        "events" => routes.events(call, Range::of(&head.uri)?).await,
+        "events" => routes.events(conversation.into(), head.headers, Range::of(&head.uri)?).await,
         "turns" => routes.page(call, Range::of(&head.uri)?).await,
         "messages" => routes.send(call, read_object(&head.headers, body).await?, &head.headers).await,
         _ => {
@@ -135,17 +137,27 @@ impl Routes {
         Ok(([("cache-control", "no-store")], Json(page)).into_response())
     }
 
-    /// The events end at a failure. The browser then connects again.
-    async fn events(&self, call: Fields, range: Range) -> Result<Response, Problem> {
-        let call = call.with("last", range.last).with("from", range.from).with("sse", true);
-        let mut watch = self.link.begin("watch", call.encode());
+    /// The events end at a failure, or when the engine ends them. The browser then connects again.
+    async fn events(
+        self: Arc<Self>,
+        name: String,
+        asked: HeaderMap,
+        range: Range,
+    ) -> Result<Response, Problem> {
+        let call = Fields::of("conversation", &name).with("last", range.last).with("from", range.from);
+        let mut watch = self.link.begin("watch", call.with("sse", true).encode());
         let first = watch.pull().await?;
-        let rest = stream::unfold(watch, async |mut watch| {
-            let piece = watch
-                .pull()
-                .await
-                .inspect_err(|failure| tracing::warn!("ending a reader's events: {failure}"));
-            Some((piece.ok()?, watch))
+        let rest = stream::unfold((self, name, asked, watch), async |(routes, name, asked, mut watch)| {
+            let piece = match watch.pull().await {
+                Err(failure) if failure.code() == Code::Closed => None,
+                pulled => {
+                    pulled.inspect_err(|failure| tracing::warn!("ending a reader's events: {failure}")).ok()
+                }
+            }?;
+            if piece == BEGUN {
+                routes.access.check(&routes.http, &asked, &name, "events").await.ok()?;
+            }
+            Some((piece, (routes, name, asked, watch)))
         });
         let pieces = stream::iter([first]).chain(rest).map(Ok::<_, Infallible>);
         let headers = [

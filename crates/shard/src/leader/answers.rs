@@ -274,7 +274,10 @@ impl Leading<'_> {
         let (key, record) = (self.cx.state.table.key(slot), self.cx.state.record(slot));
         match describe_channel(reply_to.connection, key, &record, Some(slot), self.parts.holders(), &self.cx)
         {
-            Some(info) => self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Channel(info)),
+            Some(mut info) => {
+                info.time = self.cx.time();
+                self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Channel(info))
+            }
             None => self.cx.refuse(reply_to.connection, reply_to.number, Code::UnknownTopic),
         }
     }

@@ -52,6 +52,7 @@ pub fn describe_channel(
         groups: groups.collect(),
         suspended_without_groups_until: record.suspended_without_groups_until,
         generation: cx.state.summary.generation_shown(record.life),
+        time: 0,
         shard: cx.shard.0,
         leader: cx.view.node.0,
         nodes: cx.view.cluster.shard(cx.shard).map(|shard| shard.nodes.clone()).unwrap_or_default(),

@@ -6,11 +6,15 @@
 //!
 //! An entry has no title, only the position of the record that has it. Reading that record also shows whether the
 //! conversation still exists, and no user's words outlast it in the index.
+//!
+//! Nor do names. A worker or a compaction looks for each conversation after it has written its name, and a deletion
+//! reads the index after its conversation has gone. So whichever comes second takes the name out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{ok, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use runnel_client_core::Outcome;
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
@@ -22,6 +26,7 @@ use super::writes::MAX_RACES;
 use super::{Conversation, GONE, Want, next_after};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Fields, Object, encode};
+use crate::patience::Patience;
 use crate::topic::{Topic, check_conversation};
 use crate::transcript::title_in;
 
@@ -31,8 +36,8 @@ const MAX_LISTED: usize = 10_000;
 const MAX_PAGE: usize = 1_000;
 /// How many conversations are read or deleted at once.
 pub const AT_ONCE: usize = 64;
-/// A message is stored already, so its sender waits no longer than this for the entry.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A message is stored already, so its sender and its worker wait no longer than this for the entry.
+pub const PATIENCE: Duration = Duration::from_secs(1);
 /// What a record of the index has besides its entries.
 const RECORD_OVERHEAD: usize = 64;
 
@@ -81,16 +86,35 @@ impl Conversation {
         let seq = self.transcript.summary.title_seq;
         (seq != 0).then(|| Position::new(self.transcript.position.life, seq))
     }
+
+    /// What its folder's index should say of it, if it has a folder and a message.
+    pub fn listing(&self) -> Option<Listing> {
+        let last = self.transcript.turns.values().next_back();
+        let time = last.map_or(self.transcript.summary.last_time, |turn| turn.created_at);
+        (time != 0 && self.name.contains('/')).then_some(Listing { title: self.title_position()?, time })
+    }
 }
 
-/// Moves a conversation to the top of its list. A failure is only logged, since the next message mends it.
-pub async fn touch(topic: &Topic, name: &str, title: Position) {
-    // A token without `consume` leaves this to the worker.
-    if let Some(outcome) = topic.io.within(PATIENCE, add(topic, name, title, None)).await
-        && let Err(failure) = unless(&[Code::Forbidden], outcome)
-    {
-        tracing::warn!("could not list the conversation {name:?}: {failure}");
+#[derive(Clone, Copy, PartialEq)]
+pub struct Listing {
+    pub title: Position,
+    /// That of the latest message.
+    pub time: u64,
+}
+
+impl Listing {
+    /// Safe to repeat, at any time.
+    pub async fn write(self, topic: &Topic, name: &str) -> Outcome<()> {
+        add(topic, name, self.title, Some(self.time)).await?;
+        if exists(topic, name).await? { Ok(()) } else { unlist(topic, name).await }
     }
+}
+
+/// Lists a message for its sender, by default with the present time. If that fails, its worker does it.
+pub async fn touch(topic: &Topic, name: &str, title: Position, time: Option<u64>) {
+    // An entry that came much later would give the message a wrong time.
+    let io = topic.io.ending_by(topic.io.deadline().min(topic.io.now() + PATIENCE));
+    _ = add(&Topic { io, ..topic.clone() }, name, title, time).await;
 }
 
 pub async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) -> Outcome<()> {
@@ -99,9 +123,7 @@ pub async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) 
     let appended =
         topic.io.append(topic.channel(&index_of(folder)), committing(&[encode(entry)], None)).await?;
     if appended.end.is_some_and(|end| end.seq.is_multiple_of(COMPACT_EVERY)) {
-        let (own, folder) = (topic.clone(), folder.to_owned());
-        // The next one makes up for one that fails.
-        topic.io.spawn(async move { _ = compact(&own, &folder, None).await });
+        compact_later(topic, folder, BTreeSet::new());
     }
     Ok(())
 }
@@ -140,39 +162,86 @@ async fn read(topic: &Topic, folder: &str) -> Outcome<(Vec<(String, Entry)>, Opt
     Ok((entries, after))
 }
 
-/// Rewrites the index, without the entry of a conversation that has been deleted.
-pub async fn compact(topic: &Topic, folder: &str, deleted: Option<&str>) -> Outcome<()> {
-    let room = topic.max_record_bytes().await?.saturating_sub(RECORD_OVERHEAD);
-    'reading: for races in 0.. {
+pub async fn exists(topic: &Topic, name: &str) -> Outcome<bool> {
+    let io = topic.io.ending_by(topic.io.deadline());
+    let info = Patience::new(&io).repeat(|| io.inspect(topic.channel(name))).await;
+    Ok(unless(&[Code::BadName], info)?.is_some_and(|info| info.exists))
+}
+
+/// Those of a folder's names that have no conversation.
+async fn absent(topic: &Topic, folder: &str, leaves: Vec<String>) -> Outcome<BTreeSet<String>> {
+    let looks = leaves
+        .into_iter()
+        .map(|leaf| async move { Ok((!exists(topic, &format!("{folder}/{leaf}")).await?).then_some(leaf)) });
+    stream::iter(looks).buffer_unordered(AT_ONCE).try_filter_map(ok).try_collect().await
+}
+
+/// Takes a deleted conversation's name out of its folder's index.
+pub async fn unlist(topic: &Topic, name: &str) -> Outcome<()> {
+    let Some((folder, leaf)) = name.rsplit_once('/') else { return Ok(()) };
+    // No list shows the name any more. A token for this one conversation, or a full disk, leaves it to the next compaction.
+    unless(&[Code::Forbidden, Code::DiskFull], compact(topic, folder, [leaf.to_owned()].into()).await)
+        .map(drop)
+}
+
+/// The next compaction makes up for one that fails.
+fn compact_later(topic: &Topic, folder: &str, gone: BTreeSet<String>) {
+    let (mut own, folder) = (topic.clone(), folder.to_owned());
+    own.io.shared_deadline = None;
+    topic.io.spawn(async move { _ = compact(&own, &folder, gone).await });
+}
+
+/// Rewrites the index without the names that have no conversation. If some are given, it does so only if it has any of them.
+async fn compact(topic: &Topic, folder: &str, mut gone: BTreeSet<String>) -> Outcome<()> {
+    loop {
         let (mut entries, end) = read(topic, folder).await?;
-        if let Some(leaf) = deleted {
-            let Some(at) = entries.iter().position(|(name, _)| name == leaf) else { break };
-            if topic.io.inspect(topic.channel(&format!("{folder}/{leaf}"))).await?.exists {
-                break;
+        if !gone.is_empty() {
+            // One of them may have begun again.
+            let listed =
+                entries.iter().map(|(leaf, _)| leaf.clone()).filter(|leaf| gone.contains(leaf)).collect();
+            gone = absent(topic, folder, listed).await?;
+            if gone.is_empty() {
+                return Ok(());
             }
-            entries.remove(at);
         }
+        entries.retain(|(leaf, _)| !gone.contains(leaf));
         entries.truncate(MAX_LISTED);
-        let stored = |(leaf, it): (String, Entry)| encode((leaf, it.title.life, it.title.seq, it.recency));
-        let all: Vec<String> = entries.into_iter().map(stored).collect();
-        // Without the condition, a rival compaction may bring a deleted name back, though no list shows it.
-        let (mut left, mut expected_last) = (&all[..], end.filter(|_| races < MAX_RACES));
-        loop {
-            let (mut count, mut bytes) = (0, 0);
-            while count < left.len() && (count == 0 || bytes + left[count].len() < room) {
-                (count, bytes) = (count + 1, bytes + left[count].len() + 1);
-            }
-            let append = committing(&left[..count], end.filter(|_| count == left.len()));
-            let append =
-                Append { mode: Mode::Existing.into(), expected_last: expected_last.take(), ..append };
-            match topic.io.append(topic.channel(&index_of(folder)), append).await {
-                Err(failure) if failure.code() == Code::WrongPosition => continue 'reading,
-                Ok(_) if count < left.len() => left = &left[count..],
-                outcome => return unless(GONE, outcome).map(drop),
-            }
+        if unless(GONE, replace(topic, folder, &entries, end).await)?.is_none() {
+            return Ok(());
+        }
+        gone = absent(topic, folder, entries.into_iter().map(|(leaf, _)| leaf).collect()).await?;
+        if gone.is_empty() {
+            return Ok(());
         }
     }
-    Ok(())
+}
+
+/// Appends the entries, and trims the index through `end`.
+async fn replace(
+    topic: &Topic,
+    folder: &str,
+    entries: &[(String, Entry)],
+    end: Option<Position>,
+) -> Outcome<()> {
+    let room = topic.max_record_bytes().await?.saturating_sub(RECORD_OVERHEAD);
+    let all: Vec<_> =
+        entries.iter().map(|(leaf, it)| encode((leaf, it.title.life, it.title.seq, it.recency))).collect();
+    let mut left = &all[..];
+    loop {
+        let (mut count, mut bytes) = (0, 0);
+        while count < left.len() && (count == 0 || bytes + left[count].len() < room) {
+            (count, bytes) = (count + 1, bytes + left[count].len() + 1);
+        }
+        let append = committing(&left[..count], end.filter(|_| count == left.len()));
+        topic
+            .io
+            .append(topic.channel(&index_of(folder)), Append { mode: Mode::Existing.into(), ..append })
+            .await?;
+        left = &left[count..];
+        if left.is_empty() {
+            return Ok(());
+        }
+    }
 }
 
 pub async fn list(topic: Topic, List { folder, limit, before }: List) -> Outcome<Vec<Listed>> {
@@ -188,14 +257,22 @@ pub async fn list(topic: Topic, List { folder, limit, before }: List) -> Outcome
     let (mut entries, _) = read(&topic, check_folder(&folder)?).await?;
     entries
         .retain(|(leaf, it)| before.as_ref().is_none_or(|before| (it.recency, leaf) < (before.0, &before.1)));
-    let (mut listed, mut left) = (Vec::new(), &entries[..]);
+    let (mut listed, mut gone, mut left) = (Vec::new(), BTreeSet::new(), &entries[..]);
     while listed.len() < limit && !left.is_empty() {
         // Once some have turned out to be gone, many more may be.
         let count = if left.len() == entries.len() { limit } else { AT_ONCE };
         let (some, rest) = left.split_at(count.min(left.len()));
         let looks: Vec<_> = some.iter().map(|(leaf, entry)| look_up(&topic, &folder, leaf, entry)).collect();
-        listed.extend(try_join_all(looks).await?.into_iter().flatten());
+        for (found, (leaf, _)) in try_join_all(looks).await?.into_iter().zip(some) {
+            match found {
+                Some(found) => listed.push(found),
+                None => _ = gone.insert(leaf.clone()),
+            }
+        }
         left = rest;
+    }
+    if !gone.is_empty() {
+        compact_later(&topic, check_folder(&folder)?, gone);
     }
     listed.truncate(limit);
     Ok(listed)
@@ -210,16 +287,22 @@ async fn look_up(topic: &Topic, folder: &str, leaf: &str, entry: &Entry) -> Outc
     if page.as_ref().is_err_and(|failure| matches!(failure.code(), Code::NoSuchChannel | Code::BadName)) {
         return Ok(None);
     }
-    let title =
-        match unless(&[Code::NotHeld, Code::BeyondEnd], page)?.and_then(|mut page| page.messages.pop()) {
-            Some(message) => title_in(&Fields::of(&String::from_utf8_lossy(&message.body))),
-            // The record has been trimmed, or the conversation has begun again. One that has lost its start has no title.
-            None => {
-                let loaded =
-                    unless(&[Code::BadRequest], Conversation::loaded(topic, &name, Want::Last(0)).await)?;
-                loaded.and_then(|it| it.transcript.summary.title)
+    let mut races = 0;
+    let title = match unless(&[Code::NotHeld, Code::BeyondEnd], page)?
+        .and_then(|mut page| page.messages.pop())
+    {
+        Some(message) => title_in(&Fields::of(&String::from_utf8_lossy(&message.body))),
+        // The record has been trimmed, or the conversation has begun again. One that has lost its start has no title.
+        None => loop {
+            let loaded =
+                unless(&[Code::BadRequest], Conversation::loaded(topic, &name, Want::Last(0)).await)?;
+            let Some(conversation) = loaded.filter(|it| it.title_position().is_some()) else { break None };
+            match conversation.title().await {
+                Err(failure) if GONE.contains(&failure.code()) && races < MAX_RACES => races += 1,
+                title => break unless(GONE, title)?.flatten(),
             }
-        };
+        },
+    };
     Ok(Some(Listed { name, title, updated_at: time, cursor: format!("{time}-{seq}-{leaf}") }))
 }
 
@@ -227,12 +310,8 @@ async fn look_up(topic: &Topic, folder: &str, leaf: &str, entry: &Entry) -> Outc
 pub async fn rebuild(topic: Topic, prefix: String) -> Outcome<usize> {
     async fn relist(topic: &Topic, name: &str) -> Outcome<bool> {
         let conversation = Conversation::loaded(topic, name, Want::Last(1)).await?;
-        let (Some(title), Some(last)) =
-            (conversation.title_position(), conversation.transcript.turns.values().next_back())
-        else {
-            return Ok(false);
-        };
-        add(topic, name, title, Some(last.created_at)).await.map(|()| true)
+        let Some(listing) = conversation.listing() else { return Ok(false) };
+        listing.write(topic, name).await.map(|()| true)
     }
     let channels = topic.io.channels(&topic.name, &prefix, false).await?;
     let names = channels.iter().filter_map(|channel| str::from_utf8(&channel.name).ok());

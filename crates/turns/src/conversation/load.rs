@@ -5,14 +5,15 @@
 
 use futures_util::future::try_join_all;
 use runnel_client_core::{Failure, Outcome};
-use runnel_proto::wire::{ChannelInfo, Followed};
+use runnel_proto::wire::{ChannelInfo, Followed, Message};
 use runnel_proto::{Code, Position};
 
 use super::view::Cursor;
 use super::{Conversation, GONE, next_after};
 use crate::io::refused;
+use crate::json::Fields;
 use crate::topic::Topic;
-use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Transcript, Trim};
+use crate::transcript::{CHECKPOINT_EVERY, Checkpoint, Hashes, Transcript, Trim};
 
 /// A turn's message, start and end, and its share of the checkpoints.
 const RECORDS_PER_TURN: u64 = 4;
@@ -175,20 +176,30 @@ impl Conversation {
         Ok(None)
     }
 
-    async fn checkpoint_at(&self, seq: u64) -> Outcome<Option<Checkpoint>> {
-        let page =
-            self.follow(Position::new(self.transcript.position.life, seq.saturating_sub(1)), 0, 1).await?;
-        Ok(page.messages.first().and_then(Checkpoint::find_in))
+    pub(super) async fn record_at(&self, seq: u64) -> Outcome<Option<Message>> {
+        let after = Position::new(self.transcript.position.life, seq.saturating_sub(1));
+        Ok(self.follow(after, 0, 1).await?.messages.into_iter().next())
     }
 
-    /// Whether any turn has this id. It reads 5 kB for every 400 turns, all at once.
+    pub(super) async fn checkpoint_at(&self, seq: u64) -> Outcome<Option<Checkpoint>> {
+        Ok(self.record_at(seq).await?.as_ref().and_then(Checkpoint::find_in))
+    }
+
+    /// The ids that are archived before a record, oldest first. It reads 5 kB for every 400 turns, all at once.
+    pub(super) async fn archives_before(&self, end: u64) -> Outcome<Vec<Hashes>> {
+        let seqs = self.transcript.summary.archives.iter().filter(|&&seq| seq < end);
+        let reads: Vec<_> = seqs.map(|&seq| self.record_at(seq)).collect();
+        let records = try_join_all(reads).await?;
+        let trimmed =
+            records.iter().flatten().filter_map(|it| Fields::of(str::from_utf8(&it.body).ok()?).get("ids"));
+        let later = records.iter().flatten().filter_map(Checkpoint::find_in).map(|it| it.summary.ids);
+        Ok(trimmed.chain(later).collect())
+    }
+
+    /// Whether any turn has this id, or had it before it was trimmed.
     pub(super) async fn has_id(&self, id: &str) -> Outcome<bool> {
-        if self.transcript.knows(id) {
-            return Ok(true);
-        }
-        let reads: Vec<_> =
-            self.transcript.summary.archives.iter().map(|&seq| self.checkpoint_at(seq)).collect();
-        Ok(try_join_all(reads).await?.iter().flatten().any(|archive| archive.summary.ids.contains(id)))
+        Ok(self.transcript.knows(id)
+            || self.archives_before(u64::MAX).await?.iter().any(|ids| ids.contains(id)))
     }
 
     fn lost_start(&self) -> Failure {

@@ -3,6 +3,7 @@
 pub mod index;
 mod load;
 pub mod removal;
+mod title;
 mod view;
 pub mod watch;
 pub mod writes;

@@ -11,7 +11,12 @@ use super::index::{self, AT_ONCE, check_folder};
 use super::load::SHORT_PAGE_BYTES;
 use super::{Conversation, GONE, Want};
 use crate::io::{outgoing, unless};
+use crate::json::Object;
 use crate::topic::{Topic, check_conversation};
+use crate::transcript::{Checkpoint, Hashes};
+
+/// What a hash takes of an `ids` record, with its share of the other fields.
+const ARCHIVED_ID_BYTES: usize = 12;
 
 async fn delete_channel(topic: &Topic, channel: Channel) -> Outcome<()> {
     unless(&[Code::NoSuchChannel], topic.io.call(Operation::Delete { channel, force: true }).await).map(drop)
@@ -33,12 +38,7 @@ pub async fn delete(topic: Topic, name: String) -> Outcome<()> {
     outputs.retain(|output| Topic::parse_output(&output.name).is_some_and(|(owner, _)| owner == name));
     delete_channel(&topic, topic.channel(&name)).await?;
     delete_listed(&topic, &topic.outputs, &outputs).await?;
-    if let Some((folder, leaf)) = name.rsplit_once('/') {
-        // No list shows the name any more. A token for this one conversation, or a full disk, leaves it in the index.
-        unless(&[Code::Forbidden, Code::DiskFull], index::compact(&topic, folder, Some(leaf)).await)
-            .map_err(|failure| Failure::Unknown(failure.error().clone()))?;
-    }
-    Ok(())
+    index::unlist(&topic, &name).await.map_err(|failure| Failure::Unknown(failure.error().clone()))
 }
 
 /// Asks every shard, and so does not depend on an index. Counts the conversations.
@@ -60,9 +60,9 @@ pub async fn delete_all(topic: Topic, folder: String) -> Outcome<usize> {
 /// Removes the oldest turns, as far as they all ended more than so many milliseconds ago, and counts them.
 pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<usize> {
     check_conversation(&name)?;
-    let cutoff = topic.io.time().saturating_sub(older_than);
     loop {
-        let mut conversation = Conversation::loaded(&topic, &name, Want::Last(0)).await?;
+        let conversation = Conversation::loaded(&topic, &name, Want::Last(0)).await?;
+        let cutoff = topic.io.time().saturating_sub(older_than);
         if let Some(count) = unless(GONE, conversation.trim(cutoff).await)? {
             return Ok(count);
         }
@@ -70,26 +70,57 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<usize>
 }
 
 impl Conversation {
-    async fn trim(&mut self, cutoff: u64) -> Outcome<usize> {
+    async fn trim(&self, cutoff: u64) -> Outcome<usize> {
+        let Some((mut start, count)) = self.start_as_of(cutoff).await? else { return Ok(0) };
+        // The first record is a message, and the title that a6452b6b has copied from it is no rename.
+        if (2..start.first()).contains(&self.transcript.summary.title_seq) {
+            start.summary.title = self.given_title().await?;
+        }
+        self.archive_ids_before(start.first()).await?;
+        let trim_through = Some(Position::new(self.transcript.position.life, start.first() - 1));
+        let (messages, effects) =
+            (vec![outgoing(start.to_record("trim"))], Some(Effects { group: None, trim_through }));
+        self.append(Append { mode: Mode::Existing.into(), messages, effects, ..Append::default() }).await?;
+        Ok(count)
+    }
+
+    /// The latest start that leaves out only turns which had ended by a time, and how many those are.
+    async fn start_as_of(&self, cutoff: u64) -> Outcome<Option<(Checkpoint, usize)>> {
         let (end, mut start, mut passed) = (self.transcript.position, None, 0);
-        self.rewind(end.life, self.transcript.summary.trim).await?;
-        'reading: while self.transcript.position < end {
-            for message in &self.follow(self.transcript.position, 0, SHORT_PAGE_BYTES).await?.messages {
-                if message.time > cutoff {
-                    break 'reading;
+        let mut past =
+            Conversation { generation: self.generation, ..Conversation::new(&self.topic, &self.name) };
+        past.rewind(end.life, self.transcript.summary.trim).await?;
+        while past.transcript.position < end {
+            for message in &past.follow(past.transcript.position, 0, SHORT_PAGE_BYTES).await?.messages {
+                if message.time > cutoff || message.position > Some(end) {
+                    return Ok(start);
                 }
-                self.transcript.apply(message);
-                if let count @ 1.. = self.transcript.forget_finished() {
-                    passed += count;
-                    start = self.transcript.checkpoint().map(|checkpoint| (checkpoint, passed)).or(start);
+                past.transcript.apply(message);
+                let count = past.transcript.forget_finished();
+                passed += count;
+                // What follows the last of those turns goes too, since it may be an earlier title.
+                if count > 0 || (passed > 0 && past.transcript.turns.is_empty()) {
+                    start = past.transcript.checkpoint().map(|checkpoint| (checkpoint, passed)).or(start);
                 }
             }
         }
-        let Some((start, count)) = start else { return Ok(0) };
-        let effects =
-            Some(Effects { group: None, trim_through: Some(Position::new(end.life, start.first() - 1)) });
-        let messages = vec![outgoing(start.to_record("trim"))];
-        self.append(Append { mode: Mode::Existing.into(), messages, effects, ..Append::default() }).await?;
-        Ok(count)
+        Ok(start)
+    }
+
+    /// Copies the archives that are about to be trimmed into one record, so that their ids stay known.
+    async fn archive_ids_before(&self, first: u64) -> Outcome<()> {
+        let mut ids = Hashes::default();
+        ids.merge(self.archives_before(first).await?);
+        if ids != Hashes::default() {
+            ids.keep_latest((self.topic.max_record_bytes().await? / ARCHIVED_ID_BYTES) as u64);
+            let record = Object::of_type("ids").with("life", self.transcript.position.life).with("ids", ids);
+            self.append(Append {
+                mode: Mode::Existing.into(),
+                messages: vec![outgoing(record)],
+                ..Append::default()
+            })
+            .await?;
+        }
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use runnel_client_core::Outcome;
+use runnel_client_core::{Instant, Outcome};
 use runnel_proto::Code;
 use runnel_proto::limits::MAX_WAIT;
 use runnel_proto::wire::Followed;
@@ -24,6 +24,9 @@ use crate::watched::{Watched, lock};
 
 /// A watcher gets a heartbeat after this much silence, so that a browser can tell when its server has frozen.
 pub const HEARTBEAT: Duration = Duration::from_secs(2);
+/// A piece of server-sent events that is only this comment has the host check the reader's access again. A conversation
+/// has begun under the name, and may be somebody else's.
+const BEGUN: &str = ": begun\n\n";
 /// A snapshot is given in pieces of about this size, so that a connection which takes nothing holds one piece.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -43,6 +46,14 @@ pub struct Watch {
     /// Whether to give server-sent events. Otherwise each event is a line, and its turns come ahead of it, each as a
     /// line with its content, a tab, and its other fields. A host's watchers can then share what they have parsed.
     sse: bool,
+    /// For how many milliseconds server-sent events go on.
+    #[serde(default = "stream_millis")]
+    lasts: u32,
+}
+
+/// A reader who has lost access is thus cut off within a minute.
+fn stream_millis() -> u32 {
+    50_000
 }
 
 fn check_count(last: Option<u64>) -> Outcome<()> {
@@ -107,15 +118,25 @@ impl Conversation {
     }
 }
 
-/// Ends only by a failure. If the conversation is deleted or trimmed, a new snapshot follows.
+/// If the conversation is deleted or trimmed, a new snapshot follows.
+///
+/// Server-sent events are for a reader whose access was checked once. They end when that check has grown old, or when
+/// the conversation that it was for has gone. Any other watch ends only by a failure.
 pub async fn watch(topic: Topic, call: u64, control: Watched<Control>, request: Watch) -> Outcome<()> {
     check_conversation(&request.conversation).and(check_count(request.last))?;
     let conversation = Conversation::new(&topic, &request.conversation);
-    let mut watcher = Watcher { conversation, call, control, request, unsent: String::new() };
-    loop {
-        watcher.snapshot().await?;
+    let ends_at = request.sse.then(|| topic.io.now() + Duration::from_millis(request.lasts.into()));
+    let mut watcher =
+        Watcher { conversation, call, control, request, unsent: String::new(), ends_at, life: None };
+    while watcher.snapshot().await? {
         unless(GONE, watcher.follow().await)?;
+        if watcher.is_over() {
+            break;
+        }
     }
+    watcher.write_event(Object::of_type("reconnect"));
+    watcher.flush().await;
+    Ok(())
 }
 
 struct Watcher {
@@ -124,6 +145,9 @@ struct Watcher {
     control: Watched<Control>,
     request: Watch,
     unsent: String,
+    ends_at: Option<Instant>,
+    /// That of the conversation which the reader was let into. It is 0 until one has begun.
+    life: Option<u64>,
 }
 
 fn poll_slot<T>(slot: &mut Option<BoxFuture<T>>, context: &mut Context) -> Option<T> {
@@ -145,7 +169,28 @@ impl Watcher {
         shared
     }
 
-    async fn snapshot(&mut self) -> Outcome<()> {
+    fn is_over(&self) -> bool {
+        self.ends_at.is_some_and(|end| self.conversation.topic.io.now() >= end)
+    }
+
+    /// Says whether the reader may be shown the conversation that has just been read.
+    async fn enter_life(&mut self) -> bool {
+        let life = self.conversation.transcript.position.life;
+        match self.life.replace(life).filter(|&known| self.request.sse && known != life) {
+            Some(0) => {
+                if !self.unsent.is_empty() {
+                    self.flush().await;
+                }
+                self.unsent += BEGUN;
+                self.flush().await;
+                true
+            }
+            known => known.is_none(),
+        }
+    }
+
+    /// Says whether the watch goes on.
+    async fn snapshot(&mut self) -> Outcome<bool> {
         self.conversation.shared = Some(self.shared());
         let (conversation, mut resumed_at) = (&mut self.conversation, None);
         if let Some(cursor) = self.request.from.take() {
@@ -155,15 +200,23 @@ impl Watcher {
             resumed_at = (is_there && transcript.current().is_none_or(|turn| turn.seq >= seq)).then_some(seq);
         }
         let (start, flag) = match resumed_at {
-            Some(seq) => (seq, r#""resumes":true,"#),
+            Some(seq) => match conversation.transcript.summary.trim {
+                Some(trim) => (seq, format!(r#""resumes":true,"first":{},"#, trim.first)),
+                None => (seq, r#""resumes":true,"#.into()),
+            },
             None => {
                 conversation.load_with_output(self.request.last.map_or(Want::All, Want::Last)).await?;
                 let unfinished = conversation.transcript.current().map_or(u64::MAX, |turn| turn.seq);
                 let start = conversation.start_of_last(self.request.last, u64::MAX).min(unfinished);
-                (start, if conversation.has_turns_before(start) { r#""more":true,"# } else { "" })
+                (start, if conversation.has_turns_before(start) { r#""more":true,"# } else { "" }.into())
             }
         };
-        let turns: Vec<u64> = conversation.transcript.turns.range(start..).map(|(&seq, _)| seq).collect();
+        if !self.enter_life().await {
+            self.write_event(Object::of_type("snapshot").with_raw("turns", &["[]"]));
+            return Ok(false);
+        }
+        let turns: Vec<u64> =
+            self.conversation.transcript.turns.range(start..).map(|(&seq, _)| seq).collect();
         let head = format!(r#"{{"type":"snapshot",{flag}"turns":["#);
         if self.request.sse {
             self.unsent.extend(["data: ", &head]);
@@ -179,17 +232,17 @@ impl Watcher {
         self.conversation.shared = None;
         self.conversation.transcript.forget_finished();
         self.flush().await;
-        Ok(())
+        Ok(true)
     }
 
-    /// Returns if a new snapshot is needed.
+    /// Returns if a new snapshot is needed, or the watch is over.
     async fn follow(&mut self) -> Outcome<()> {
         let io = self.conversation.topic.io.clone();
         let (mut records, mut output, mut inspection) = (None, None, None);
         let mut silence = io.sleep(HEARTBEAT);
         // A follow does not wait at the end of a closed channel, so a watcher polls for its deletion.
         let mut is_closed = false;
-        loop {
+        while !self.is_over() {
             let conversation = &self.conversation;
             if records.is_none() && !is_closed {
                 records = Some(conversation.follow(conversation.transcript.position, MAX_WAIT, 0));
@@ -235,6 +288,7 @@ impl Watcher {
                 silence = io.sleep(HEARTBEAT);
             }
         }
+        Ok(())
     }
 
     /// Says whether the watcher can go on without a new snapshot.
@@ -246,6 +300,7 @@ impl Watcher {
             if transcript.position.seq != 0 {
                 return Ok(false);
             }
+            self.enter_life().await;
         }
         self.conversation.generation = page.generation;
         for message in &page.messages {

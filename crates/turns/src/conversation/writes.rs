@@ -183,7 +183,7 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     // The refusal must come ahead of the call's deadline, at which the outcome would be unknown.
     let racing = MAX_RACING.min(topic.io.deadline().saturating_duration_since(topic.io.now()).mul_f32(0.9));
     let (deadline, mut races) = (topic.io.now() + racing, 0);
-    let stored = loop {
+    let (stored, time) = loop {
         if races > MAX_RACES && topic.io.now() > deadline {
             let why = format!(
                 "other records keep getting into the conversation {:?} first; try again",
@@ -200,7 +200,7 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         let position = conversation.transcript.position;
         match unless(GONE, message.check(&conversation).await)? {
             None => continue,
-            Some(false) => break position,
+            Some(false) => break (position, Some(conversation.listing().map_or(0, |it| it.time))),
             Some(true) => {}
         }
         // Senders that have read the same last checked message are one producer in one epoch, so only one of them
@@ -215,11 +215,11 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         };
         let appended = unless(&[Code::WrongPosition, Code::StaleEpoch], conversation.append(append).await)?;
         if let Some(appended) = appended.filter(|it| it.verdict() != Verdict::Repeated) {
-            break appended.end.unwrap_or_default();
+            break (appended.end.unwrap_or_default(), None);
         }
     };
     drop(ticket);
-    index::touch(&topic, &conversation.name, conversation.title_position().unwrap_or(stored)).await;
+    index::touch(&topic, &conversation.name, conversation.title_position().unwrap_or(stored), time).await;
     Ok(())
 }
 
@@ -313,8 +313,8 @@ pub async fn rename(topic: Topic, name: String, title: String) -> Outcome<()> {
     let messages = vec![outgoing(Object::of_type("title").with("title", title))];
     let append = Append { mode: Mode::Existing.into(), messages, ..Append::default() };
     let stored = topic.io.append(topic.channel(&name), append).await?.end.unwrap_or_default();
-    // The earliest time leaves the conversation where it is in the list.
-    index::add(&topic, &name, stored, Some(0))
-        .await
+    // The earliest time leaves the conversation where it is in the list. A token without `consume` leaves this to a worker.
+    unless(&[Code::Forbidden], index::add(&topic, &name, stored, Some(0)).await)
+        .map(drop)
         .map_err(|failure| Failure::Unknown(failure.error().clone()))
 }

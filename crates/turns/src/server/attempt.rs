@@ -10,9 +10,9 @@ use runnel_proto::wire::{Append, Form};
 use runnel_proto::{Code, Position};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Server;
 use super::draft::{Draft, Ending, Step};
 use super::worker::Worker;
+use super::{Server, suspects};
 use crate::conversation::{Conversation, Want};
 use crate::io::{Event, outgoing, race, refused, unless};
 use crate::json::{Object, encode};
@@ -98,8 +98,13 @@ impl Worker<'_> {
         if let Some(error) = problem {
             io.emit(Event::Problem { call: server.call, conversation: name, error });
         }
-        self.record_answer(ending.to_record(&turn.id, resumed), (&answer, kept), &usage, Append::default())
-            .await
+        self.record_answer(
+            ending.to_record(&turn.id, resumed, io.time()),
+            (&answer, kept),
+            &usage,
+            Append::default(),
+        )
+        .await
     }
 
     /// What the host makes a handler's argument of.
@@ -114,9 +119,7 @@ impl Worker<'_> {
         let ancestors = source.transcript.ancestors(turn).zip(0..most.unwrap_or(u64::MAX));
         let mut history: Vec<_> = ancestors.map(|(ancestor, _)| source.show(ancestor)).collect();
         history.reverse();
-        // A commit clears the broker's count, which then belonged to an earlier record.
-        let failures =
-            if self.committed == self.loan.held.committed { self.loan.held.paused.attempts } else { 0 };
+        let failures = suspects::blamed(turn, self.failures());
         let identity =
             encode((&topic.name, name, &turn.id, transcript.position.life, turn.seq, turn.created_at));
         Ok((Object::default()

@@ -1,6 +1,6 @@
 //! What a handler has done in one attempt. The host adds to it, and the attempt's worker stores it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use futures_channel::oneshot;
 use runnel_client_core::Outcome;
@@ -39,7 +39,7 @@ pub enum Note {
     /// Ends the attempt, and has its handler cancelled.
     Wait {
         wait: Wait,
-        until: u64,
+        until: Due,
     },
     /// The handler has returned or raised. This or `Died` is always the last note.
     Done(Ending),
@@ -47,10 +47,18 @@ pub enum Note {
     Died(String),
 }
 
+/// When a postponed or waiting turn is due, in milliseconds. A host's clock may be wrong, so it passes a span on as it is.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Due {
+    At(u64),
+    After(u64),
+}
+
 #[derive(Clone, Deserialize)]
 pub struct Ending {
     pub status: Status,
-    until: Option<u64>,
+    until: Option<Due>,
     wait: Option<Wait>,
     error: Option<Reason>,
 }
@@ -61,9 +69,13 @@ impl Ending {
         Ending { status, until: None, wait: None, error: (status == Status::Failed).then(Reason::skipped) }
     }
 
-    pub fn to_record(&self, id: &str, resumed: Option<Resumed>) -> Object {
+    pub fn to_record(&self, id: &str, resumed: Option<Resumed>, now: u64) -> Object {
+        let until = self.until.map(|due| match due {
+            Due::At(time) => time,
+            Due::After(span) => now.saturating_add(span),
+        });
         (Object::of_type("end").with("id", id).with("status", self.status).with("resumed", resumed))
-            .with_some("until", self.until)
+            .with_some("until", until)
             .with_some("wait", self.wait.as_ref())
             .with_some("error", self.error.as_ref())
     }
@@ -88,6 +100,8 @@ pub struct Draft {
     usage_version: u64,
     is_usage_unsent: bool,
     pub steps: VecDeque<Step>,
+    /// The results that are stored, or on their way, by their steps' names.
+    results: BTreeMap<String, Json>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
     pub ending: Option<Ending>,
     /// What was wrong with a chunk.
@@ -145,6 +159,7 @@ impl Draft {
             usage_version: 0,
             is_usage_unsent: false,
             steps: VecDeque::new(),
+            results: turn.steps.clone(),
             ending: None,
             problem: None,
             is_handler_done: false,
@@ -202,15 +217,25 @@ impl Draft {
             _ if self.ending.is_some() => return attempt_over(),
             Note::Resume => self.wants_to_resume = true,
             Note::Usage(more) => self.add_usage(more)?,
+            Note::BeginStep(name) if self.results.contains_key(&name) => {
+                return Err(refused(Code::BadRequest, format!("the step {name:?} has a result already")));
+            }
             Note::BeginStep(name) => {
                 return check_label("a step's name", &name).map(|()| Some(self.add_step(None)));
             }
             Note::EndStep { name, result } => {
+                if self.results.get(&name).is_some_and(|first| *first != result) {
+                    return Err(refused(
+                        Code::BadRequest,
+                        format!("the step {name:?} has another result already"),
+                    ));
+                }
                 let record =
-                    Object::of_type("step").with("id", &self.id).with("name", name).with("result", result);
+                    Object::of_type("step").with("id", &self.id).with("name", &name).with("result", &result);
                 // The step never runs again, so its usage must not wait for the output's next record.
                 let record = if self.usage_version > 0 { self.with_usage(record) } else { record };
                 check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
+                self.results.insert(name, result);
                 return Ok(Some(self.add_step(Some(record))));
             }
             Note::Wait { wait, until } => {

@@ -4,6 +4,7 @@ mod attempt;
 pub mod draft;
 pub mod metrics;
 pub mod outputs;
+pub mod suspects;
 mod worker;
 
 use std::future::poll_fn;
@@ -30,6 +31,9 @@ pub struct Serve {
     keep: Option<u64>,
     /// A fast model's chunks are stored together, once in this long.
     flush_interval: u32,
+    /// Whether the handler is another process, which can die without this one.
+    #[serde(default)]
+    has_separate_handler: bool,
     /// A silent handler's output gets an empty record this often, so that sweeps pass over it.
     #[serde(default = "outputs::renewal")]
     renewal: u32,

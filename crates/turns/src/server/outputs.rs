@@ -3,6 +3,8 @@
 //! Until an attempt's `end` or the next `start` is recorded, its output is the only copy of its answer. The broker
 //! never reclaims what is unread, so nobody commits an output before then, however long its turn stays open.
 //! Afterwards it expires within seconds, so that deleting the conversation leaves no copy of the answer.
+//!
+//! It also stays unread until the conversation is listed. If its worker dies before that, a sweep finds it and does so.
 
 use std::time::Duration;
 
@@ -24,7 +26,9 @@ const TTL: u64 = 5_000;
 const LEASE: Duration = Duration::from_secs(10);
 /// Each server sweeps after so many milliseconds on average.
 const SWEEP_EVERY: u64 = 3_600_000;
-/// A sweep passes over outputs that were written to in the last so many milliseconds, since they have a worker.
+/// One that has met a transient failure is repeated after this long.
+const SWEEP_AGAIN: Duration = Duration::from_secs(5);
+/// A sweep passes over open outputs that were written to in the last so many milliseconds, since they have a worker.
 const QUIET: u32 = 1_200_000;
 
 pub fn renewal() -> u32 {
@@ -62,12 +66,17 @@ pub async fn release(io: &Io, output: Channel, last: Position) {
 
 /// Releases the outputs of deleted conversations, and those whose worker died before it released them.
 pub async fn sweep(topic: &Topic, quiet: u64) -> Outcome<()> {
+    let mut outcome = Ok(());
     for output in topic.io.channels(&topic.outputs, "", true).await? {
-        if topic.io.time().saturating_sub(output.active_at) >= quiet {
-            _ = sweep_one(topic, &output).await;
+        let is_closed = output.form.as_ref().is_some_and(|form| form.closed);
+        if (is_closed || topic.io.time().saturating_sub(output.active_at) >= quiet)
+            && let Err(failure) = sweep_one(topic, &output).await
+            && failure.error().is_transient()
+        {
+            outcome = Err(failure);
         }
     }
-    Ok(())
+    outcome
 }
 
 async fn sweep_one(topic: &Topic, output: &ChannelInfo) -> Outcome<()> {
@@ -77,6 +86,12 @@ async fn sweep_one(topic: &Topic, output: &ChannelInfo) -> Outcome<()> {
     // Chunks are written only after their `start`, so a transcript that is read now has that record.
     let conversation = Conversation::loaded(topic, name, Want::Last(0)).await?;
     if conversation.transcript.output != Some(epoch) {
+        if let Some(listing) = conversation.listing()
+            && let Err(failure) = listing.write(topic, name).await
+            && failure.error().is_transient()
+        {
+            return Err(failure);
+        }
         release(&topic.io, topic.output(name, epoch), last).await;
     } else if conversation.is_all_committed() {
         // Somebody has committed a running turn's records, and only something unread brings a worker to end it.
@@ -87,12 +102,16 @@ async fn sweep_one(topic: &Topic, output: &ChannelInfo) -> Outcome<()> {
     Ok(())
 }
 
+/// The first sweep is at once, since this server may be replacing one that has died.
 pub async fn keep_sweeping<T>(topic: &Topic) -> T {
     loop {
-        let pause = xxh3_64(&topic.io.time().to_le_bytes()) % (2 * SWEEP_EVERY);
-        topic.io.sleep(Duration::from_millis(pause)).await;
+        let mut pause = Duration::from_millis(xxh3_64(&topic.io.time().to_le_bytes()) % (2 * SWEEP_EVERY));
         if let Err(failure) = sweep(topic, QUIET.into()).await {
             tracing::warn!("could not sweep the topic {:?}: {failure}", topic.outputs);
+            if failure.error().is_transient() {
+                pause = SWEEP_AGAIN;
+            }
         }
+        topic.io.sleep(pause).await;
     }
 }

@@ -12,8 +12,10 @@ use std::sync::Mutex;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures_channel::oneshot;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use runnel_client_core::{Failure, HoldOperation, Instant, Outcome, Suspension};
 use runnel_proto::limits::LOAN_PRODUCER;
 use runnel_proto::name::TURNS_INDEX;
@@ -23,6 +25,7 @@ use runnel_proto::{Code, Position};
 
 use super::attempt::Handler;
 use super::draft::{Ending, piece_bytes};
+use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, Want, index, removal};
@@ -120,6 +123,7 @@ pub(super) struct Worker<'a> {
     /// The outputs that this worker has created or closed, by their epochs, each with its last position.
     pub outputs: BTreeMap<u64, Position>,
     pub handler: Option<Handler<'a>>,
+    suspicion: Option<Suspicion>,
     next_seq: u64,
     /// Whether this worker has appended a `start` or an `end`, which has the answer of every earlier output.
     has_recorded_answer: bool,
@@ -137,13 +141,18 @@ pub(super) async fn run(server: &Server, loan: Loan) {
         max_record_bytes: 0,
         outputs: BTreeMap::new(),
         handler: None,
+        suspicion: None,
         next_seq: 0,
         has_recorded_answer: false,
     };
     let outcome = race(worker.work(), pulse.keep_beating()).await;
     worker.wind_up().await;
     if let Err(failure) = outcome {
-        return worker.give_up(failure).await;
+        worker.give_up(failure).await;
+        if let Some(suspicion) = worker.suspicion.take() {
+            suspicion.linger(&topic.io);
+        }
+        return;
     }
     let keep = server.settings.keep.filter(|_| worker.has_recorded_answer);
     drop(worker);
@@ -172,26 +181,46 @@ impl Worker<'_> {
         if self.conversation.transcript.position.life != self.committed.life {
             return Err(refused(Code::LoanEnded, "the conversation has been deleted"));
         }
+        // A sender lists its message only if it may, if it lives, and if the index is in reach.
+        let transcript = &self.conversation.transcript;
+        let latest = transcript.turns.keys().fold(transcript.summary.title_seq, |one, &other| one.max(other));
+        let (listing, mut is_old) = (self.conversation.listing(), false);
+        let mut listed = if latest > self.committed.seq { self.list() } else { None };
         if let Some(turn) = self.start().await? {
-            // A sender lists the conversation only after its message, and may have died in between.
-            if !turn.is_checked || turn.seq == self.conversation.transcript.summary.title_seq {
-                self.list();
-            }
             self.answer(&turn).await?;
             self.wind_up().await;
-            if topic.io.time() > turn.created_at + RELIST_AFTER {
-                self.list();
-            }
+            self.suspicion = None;
+            is_old = topic.io.time() > turn.created_at + RELIST_AFTER;
         }
-        for (&epoch, &last) in &self.outputs {
-            // Without a record of this worker's, its own output has no chunks.
-            if self.has_recorded_answer || epoch == self.token() {
-                outputs::release(&topic.io, topic.output(name, epoch), last).await;
-            }
+        let caught_up = self.conversation.catch_up().await;
+        if caught_up.is_ok() && (is_old || self.conversation.listing() != listing) {
+            listed = self.list();
         }
-        self.conversation.catch_up().await?;
+        self.release_outputs(listed).await;
+        caught_up?;
         self.checkpoint().await?;
         self.commit_and_suspend().await
+    }
+
+    /// The conversation's next turn does not wait long for an index that is out of reach.
+    async fn release_outputs(&self, mut listed: Option<oneshot::Receiver<()>>) {
+        let (topic, io) = (&self.server.topic, self.loan.io.clone());
+        // Without a record of this worker's, its own output has no chunks.
+        let unneeded =
+            self.outputs.iter().filter(|&(&epoch, _)| self.has_recorded_answer || epoch == self.token());
+        let unneeded: Vec<_> =
+            unneeded.map(|(&epoch, &last)| (topic.output(&self.loan.name, epoch), last)).collect();
+        if io.within(index::PATIENCE, OptionFuture::from(listed.as_mut())).await.is_some() {
+            listed = None;
+        }
+        let is_listed = listed.is_none();
+        let release = async move {
+            OptionFuture::from(listed).await;
+            for (output, last) in unneeded {
+                outputs::release(&io, output, last).await;
+            }
+        };
+        if is_listed { release.await } else { topic.io.spawn(release) }
     }
 
     async fn wind_up(&mut self) {
@@ -200,11 +229,31 @@ impl Worker<'_> {
         }
     }
 
-    fn list(&self) {
-        let (topic, name) = (self.server.topic.clone(), self.loan.name.clone());
-        if let Some(title) = self.conversation.title_position() {
-            self.loan.io.spawn(async move { index::touch(&topic, &name, title).await });
-        }
+    /// Lists the conversation in the background, however long its index is out of reach. Gives what tells of the end.
+    fn list(&self) -> Option<oneshot::Receiver<()>> {
+        let (topic, name, listing) =
+            (self.server.topic.clone(), self.loan.name.clone(), self.conversation.listing()?);
+        let (done, listed) = oneshot::channel();
+        self.loan.io.spawn(async move {
+            while let Err(failure) = listing.write(&topic, &name).await {
+                tracing::warn!("could not list the conversation {name:?}: {failure}");
+                if !failure.error().is_transient() {
+                    break;
+                }
+                topic.io.sleep(SETBACK).await;
+                if matches!(index::exists(&topic, &name).await, Ok(false)) {
+                    break;
+                }
+            }
+            _ = done.send(());
+        });
+        Some(listed)
+    }
+
+    /// How many attempts at the current turn the broker has counted as failed.
+    pub(super) fn failures(&self) -> u32 {
+        // A commit clears the broker's count, which then belonged to an earlier record.
+        if self.committed == self.loan.held.committed { self.loan.held.paused.attempts } else { 0 }
     }
 
     /// Takes the current turn over from any earlier worker. Gives it if the handler is to run.
@@ -229,10 +278,25 @@ impl Worker<'_> {
             // Workers never commit an unfinished turn's message, so somebody has skipped this one.
             let halt = turn.halt.or((turn.seq <= self.loan.held.committed.seq).then_some(Status::Failed));
             let record = match halt {
-                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed),
+                Some(status) => Ending::halted(status).to_record(&turn.id, turn.resumed, topic.io.time()),
                 None => {
+                    if self.suspicion.is_none() {
+                        let admitted =
+                            Suspicion::admit(self.server, name, &turn, self.failures()).map_ok(Some);
+                        match race(admitted, self.loan.news_after(position).map_ok(|()| None)).await? {
+                            Some(suspicion) => self.suspicion = suspicion,
+                            None => {
+                                self.conversation.catch_up().await?;
+                                continue;
+                            }
+                        }
+                    }
                     self.outputs.insert(token, outputs::create(topic, topic.output(name, token)).await?);
-                    Object::of_type("start").with("id", &turn.id).with("epoch", token)
+                    let record = Object::of_type("start").with("id", &turn.id).with("epoch", token);
+                    match &self.suspicion {
+                        Some(suspicion) => suspicion.declare(&topic.io, record).await?,
+                        None => record,
+                    }
                 }
             };
             let conditions = Append {
@@ -387,7 +451,7 @@ impl Worker<'_> {
         if self.loan.is_lost() || HANDOVERS.contains(&code) {
             return;
         }
-        if is_setback(&failure) {
+        if is_setback(&failure) || self.suspicion.as_ref().is_some_and(Suspicion::is_excused) {
             tracing::warn!("putting off the conversation {name:?}: {failure}");
             _ = self.loan.call(HoldOperation::Suspend(Suspension::For(SETBACK))).await;
         } else {

@@ -5,6 +5,8 @@
 //!
 //! A `trim` record is a checkpoint of a moment long past, which becomes the conversation's start.
 
+use std::collections::BTreeSet;
+
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
@@ -34,7 +36,13 @@ impl Hashes {
         self.0.push(xxh3_64(text.as_bytes()).to_le_bytes());
     }
 
-    pub(super) fn keep_latest(&mut self, count: u64) {
+    /// Adds those that it lacks.
+    pub fn merge(&mut self, later: impl IntoIterator<Item = Hashes>) {
+        let mut known = BTreeSet::from_iter(self.0.iter().copied());
+        self.0.extend(later.into_iter().flat_map(|it| it.0).filter(|&hash| known.insert(hash)));
+    }
+
+    pub fn keep_latest(&mut self, count: u64) {
         self.0.drain(..(self.0.len() as u64).saturating_sub(count) as usize);
     }
 }
@@ -61,14 +69,19 @@ pub struct Summary {
     pub count: u64,
     pub size: u64,
     pub last_id: Option<String>,
+    /// The time of the latest message. It is 0 in the checkpoints of a6452b6b.
+    pub last_time: u64,
     /// The `seq` of the latest message whose sender had checked the conversation's size.
     pub last_checked: u64,
     /// The fencing token of the latest attempt.
     pub epoch: u64,
-    /// The latest turns' ids, and the `seq` of each checkpoint that archives earlier ones.
+    /// The latest turns' ids, and the `seq` of each checkpoint or `ids` record that archives earlier ones.
     pub ids: Hashes,
     pub archives: Vec<u64>,
     pub stop_keys: Hashes,
+    /// Only a `trim` record has this, and only if it takes the record that has renamed the conversation. A copy
+    /// anywhere else would keep a user's words beyond their trim.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub title: Option<String>,
     /// The record that has decided the title.
     pub title_seq: u64,
@@ -134,7 +147,7 @@ impl Transcript {
         Transcript {
             position: Position::new(checkpoint.life, checkpoint.first() - 1),
             omitted: checkpoint.first() - 1,
-            summary: std::mem::take(&mut checkpoint.summary),
+            summary: Summary { title: None, ..std::mem::take(&mut checkpoint.summary) },
             restoring: Some(checkpoint),
             ..Transcript::default()
         }

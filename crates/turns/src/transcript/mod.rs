@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use answer::{Answer, Mark, Part};
-pub use checkpoint::{CHECKPOINT_EVERY, Checkpoint, Summary, Trim};
+pub use checkpoint::{CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
@@ -199,7 +199,11 @@ impl Transcript {
                 turn.take_usage(record);
             }
             "reply" => changed.push(self.reply(current?, record, time)?),
-            "title" => (self.summary.title, self.summary.title_seq) = (title_in(record), self.position.seq),
+            "shared" => self.turn_mut(current?).note_company(record.get("failures")?, true),
+            "title" => self.summary.title_seq = self.position.seq,
+            "ids" if record.get("life") == Some(self.position.life) => {
+                self.summary.archives.push(self.position.seq)
+            }
             "checkpoint" => self.apply_checkpoint(&Checkpoint::find_in(message)?),
             "trim" => self.apply_trim(&Checkpoint::find_in(message)?),
             _ => {}
@@ -222,9 +226,9 @@ impl Transcript {
         summary.ids.push(&turn.id);
         (summary.count, summary.size) =
             (summary.count.saturating_add(1), summary.size.saturating_add(turn.size));
-        summary.last_id = Some(turn.id.clone());
+        (summary.last_id, summary.last_time) = (Some(turn.id.clone()), turn.created_at);
         if summary.title_seq == 0 {
-            (summary.title, summary.title_seq) = (title_in(record), turn.seq);
+            summary.title_seq = turn.seq;
         }
         changed.push(turn.seq);
         self.insert(turn);
@@ -242,6 +246,9 @@ impl Transcript {
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
         turn.attempt += 1;
+        if let Some(failures) = record.get("failures") {
+            turn.note_company(failures, record.is_true("shared"));
+        }
         turn.started_at.get_or_insert(time);
         if let Some(unanswered) = turn.wait.take() {
             turn.replies.insert(unanswered.name, Json::null());

@@ -67,8 +67,6 @@ pub struct Turn {
     pub parent: Option<String>,
     pub content: Json,
     pub headers: BTreeMap<String, String>,
-    /// Whether its sender could read the conversation. Such a sender also lists it.
-    pub is_checked: bool,
     /// What its message has added to the conversation's size.
     pub size: u64,
     pub status: Status,
@@ -78,6 +76,8 @@ pub struct Turn {
     /// How much of the answer is in the conversation's own records. The rest is only in an output.
     pub recorded: Mark,
     pub attempt: u32,
+    /// For each count of failures at which it has run as a suspect, whether another suspect shared its server.
+    pub company: BTreeMap<u32, bool>,
     pub resumed: Option<Resumed>,
     pub until: Option<u64>,
     pub wait: Option<Wait>,
@@ -112,12 +112,12 @@ impl Turn {
             size: size_of_message(&content, message.body.len() + header_bytes),
             content,
             headers: headers.collect(),
-            is_checked: record.is_true("checked"),
             status: Status::Queued,
             halt: None,
             answer: Answer::default(),
             recorded: Mark::default(),
             attempt: 0,
+            company: BTreeMap::new(),
             resumed: None,
             until: None,
             wait: None,
@@ -138,6 +138,10 @@ impl Turn {
         if resumed == Resumed::Restarted {
             (self.answer, self.recorded) = Default::default();
         }
+    }
+
+    pub(super) fn note_company(&mut self, failures: u32, is_shared: bool) {
+        *self.company.entry(failures).or_default() |= is_shared;
     }
 
     /// Takes the usage so far from a step or from a record of the output, which are read in no fixed order.

@@ -39,8 +39,9 @@ async def run(
         earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
     parts: list[Part] = []
     resume: list[dict[str, Any]] = []
+    prefix = turn._next_run_prefix()
     for number in itertools.count(1):
-        name = f"run-{number}"
+        name = f"run-{prefix}{number}"
         if name in turn.steps:
             for part in _stored_parts(turn, name):
                 yield part
@@ -68,7 +69,7 @@ async def run(
             await _store_run(turn, name, reader.merged_parts(), reader.interrupts)
         parts += _stored_parts(turn, name)
         resume = [
-            await _resolve(turn, f"interrupt-{number}-{index}", interrupt, approval_timeout)
+            await _resolve(turn, f"interrupt-{prefix}{number}-{index}", interrupt, approval_timeout)
             for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
         ]
 

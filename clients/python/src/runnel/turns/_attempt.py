@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextvars
+import hashlib
 import inspect
 import logging
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
@@ -35,7 +37,7 @@ class Postpone(Exception):
 
     def __init__(self, end: limits.Duration | datetime) -> None:
         super().__init__(end)
-        self.until_ms = _moment_of(end)
+        self.until_ms, self._due = _moment_of(end), _due_of(end)
 
 
 class Fail(Exception):
@@ -51,6 +53,12 @@ def _moment_of(end: limits.Duration | datetime) -> int:
     if moment >= limits.NUMBER_LIMIT:
         raise ValueError("a turn cannot be postponed, or wait, for ever")
     return moment
+
+
+def _due_of(end: limits.Duration | datetime) -> dict[str, int]:
+    """The core counts a span from the cluster's time, since this machine's clock may be wrong."""
+    moment = _moment_of(end)
+    return {"at": moment} if isinstance(end, datetime) else {"after": limits.millis(end)}
 
 
 @dataclass(slots=True)
@@ -79,6 +87,12 @@ class Turn:
     _attempt: Attempt | None = field(default=None, repr=False)
     # The steps that this attempt has begun, each with what is set when it has ended.
     _begun: dict[str, asyncio.Event] = field(default_factory=dict, init=False, repr=False)
+    # The results on their way. Cancelling a step does not call one back, so a repeat of the step awaits it.
+    _storing: dict[str, tuple[asyncio.Future[None], Any]] = field(
+        default_factory=dict, init=False, repr=False
+    )
+    # How many runs an adapter has begun, by the names of the steps that they are inside of.
+    _runs: Counter[tuple[str, ...]] = field(default_factory=Counter, init=False, repr=False)
     # The waits that it has begun, each with the ends of the steps that it is inside of.
     _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
 
@@ -111,16 +125,19 @@ class Turn:
         ended = self._begun[name] = asyncio.Event()
         inside = _enclosing_steps.set((*_enclosing_steps.get(), ended))
         try:
-            if name not in self.steps:
+            if name not in self.steps and name not in self._storing:
                 await self._ask({"begin_step": name})
                 result = await value if inspect.isawaitable(value := function()) else value
                 storing = self._ask({"end_step": {"name": name, "result": result}})
                 # Every attempt gets the same, such as a list for a tuple, even if the original changes now.
-                parsed = decode(encode(result).decode())
-                await storing
-                self.steps[name] = parsed
+                self._storing[name] = asyncio.ensure_future(storing), decode(encode(result).decode())
+            if name not in self.steps:
+                await asyncio.shield(self._storing[name][0])
+                self.steps[name] = self._storing.pop(name)[1]
             return self.steps[name]
-        except BaseException:
+        except BaseException as error:
+            if isinstance(error, Exception):
+                self._storing.pop(name, None)
             del self._begun[name]
             self._waits = {wait: steps for wait, steps in self._waits.items() if ended not in steps}
             raise
@@ -142,7 +159,7 @@ class Turn:
             raise ValueError(f"the turn has a wait named {name!r} already; give each its own name")
         self._waits[name] = _enclosing_steps.get()
         if name not in self.replies:
-            note = {"wait": {"wait": {"name": name, "prompt": prompt}, "until": _moment_of(timeout)}}
+            note = {"wait": {"wait": {"name": name, "prompt": prompt}, "until": _due_of(timeout)}}
             if self._attempt is None:
                 raise LookupError(f"this turn was made without a reply named {name!r}")
             for own in _enclosing_steps.get():
@@ -152,6 +169,16 @@ class Turn:
             await self._ask(note)
             await asyncio.Event().wait()
         return self.replies[name]
+
+    def _next_run_prefix(self) -> str:
+        """Sets the names of one run of an agent apart from those of the handler's other runs.
+
+        A later attempt skips the runs inside a stored step, so each step counts its own.
+        """
+        inside = tuple(name for name, ended in self._begun.items() if ended in _enclosing_steps.get())
+        self._runs[inside] += 1
+        place = [*inside, self._runs[inside]]
+        return "" if place == [1] else f"{hashlib.sha256(encode(place)).hexdigest()[:16]}-"
 
     def _ask(self, note: object) -> Awaitable[None]:
         return self._attempt.note(note) if self._attempt else asyncio.sleep(0)
@@ -194,7 +221,7 @@ class Attempt:
                 await self._pass_on(handler(turn))
             return {"status": "completed"}
         except Postpone as postponement:
-            return {"status": "postponed", "until": postponement.until_ms}
+            return {"status": "postponed", "until": postponement._due}
         except Fail as failure:
             return _failed(failure.code, failure.message)
         except Exception:

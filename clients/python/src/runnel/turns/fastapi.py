@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import inspect
 import json
 import logging
@@ -45,6 +46,8 @@ log = logging.getLogger("runnel")
 BROWSER_JS = Path(__file__).with_name("browser.js")
 _FORWARDED_HEADERS = ("traceparent", "tracestate")
 _MAX_PAGE_TURNS = 100
+# The piece of events which says that a conversation has begun under the name. It may be somebody else's.
+_BEGUN = b": begun\n\n"
 # The second header stops nginx from holding the events back.
 _EVENT_HEADERS = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
 # Any other error is a 503, after which the browser repeats the request with the same id.
@@ -174,7 +177,8 @@ def router(
     async def events(conversation: str, request: Request) -> StreamingResponse:
         await check_access(request, conversation)
         start = request.query_params.get("from")
-        return await event_response(routes.turns, conversation, last=_last_in(request), start=start)
+        check = functools.partial(check_access, request, conversation)
+        return await _event_response(routes.turns, conversation, _last_in(request), start, check)
 
     @routes.get("/{conversation:path}/turns")
     async def page(conversation: str, request: Request) -> Response:
@@ -259,6 +263,24 @@ async def event_response(
 
     `last` and `start` are the query's `last` and `from`.
     """
+    return await _event_response(turns, conversation, last, start, None)
+
+
+async def _event_response(
+    turns: Turns,
+    conversation: str,
+    last: int | None,
+    start: str | None,
+    check_access: Callable[[], Awaitable[None]] | None,
+) -> StreamingResponse:
+    async def is_still_allowed() -> bool:
+        """An application's own route checks when the browser connects again."""
+        if check_access is not None:
+            with contextlib.suppress(HTTPException):
+                await check_access()
+                return True
+        return False
+
     pieces = turns._link.watch(conversation=conversation, last=last, sse=True, **{"from": start})
     with _http_errors():
         unsent = [await anext(pieces)]
@@ -268,6 +290,8 @@ async def event_response(
             yield unsent.pop()
             try:
                 async for piece in pieces:
+                    if piece == _BEGUN and not await is_still_allowed():
+                        return
                     yield piece
             except Error as error:
                 # The browser connects again, perhaps to a server that can reach the cluster.

@@ -849,7 +849,7 @@ class Page(_message.Message):
     def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class ChannelInfo(_message.Message):
-    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "last_cold", "generation")
+    __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "last_cold", "time", "generation")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     FIRST_FIELD_NUMBER: _ClassVar[int]
@@ -864,6 +864,7 @@ class ChannelInfo(_message.Message):
     FORM_FIELD_NUMBER: _ClassVar[int]
     SUSPENDED_WITHOUT_GROUPS_UNTIL_FIELD_NUMBER: _ClassVar[int]
     LAST_COLD_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     name: bytes
     exists: bool
@@ -879,8 +880,9 @@ class ChannelInfo(_message.Message):
     form: Form
     suspended_without_groups_until: int
     last_cold: Position
+    time: int
     generation: int
-    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., last_cold: _Optional[_Union[Position, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[bytes] = ..., exists: bool = ..., first: _Optional[_Union[Position, _Mapping]] = ..., last: _Optional[_Union[Position, _Mapping]] = ..., active_at: _Optional[int] = ..., groups: _Optional[_Iterable[_Union[GroupInfo, _Mapping]]] = ..., shard: _Optional[int] = ..., leader: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ..., unread_bytes: _Optional[int] = ..., unread_since: _Optional[int] = ..., form: _Optional[_Union[Form, _Mapping]] = ..., suspended_without_groups_until: _Optional[int] = ..., last_cold: _Optional[_Union[Position, _Mapping]] = ..., time: _Optional[int] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class GroupInfo(_message.Message):
     __slots__ = ("name", "committed", "unread", "holder", "paused", "failure_reason")
