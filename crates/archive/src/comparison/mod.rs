@@ -1,6 +1,6 @@
 //! Compares the replicas on stopped disks, shard by shard.
 //!
-//! Replicas that have applied the same entries must have the same summary, records and messages. So each shard's replicas
+//! Replicas that have applied the same entries must have the same counters, records and messages. So each shard's replicas
 //! are brought to the last entry that they share. Nothing is decided by a vote, since a move may have copied a wrong replica.
 
 mod shard;

@@ -7,6 +7,7 @@ use runnel_model::backup::{
 };
 use runnel_model::codec::Reader;
 use runnel_model::ids::TopicId;
+use runnel_model::summary::Summary;
 use runnel_proto::wire::TopicCensus;
 use runnel_proto::{Position, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -20,7 +21,7 @@ const MAX_EXAMPLES: usize = 5;
 pub fn compare(shard: ShardId, replicas: &[&Replica]) -> Result<ComparedShard, Error> {
     let mut walks = Vec::from_iter(replicas.iter().map(|replica| Walk::new(replica)));
     let (mut channels, mut differing_channels, mut examples) = (0, 0, Vec::new());
-    tell_apart(&mut walks, &Vec::from_iter(replicas.iter().map(|it| &it.reader.summary)));
+    tell_apart(&mut walks, &Vec::from_iter(replicas.iter().map(|it| gist(&it.reader.summary))));
     while let Some(next) = lowest_channel(&mut walks)? {
         let records = Vec::from_iter(walks.iter().map(|walk| walk.front_if_named(&next).cloned()));
         let differs = tell_apart(&mut walks, &records) | compare_messages(&mut walks, &next, &records)?;
@@ -44,6 +45,19 @@ pub fn compare(shard: ShardId, replicas: &[&Replica]) -> Result<ComparedShard, E
     }
     let replicas = walks.into_iter().map(Walk::finish).collect();
     Ok(ComparedShard { shard, voters_left_out: 0, replicas, channels, differing_channels, examples })
+}
+
+/// What decides the answers to later calls. The rest may rightly differ, as the terms do that each replica has recorded
+/// since a migration.
+fn gist(summary: &Summary) -> impl PartialEq {
+    (
+        summary.time,
+        summary.lives,
+        summary.tokens,
+        summary.topics_version,
+        summary.first_hash,
+        summary.end_hash,
+    )
 }
 
 fn lowest_channel(walks: &mut [Walk]) -> Result<Option<MessageRange>, Error> {

@@ -144,6 +144,7 @@ async fn assert_migrates_whole(name: &str) {
         );
         assert!(checksums(&old) == before, "the old folder has changed");
     }
+    run(runnel("compare new/7400 new/7401 new/7402").current_dir(&root)).await.ok();
     assert_opens_whole(root.path(), &root.path().join("new")).await;
 }
 
