@@ -271,7 +271,7 @@ impl Machine {
         self.set_seek_timer(shard, Some(now + pause));
     }
 
-    fn set_seek_timer(&mut self, shard: ShardId, at: Option<Instant>) {
+    pub(super) fn set_seek_timer(&mut self, shard: ShardId, at: Option<Instant>) {
         if let Some(earlier) = std::mem::replace(&mut self.session(shard).search.timer, at) {
             self.agenda.cancel(earlier, Timer::Seek(shard));
         }

@@ -9,8 +9,8 @@
 
 use std::sync::Arc;
 
-use runnel_proto::ShardId;
 use runnel_proto::wire::{self, Cluster};
+use runnel_proto::{Code, Error, ShardId};
 
 use super::Machine;
 use crate::agenda::{CallNumber, Timer};
@@ -19,6 +19,7 @@ use crate::time::Instant;
 impl Machine {
     /// Makes a description the client's own. In that, no shard is pending whose split the client knows to have happened.
     pub(super) fn adopt_shards(&mut self, now: Instant, mut cluster: Arc<Cluster>) {
+        self.forget_undone_splits(&cluster);
         let Some(before) = self.cluster.take() else { return self.cluster = Some(cluster) };
         for known in before.shards.iter().filter(|shard| !shard.is_pending) {
             if !is_owner(&cluster, known) {
@@ -39,6 +40,44 @@ impl Machine {
                 });
             }
         }
+    }
+
+    /// A salvage may go on from a description that is older than the client's. The shards that it lacks have gone with their
+    /// sessions, and later splits use their ids again.
+    fn forget_undone_splits(&mut self, salvaged: &Cluster) {
+        let Some(known) = self.cluster.as_mut().filter(|known| known.epoch != salvaged.epoch) else { return };
+        let mut undone = Vec::new();
+        for shard in &mut Arc::make_mut(known).shards {
+            if salvaged.shard(ShardId(shard.id)).is_none_or(|it| it.first_hash != shard.first_hash) {
+                shard.is_pending = true;
+                undone.push(ShardId(shard.id));
+            }
+        }
+        for shard in undone {
+            self.leaders.remove(&shard);
+            if self.sessions.get(&shard).is_some() {
+                self.end_session(
+                    shard,
+                    Error::new(Code::SessionForgotten, "a salvage has undone the split of this shard"),
+                );
+            }
+        }
+    }
+
+    fn end_session(&mut self, shard: ShardId, why: Error) {
+        self.give_up_where(shard, why.clone(), |_| true);
+        for id in self.session(shard).throttle.ids_where(|_| true) {
+            // A refusal also ends the sends behind it.
+            if self.session(shard).throttle.get(id).is_some() {
+                let call = self.take_throttled(shard, id);
+                self.give_up(&call, why.clone());
+            }
+        }
+        for hold in self.session(shard).holds.all() {
+            self.lose(hold, why.clone());
+        }
+        self.set_seek_timer(shard, None);
+        self.retries_before_closing += std::mem::take(self.session(shard)).retries;
     }
 
     /// Whether the client has yet to hear of the split that has ended a shard's hashes at `end_hash`.

@@ -86,3 +86,21 @@ fn a_postponed_detach_goes_to_the_upper_half() {
     assert_eq!(Vec::from_iter(stage.opens().iter().map(|open| open.shard)), [2]);
     assert_eq!(reopen(&mut stage), ["node 1: #3 detach 5 from chat"]);
 }
+
+#[test]
+fn a_split_that_a_salvage_has_undone_ends_its_calls_and_later_ones_go_to_the_parent() {
+    let (mut stage, _) = Stage::holding(config());
+    let before = stage.cluster.clone();
+    split(&mut stage);
+    reopen(&mut stage);
+    let lost = stage.send("a");
+    stage.requests();
+
+    stage.cluster = wire::Cluster { epoch: 7, version: 1 << 40, ..before };
+    stage.tell(1, event::Kind::Cluster(stage.cluster.clone()));
+    assert_eq!(stage.outcome(lost), "unknown SESSION_FORGOTTEN");
+    let later = stage.send("b");
+    assert_eq!(reopen(&mut stage), ["node 1: #2 send b"]);
+    stage.answer(1, 2, sent(1));
+    assert_eq!(stage.outcome(later), "ok");
+}
