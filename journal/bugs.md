@@ -550,3 +550,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2427](2427-an-approval-went-to-the-wrong-ag-ui-agent.md) An approval went to the wrong AG-UI agent.
 - [2428](2428-a-deleted-task-returned-with-a-follow-up.md) A deleted task returned with a follow-up.
 - [2429](2429-an-outage-failed-a-cancelled-task.md) An outage failed a cancelled task.
+- [2002](2002-transfers-choked-a-narrow-link.md) Many transfers over one narrow link never ended.
+- [2003](2003-a-survivor-deleted-the-last-copy-of-a-half.md) A node that had missed a split deleted the last copy of the upper half.
+- [2004](2004-a-salvaged-half-was-never-split-off.md) After a salvage, both halves of a split stayed stopped.
+- [2005](2005-a-salvage-stopped-the-half-with-a-majority.md) A salvage of the lower half stopped the upper.
+- [2006](2006-a-salvage-went-by-old-voters.md) A salvage passed over a shard because of a waiting node's old voters.
+- [2007](2007-a-split-in-doubt-let-a-reader-skip.md) A reader skipped a message after a salvage that committed a split.
+- [2008](2008-a-salvage-stranded-clients-that-saw-a-split.md) Clients kept calling a shard whose split a salvage had undone.

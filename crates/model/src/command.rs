@@ -662,6 +662,11 @@ pub enum Membership {
     Revert,
     /// Changes no member, but founds another shard with the same ones.
     Split(Split),
+    /// Changes no member. A salvage has made a replica that missed a split that of a descendant, whose hashes begin here.
+    Narrow {
+        shard: ShardId,
+        first_hash: u32,
+    },
 }
 
 /// Gives the upper part of a shard's hashes to a new shard.
@@ -688,6 +693,7 @@ impl Membership {
             Membership::Complete => (7, Vec::new()),
             Membership::Revert => (8, Vec::new()),
             Membership::Split(it) => (9, vec![it.child.0.into(), it.first_hash.into(), it.is_repeat.into()]),
+            &Membership::Narrow { shard, first_hash } => (10, vec![shard.0.into(), first_hash.into()]),
         };
         let mut out = vec![kind];
         numbers.into_iter().for_each(|number| out.number(number));
@@ -714,6 +720,7 @@ impl Membership {
                 first_hash: reader.number()?,
                 is_repeat: reader.number::<u8>()? != 0,
             })),
+            10 => Ok(Membership::Narrow { shard: ShardId(reader.number()?), first_hash: reader.number()? }),
             _ => Err(Malformed),
         }
     }

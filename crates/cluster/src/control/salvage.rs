@@ -20,7 +20,7 @@ use runnel_model::ids::LogTime;
 use runnel_proto::wire::node_status::State as NodeState;
 use runnel_proto::wire::replica_status::{Repair, Role};
 use runnel_proto::wire::{Cluster, NodeStatus, ReplicaStatus, Salvage, Shard, Source};
-use runnel_proto::{Code, Error, NodeId};
+use runnel_proto::{Code, Error, NodeId, ShardId};
 
 use super::{REPLICAS, members, witnesses};
 
@@ -67,7 +67,7 @@ impl Losses {
         let is_short = |set: &Vec<u32>| set.iter().filter(survives).count() < set.len().div_ceil(2);
         let members = cluster.members.iter().filter(|member| survives(&&member.id));
         Losses {
-            shards: cluster.shards.iter().filter_map(|shard| loss(cluster, shard, survivors)).collect(),
+            shards: lost_shards(cluster, survivors),
             unwitnessed: members
                 .filter(|member| is_short(&member.witnesses))
                 .map(|member| NodeId(member.id))
@@ -79,10 +79,10 @@ impl Losses {
 /// The shards that keep their majority, but have a replica on a node whose disk may be old.
 pub fn doubted(cluster: &Cluster, survivors: &[NodeStatus]) -> Vec<u32> {
     let waiting = survivors.iter().filter(|status| status.state() == NodeState::Waiting);
-
+    let lost = lost_shards(cluster, survivors);
     let is_doubted = |shard: &&Shard| {
         waiting.clone().any(|status| replica_of(cluster, shard, status).is_some())
-            && loss(cluster, shard, survivors).is_none()
+            && lost.iter().all(|(id, _)| *id != shard.id)
     };
     cluster.shards.iter().filter(|shard| shard.id != 0).filter(is_doubted).map(|shard| shard.id).collect()
 }
@@ -107,7 +107,40 @@ fn replica_of<'a>(cluster: &Cluster, shard: &Shard, status: &'a NodeStatus) -> O
     cluster.lineage(shard).filter_map(|it| own(it.id)).find(has_it).or_else(|| own(shard.id))
 }
 
-fn loss(cluster: &Cluster, shard: &Shard, survivors: &[NodeStatus]) -> Option<(u32, Option<Source>)> {
+type Loss = (u32, Option<Source>);
+
+/// A replica that has missed a split counts for several shards, and the salvage of one may take it from the others.
+fn lost_shards(cluster: &Cluster, survivors: &[NodeStatus]) -> Vec<Loss> {
+    let mut lost = Vec::new();
+    loop {
+        let before = lost.len();
+        for shard in &cluster.shards {
+            lost.extend(loss(cluster, shard, survivors, &lost));
+        }
+        if lost.len() == before {
+            return lost;
+        }
+    }
+}
+
+/// Whether a replica keeps its vote. It does not if its own shard is salvaged, or if a descendant goes on from it.
+fn keeps_vote(cluster: &Cluster, status: &NodeStatus, replica: &ReplicaStatus, lost: &[Loss]) -> bool {
+    let stands_for = |shard: &Shard| {
+        cluster.lineage(shard).any(|it| it.id == replica.shard)
+            && replica_of(cluster, shard, status).is_some_and(|of| of.shard == replica.shard)
+    };
+    !lost.iter().any(|&(id, source)| {
+        id == replica.shard
+            || source.is_some_and(|it| it.node == status.node)
+                && cluster.shard(ShardId(id)).is_some_and(stands_for)
+    })
+}
+
+/// `None` also if the shard is among those that are `lost` already.
+fn loss(cluster: &Cluster, shard: &Shard, survivors: &[NodeStatus], lost: &[Loss]) -> Option<Loss> {
+    if lost.iter().any(|(id, _)| *id == shard.id) {
+        return None;
+    }
     let replicas: Vec<(&NodeStatus, &ReplicaStatus)> = survivors
         .iter()
         .filter(|status| shard.is_on(NodeId(status.node)))
@@ -129,12 +162,17 @@ fn loss(cluster: &Cluster, shard: &Shard, survivors: &[NodeStatus]) -> Option<(u
         Repair::Copying => true,
         Repair::Waiting => false,
     };
-    let votes = |node: NodeId| replicas.iter().any(|(status, of)| status.node == node.0 && will_vote(of));
+    let votes = |node: NodeId| {
+        replicas.iter().any(|&(status, of)| {
+            status.node == node.0 && will_vote(of) && keeps_vote(cluster, status, of, lost)
+        })
+    };
     let source = Source { shard: shard.id, node: holder.node, disk: holder.disk };
-    // A node that waits has not applied the end of its log, in which the shard may have gained its other voters.
-    let may_have_grown = holder.state() == NodeState::Waiting && best.voters.len() < shard.nodes.len();
+    // A node that waits has not applied the end of its log, in which the shard may have gained or exchanged voters.
+    let may_have_changed =
+        holder.state() == NodeState::Waiting && shard.nodes.iter().any(|node| !best.voters.contains(node));
     let lacks_placed_majority = 2 * shard.node_ids().filter(|&node| votes(node)).count() <= shard.nodes.len();
-    let is_lost = !best.has_majority(votes) || may_have_grown && lacks_placed_majority;
+    let is_lost = !best.has_majority(votes) || may_have_changed && lacks_placed_majority;
     is_lost.then_some((shard.id, Some(source)))
 }
 
@@ -209,6 +247,10 @@ mod tests {
 
     const NOW: LogTime = 1_800_000_000_000;
 
+    fn loss(cluster: &Cluster, shard: &Shard, survivors: &[NodeStatus]) -> Option<Loss> {
+        super::loss(cluster, shard, survivors, &[])
+    }
+
     fn snapshot() -> Cluster {
         crate::control::found(1, vec![Member::default(); 3], 1)
     }
@@ -255,6 +297,44 @@ mod tests {
         };
         assert_eq!(losses(NodeState::Waiting), Some((1, Some(Source { shard: 1, node: 3, disk: 7 }))));
         assert_eq!(losses(NodeState::Serving), None);
+    }
+
+    /// Shard 2 has been split from shard 1. Each replica is given as its node, its shard, its voters, and whether it has split.
+    fn sources_after_a_split(state: NodeState, replicas: &[(u32, u32, [u32; 3], bool)]) -> Vec<(u32, u32)> {
+        const MIDDLE: u32 = 1 << 31;
+        let mut cluster = snapshot();
+        let (nodes, leaving) = (vec![1, 2, 4], vec![3]);
+        cluster.insert_shard(Shard {
+            id: 2,
+            parent: 1,
+            first_hash: MIDDLE,
+            nodes,
+            leaving,
+            ..Shard::default()
+        });
+        let survivors = Vec::from_iter(replicas.iter().map(|&(node, shard, voters, has_split)| {
+            let (last_index, end_hash) =
+                (5 + u64::from(has_split), if has_split && shard == 1 { MIDDLE } else { 0 });
+            let replica =
+                ReplicaStatus { shard, last_index, end_hash, voters: voters.into(), ..Default::default() };
+            NodeStatus { node, state: state.into(), replicas: vec![replica], ..Default::default() }
+        }));
+        let sources = lost_shards(&cluster, &survivors).into_iter().filter_map(|(_, source)| source);
+        sources.map(|it| (it.shard, it.node)).collect()
+    }
+
+    #[test]
+    fn a_replica_that_missed_a_split_votes_in_neither_half_once_one_goes_on_from_it() {
+        let with = |other| sources_after_a_split(NodeState::Serving, &[(1, 1, [1, 2, 3], false), other]);
+        assert_eq!(with((4, 2, [1, 2, 4], true)), [(1, 1), (2, 4)]);
+        assert_eq!(with((3, 1, [1, 2, 3], true)), [(2, 1), (1, 3)]);
+    }
+
+    #[test]
+    fn waiting_nodes_may_name_voters_that_have_been_exchanged() {
+        let replicas = [(1, 2, [1, 2, 3], true), (3, 2, [1, 2, 3], true)];
+        assert_eq!(sources_after_a_split(NodeState::Waiting, &replicas), [(2, 3)]);
+        assert_eq!(sources_after_a_split(NodeState::Serving, &replicas), []);
     }
 
     #[test]

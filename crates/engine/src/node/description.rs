@@ -11,6 +11,7 @@ use runnel_model::storage::Log;
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Cluster, ClusterDiff};
 use runnel_proto::{NodeId, ShardId};
+use runnel_shard::shard::Shard;
 
 use super::Node;
 
@@ -84,9 +85,15 @@ impl Node {
 
     pub(super) fn delete_replicas(&mut self, log: &mut impl Log) {
         self.start_missed_children(log);
+        // Until a descendant has its own copy here, a salvage would have to go on from such a replica.
+        let me = self.view.node;
+        let settled =
+            self.view.cluster.shards_on(me).filter(|it| it.parent != 0 && !it.joining.contains(&me.0));
+        let stand_ins = Vec::from_iter(settled.filter_map(|it| self.stand_in_for(ShardId(it.id))));
         let is_placed = |shard| {
             self.view.cluster.shard(shard).is_some_and(|shard| shard.is_on(self.view.node))
                 || self.keeps_last_copies_in(shard)
+                || stand_ins.contains(&shard)
         };
         let childless = self.workers.shards().filter(|replica| replica.state.offspring.is_empty());
         let unplaced = childless.map(|replica| replica.shard).filter(|&shard| !is_placed(shard));
@@ -98,16 +105,18 @@ impl Node {
 
     pub(super) fn delete_all_replicas(&mut self, log: &mut impl Log) {
         let shards: Vec<ShardId> = self.workers.shards().map(|replica| replica.shard).collect();
-        shards.into_iter().for_each(|shard| self.delete_replica(shard, log));
+        shards.into_iter().for_each(|shard| drop(self.delete_replica(shard, log)));
     }
 
-    pub(super) fn delete_replica(&mut self, shard: ShardId, log: &mut impl Log) {
+    pub(super) fn delete_replica(&mut self, shard: ShardId, log: &mut impl Log) -> Box<Shard> {
         let (shards, mut cx) = self.workers.of_mut(shard).split(&self.view, self.now);
-        shards.remove(shard).resign(&mut cx);
+        let mut replica = shards.remove(shard);
+        replica.resign(&mut cx);
         let gone = Identity { shard: shard.0, ..Identity::default() };
         Note { replicas: vec![gone], ..Note::default() }.append(self.workers.quotas().next_space(), log);
         self.checkpoints.has_garbage = true;
         self.workers.local_mut().counters.replicas_deleted += 1;
+        replica
     }
 
     /// Works out which nodes this one depends on, and tells everyone who is listening what it knows.

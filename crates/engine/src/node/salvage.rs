@@ -9,7 +9,7 @@ use std::time::Duration;
 use runnel_cluster::control::salvage;
 use runnel_model::ids::LogTime;
 use runnel_model::storage::{Log, Mark};
-use runnel_proto::wire::{Cluster, Salvage};
+use runnel_proto::wire::{self, Cluster, Salvage};
 use runnel_proto::{Code, Error, NodeId, ShardId};
 use runnel_shard::shard::Shard;
 
@@ -118,7 +118,15 @@ impl Node {
         let noted = std::mem::replace(&mut self.noted_version, self.view.cluster.version);
         let salvaged = self.view.cluster.shards.iter().filter(|shard| shard.salvaged_version > noted);
         let salvaged = salvaged.map(|shard| (ShardId(shard.id), shard.salvaged_version, shard.salvaged_disk));
-        for (shard, version, disk) in salvaged.collect::<Vec<_>>() {
+        let salvaged = Vec::from_iter(salvaged);
+        let own = Vec::from_iter(salvaged.iter().filter(|it| it.2 == self.disk && noted != 0).map(|it| it.0));
+        for &shard in &own {
+            // An ancestor that goes on from here too repeats the split.
+            if let Some(ancestor) = self.stand_in_for(shard).filter(|ancestor| !own.contains(ancestor)) {
+                self.pass_replica(ancestor, shard, log);
+            }
+        }
+        for (shard, version, disk) in salvaged {
             // A log that knows of no description may have lost the group that was made here.
             let is_source = disk == self.disk && noted != 0;
             // Any other replica may hold entries that the source lacks, and that now count for nothing.
@@ -135,18 +143,75 @@ impl Node {
             }
             // A child that has yet to be split off here is salvaged when it is started.
             if is_source && (self.workers.shard(shard).is_some() || !self.will_split_off(shard)) {
-                self.salvage_shard(shard, version, log);
+                self.salvage_shard(shard, version, false, log);
             }
         }
     }
 
+    /// The replica from before a split that has all that this node has of a shard.
+    pub(super) fn stand_in_for(&self, shard: ShardId) -> Option<ShardId> {
+        let placed = self.view.cluster.shard(shard)?;
+        let mut replicas =
+            self.view.cluster.lineage(placed).filter_map(|it| self.workers.shard(ShardId(it.id)));
+        replicas
+            .find(|it| it.has_channels_of(placed))
+            .filter(|it| it.shard != shard && !it.is_splitting())
+            .map(|it| it.shard)
+    }
+
+    /// Whether a salvage has had a shard go on from this disk.
+    pub(super) fn is_salvaged_here(&self, shard: &wire::Shard) -> bool {
+        shard.salvaged_version != 0
+            && shard.salvaged_disk == self.disk
+            && !shard.joining.contains(&self.view.node.0)
+    }
+
+    /// The replica that has been taken from a shard's parent, and will split that shard off in its place.
+    pub(super) fn heir_with(&self, child: &wire::Shard) -> Option<&Shard> {
+        let cluster = Some(&self.view.cluster).filter(|it| it.salvaged_version() != 0)?;
+        let below = cluster.shards.iter().take_while(|it| it.first_hash < child.first_hash);
+        let heirs = below.filter(|it| it.id > child.id && self.is_salvaged_here(it));
+        heirs.filter_map(|it| self.workers.shard(ShardId(it.id))).find(|it| it.has_data_of(child))
+    }
+
+    /// The descendant that must go on from the offspring of a repeated split, if its own shard does not.
+    pub(super) fn heir_of_offspring(&self, child: &Shard) -> Option<ShardId> {
+        let sources = self.view.cluster.shards_on(self.view.node).filter(|it| self.is_salvaged_here(it));
+        let mut covered =
+            sources.filter(|it| !child.has_voters() && child.has_channels_of(it)).map(|it| ShardId(it.id));
+        covered.find(|&it| self.workers.shard(it).is_none()).filter(|&it| it != child.shard)
+    }
+
+    /// Takes a replica from its shard, which counts it as lost, and gives it to a descendant.
+    fn pass_replica(&mut self, ancestor: ShardId, heir: ShardId, log: &mut impl Log) {
+        tracing::warn!(
+            shard = heir.0,
+            from = ancestor.0,
+            "taking over a replica from before the shard's split"
+        );
+        if self.workers.shard(heir).is_some() {
+            self.delete_replica(heir, log);
+        }
+        let replica = self.delete_replica(ancestor, log).into_replica_of(heir, &mut self.context());
+        self.workers.insert(replica);
+        if self.workers.of_mut(ancestor).will_collect(ancestor) {
+            self.workers.of_mut(heir).collect_also(heir);
+        }
+    }
+
     /// Has a shard go on from what this node has of it, which may be nothing.
-    pub(super) fn salvage_shard(&mut self, shard: ShardId, version: u64, log: &mut impl Log) {
+    pub(super) fn salvage_shard(
+        &mut self,
+        shard: ShardId,
+        version: u64,
+        is_split_in_doubt: bool,
+        log: &mut impl Log,
+    ) {
         tracing::warn!(shard = shard.0, "salvaging the shard from what this node has of it");
         if self.workers.shard(shard).is_none() {
             self.add_empty_shard(shard);
         }
-        self.with_shard(shard, |replica, cx| replica.salvage(version, cx, log));
+        self.with_shard(shard, |replica, cx| replica.salvage(version, is_split_in_doubt, cx, log));
         self.workers.of_mut(shard).await_sync(shard);
         self.witnessing.gain_data();
         // The operator has chosen this disk, knowing that the others have lost theirs.

@@ -74,15 +74,16 @@ impl Node {
     }
 
     fn start_child(&mut self, parent: ShardId, child: Shard, log: &mut impl Log) {
+        let child = match self.heir_of_offspring(&child) {
+            Some(heir) => child.into_replica_of(heir, &mut self.context()),
+            None => child,
+        };
         let (shard, me) = (child.shard, self.view.node);
         // One that has moved away since may have to pass its id on to a child that has not.
         let cluster = &self.view.cluster;
         let is_needed = cluster.shards_on(me).flat_map(|it| cluster.lineage(it)).any(|it| it.id == shard.0);
         let placed = cluster.shard(shard).filter(|_| is_needed && self.workers.shard(shard).is_none());
-        let is_source = |it: &&wire::Shard| {
-            it.salvaged_version != 0 && it.salvaged_disk == self.disk && !it.joining.contains(&me.0)
-        };
-        let salvaged_version = placed.filter(is_source).map(|it| it.salvaged_version);
+        let salvaged_version = placed.filter(|it| self.is_salvaged_here(it)).map(|it| it.salvaged_version);
         let is_wanted = match salvaged_version {
             Some(_) => child.has_copy(),
             None => {
@@ -90,7 +91,7 @@ impl Node {
             }
         };
 
-        let mut note = Note::default();
+        let (mut note, is_split_in_doubt) = (Note::default(), child.has_voters());
         note.replicas.extend(self.workers.shard(parent).map(Shard::identity));
         if is_wanted {
             tracing::info!(
@@ -106,7 +107,7 @@ impl Node {
         self.checkpoints.has_garbage |= !is_wanted;
         note.append(self.workers.quotas().next_space(), log);
         if let Some(version) = salvaged_version {
-            self.salvage_shard(shard, version, log);
+            self.salvage_shard(shard, version, is_split_in_doubt, log);
         }
         self.follow_doubts();
         self.review_awaited_copies();
@@ -116,7 +117,8 @@ impl Node {
     /// This node's replica of the nearest shard from which `shard` descends, and which of its children leads there.
     fn ancestor_of<'a>(&'a self, shard: &'a wire::Shard) -> Option<(&'a Shard, &'a wire::Shard)> {
         let mut links = self.view.cluster.lineage(shard).filter(|it| it.parent != 0);
-        links.find_map(|link| Some((self.workers.shard(ShardId(link.parent))?, link)))
+        links
+            .find_map(|link| Some((self.heir_with(link).or(self.workers.shard(ShardId(link.parent)))?, link)))
     }
 
     /// See [`Shard::withholds_transfer`].

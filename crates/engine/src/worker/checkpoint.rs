@@ -59,6 +59,15 @@ impl Worker {
         self.collection.remaining = self.shards.iter().map(|replica| replica.shard).collect();
     }
 
+    /// Whether the checkpoint that is under way has yet to collect a shard.
+    pub(crate) fn will_collect(&self, shard: ShardId) -> bool {
+        self.collection.remaining.contains(&shard)
+    }
+
+    pub(crate) fn collect_also(&mut self, shard: ShardId) {
+        self.collection.remaining.insert(shard);
+    }
+
     pub(crate) fn is_collecting(&self) -> bool {
         !self.collection.remaining.is_empty()
     }

@@ -76,6 +76,7 @@ mod replaced;
 mod reserve;
 mod restores;
 mod rights;
+mod salvaged_splits;
 mod scenarios;
 mod serve;
 mod sessions;

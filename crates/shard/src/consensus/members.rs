@@ -32,7 +32,7 @@ impl Consensus {
             Membership::AddLearner(replica) => self.change_one(AddLearnerNode, replica.0),
             Membership::Promote(replica) => self.change_one(AddNode, replica.0),
             Membership::Remove(replica) => self.change_one(RemoveNode, replica.0),
-            Membership::BeginMove(_) | Membership::Split(_) => return,
+            Membership::BeginMove(_) | Membership::Split(_) | Membership::Narrow { .. } => return,
             Membership::Exchange { coming, going } => self.begin_exchange(coming, going),
             Membership::Complete => self.complete_exchange(),
             Membership::Revert => self.revert_exchange(),

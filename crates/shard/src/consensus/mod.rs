@@ -362,11 +362,12 @@ impl Consensus {
 
     /// Commits all that this replica has, and then an entry that makes it the only member, and any entry
     /// `afterwards`, as though a leader of `term` had said so.
-    pub fn salvage(&mut self, term: u64, afterwards: Option<Vec<u8>>) {
+    pub fn salvage(&mut self, term: u64, narrowing: Option<Membership>, afterwards: Option<Vec<u8>>) {
         let (id, term, index) = (self.raft.id, term.max(self.raft.term + 1), self.last_index());
-        let all = [Membership::Salvage(self.id()).encode()].into_iter().chain(afterwards);
-        let entry = |(at, data): (u64, Vec<u8>)| {
-            peer::Entry { term, membership: at == index + 1, data: data.into() }.into_raft(at)
+        let changes = [Membership::Salvage(self.id())].into_iter().chain(narrowing);
+        let all = changes.map(|it| (true, it.encode())).chain(afterwards.map(|it| (false, it)));
+        let entry = |(at, (membership, data)): (u64, (bool, Vec<u8>))| {
+            peer::Entry { term, membership, data: data.into() }.into_raft(at)
         };
         let entries = Vec::from_iter((index + 1..).zip(all).map(entry));
         self.step(Message {

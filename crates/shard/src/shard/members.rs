@@ -31,12 +31,20 @@ impl Shard {
     }
 
     /// Makes this replica the shard's only member, with all that it has, in `term` or a later one.
-    pub fn salvage(&mut self, term: u64, cx: &mut Context, log: &mut impl Log) {
+    ///
+    /// If `is_split_in_doubt`, it has just been split off by an entry from before the salvage. Its state may then have messages
+    /// that were never committed, and only its parent's log could tell which.
+    pub fn salvage(&mut self, term: u64, is_split_in_doubt: bool, cx: &mut Context, log: &mut impl Log) {
         // Any damage is found again, and then there is no other replica to repair it from.
         (self.transfer, self.repair) = Default::default();
         // The state learns of entries only when they are written.
         self.write(cx, log);
-        self.consensus.salvage(term, self.state.redating_entry(self.consensus.committed()));
+        let redating = match is_split_in_doubt {
+            true => Some(self.state.voiding_entry()),
+            false => self.state.redating_entry(self.consensus.committed()),
+        };
+        self.consensus.salvage(term, self.narrowing(&cx.view.cluster), redating);
+        self.owe_missed_splits(&cx.view.cluster);
         self.track_role(cx);
         self.lose_leader(cx.read());
         self.write(cx, log);

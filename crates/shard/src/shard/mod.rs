@@ -8,6 +8,7 @@ mod cut;
 mod election;
 mod exchange;
 mod followers;
+mod inheritance;
 mod lag;
 mod lease;
 mod log_only;

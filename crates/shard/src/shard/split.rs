@@ -57,6 +57,10 @@ pub struct Splits {
 }
 
 impl Splits {
+    pub(super) fn after_child(last_child: u32) -> Splits {
+        Splits { last_child, ..Splits::default() }
+    }
+
     fn forget_load(&mut self) {
         (self.span, self.is_outgrown) = (None, false);
     }
@@ -96,6 +100,7 @@ impl Shard {
             return None;
         }
         let child = cluster.children_of(self.shard).find(|it| self.state.summary.covers(it.first_hash));
+        let child = self.inherited_child(cluster).or(child);
         self.splits.settled_version = if child.is_none() { cluster.version } else { 0 };
         child.map(|it| Split { child: ShardId(it.id), first_hash: it.first_hash, is_repeat: !it.is_pending })
     }

@@ -138,8 +138,10 @@ impl State {
         }
         let has_messages = self.placed.len() != placed;
         self.summary.advance_to(entry.header.index, entry.header.term);
-        if let Some(Membership::Split(split)) = membership {
-            self.split(split);
+        match membership {
+            Some(Membership::Split(split)) => self.split(split),
+            Some(Membership::Narrow { shard, first_hash }) => self.narrow(shard, first_hash),
+            _ => {}
         }
         self.release(&entry);
         self.calls_applied += entry.slots.len() as u64;
@@ -172,7 +174,7 @@ impl State {
             Membership::Revert => summary.coming.clone(),
             Membership::BeginMove(version) => return summary.moved_version = *version,
             Membership::Salvage(id) => return self.salvage(*id, entry.term),
-            Membership::Split(_) => return,
+            Membership::Split(_) | Membership::Narrow { .. } => return,
         };
         summary.voters.retain(|voter| !changed.contains(voter));
         summary.learners.retain(|learner| !changed.contains(learner));

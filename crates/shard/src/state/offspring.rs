@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use prost::Message;
 use runnel_model::channel::Key;
-use runnel_model::command::Split;
+use runnel_model::command::{Membership, Split};
 use runnel_model::ids::{SessionId, SpaceId, TopicId};
 use runnel_model::storage::{Changes, Fork, Saved};
 use runnel_model::summary::{LogEnd, Summary};
@@ -75,6 +75,18 @@ impl State {
             space: None,
             is_saved: false,
         });
+    }
+
+    /// Whether a split is among the entries that have not been applied.
+    pub fn has_pending_split(&self) -> bool {
+        let mut changes = self.pending.iter().filter(|it| it.header.membership);
+        changes.any(|it| matches!(Membership::decode(&it.data), Ok(Membership::Split(_))))
+    }
+
+    /// Splits, and goes on as the upper half. Nothing is left of the lower.
+    pub(super) fn narrow(&mut self, child: ShardId, first_hash: u32) {
+        self.split(Split { child, first_hash, is_repeat: false });
+        self.summary = self.offspring.pop().expect("it has just been made").summary;
     }
 
     /// Hands over the offspring that no checkpoint has yet. Call it right after [`State::take_changes`].

@@ -8,9 +8,17 @@ use std::collections::BTreeMap;
 use runnel_model::append::Append;
 use runnel_model::channel::Key;
 use runnel_model::command::{self, Action, Command};
+use runnel_model::ids::LogTime;
 use runnel_model::storage::MAX_ENTRY_BYTES;
 
 use super::State;
+
+fn voiding_entry(time: LogTime) -> Vec<u8> {
+    let mut entry = time.to_le_bytes().to_vec();
+    Command::EnterGeneration.encode(&mut entry);
+    Command::VoidEarlierOffsets.encode(&mut entry);
+    entry
+}
 
 impl State {
     /// The entry that redates the messages after `committed`, up to which this replica's log is known to be committed, if
@@ -39,15 +47,15 @@ impl State {
         }
         let mut entry = time.to_le_bytes().to_vec();
         Command::EnterGeneration.encode(&mut entry);
-        let head_bytes = entry.len();
         for ((topic, name), count) in counts {
             Command::Redate(Key { topic, name }, count).encode(&mut entry);
         }
-        if entry.len() > MAX_ENTRY_BYTES {
-            entry.truncate(head_bytes);
-            Command::VoidEarlierOffsets.encode(&mut entry);
-        }
-        Some(entry)
+        Some(if entry.len() > MAX_ENTRY_BYTES { voiding_entry(time) } else { entry })
+    }
+
+    /// Takes the place of [`State::redating_entry`] if it is not known which messages are in doubt.
+    pub fn voiding_entry(&self) -> Vec<u8> {
+        voiding_entry(self.summary.time)
     }
 }
 

@@ -42,7 +42,10 @@ impl Step {
             }
             Membership::Complete => old = new.clone(),
             Membership::Revert => new = old.clone(),
-            Membership::BeginMove(_) | Membership::Salvage(_) | Membership::Split(_) => {}
+            Membership::BeginMove(_)
+            | Membership::Salvage(_)
+            | Membership::Split(_)
+            | Membership::Narrow { .. } => {}
         }
         Step { index, old, new, learners }
     }

@@ -147,7 +147,7 @@ impl CheckpointEffects {
             self.packed_deaths_from =
                 self.packed_deaths_from.into_iter().chain([before.resealed_before]).min();
         }
-        self.is_reset |= before.end_hash != summary.end_hash;
+        self.is_reset |= (before.first_hash, before.end_hash) != (summary.first_hash, summary.end_hash);
         self.has_ended_holds |= before.tokens_at_salvage != summary.tokens_at_salvage;
         for eras in before.topics.iter().filter(|_| before.topics_version != summary.topics_version) {
             let topic = TopicId(eras.topic().id);
