@@ -557,3 +557,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2006](2006-a-salvage-went-by-old-voters.md) A salvage passed over a shard because of a waiting node's old voters.
 - [2007](2007-a-split-in-doubt-let-a-reader-skip.md) A reader skipped a message after a salvage that committed a split.
 - [2008](2008-a-salvage-stranded-clients-that-saw-a-split.md) Clients kept calling a shard whose split a salvage had undone.
+- [2310](2310-writers-were-sure-of-a-stale-count.md) Writers said refused with a stale count.
+- [2311](2311-go-took-an-abandoned-channel-for-whole.md) Go and `consume` took an abandoned channel for a finished one.
+- [2312](2312-a-slow-resolver-kept-clients-out.md) A slow resolver kept clients and relays out.
+- [2313](2313-a-slow-token-function-froze-a-client.md) A slow token function froze a Python client.
+- [2314](2314-an-abort-missed-a-merged-commit.md) An abort missed a merged commit.
+- [2315](2315-a-gevent-timeout-killed-a-worker.md) A gevent timeout killed a blocking worker.
+- [2316](2316-a-pool-outliving-the-main-thread-parked-jobs.md) A pool that outlived the main thread parked every job.
+- [2317](2317-a-new-writer-was-refused-after-a-seen-refusal.md) A new writer was refused after a seen refusal.

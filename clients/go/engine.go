@@ -42,6 +42,7 @@ type engine struct {
 	running    context.Context
 	stop       context.CancelFunc
 	isFlushDue chan struct{}
+	names      names
 
 	// mu guards the other fields, and those of holds, pools and writers. It is held while events are handled.
 	mu                   sync.Mutex

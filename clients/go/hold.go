@@ -87,6 +87,7 @@ func (h *holding) Done() <-chan struct{} { return h.done }
 // Next waits for the next message. If the context ends first, it returns the context's error and loses nothing.
 //
 // It returns [io.EOF] once after a closed channel's last message, when the hold can still commit.
+// [ChannelInfo.Abandoned] then says whether its writer died before it had finished.
 // It also returns [io.EOF] when the hold has been closed, or a loan has come to its ordinary end.
 func (h *holding) Next(ctx context.Context) (Message, error) {
 	return await(ctx, h.engine, h.changed, h.take)

@@ -70,7 +70,7 @@ func (e *engine) dial(ctx context.Context, address string) (conn net.Conn, err e
 		return nil, err
 	}
 	host, port, _ := net.SplitHostPort(address)
-	found, err := net.DefaultResolver.LookupHost(ctx, host)
+	found, err := e.names.lookUp(e.running, host, net.DefaultResolver.LookupHost)
 	// A frozen node still accepts connections, so in a fixed order it could get every attempt.
 	for _, index := range rand.Perm(len(found)) {
 		if conn, err = new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(found[index], port)); err == nil {

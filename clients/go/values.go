@@ -95,6 +95,8 @@ func pausedFrom(from *wire.Paused) Paused {
 // ChannelInfo describes a channel as it is now.
 type ChannelInfo struct {
 	Exists, Closed bool
+	// Abandoned says that the channel closed because its writer fell silent, so its messages may be only the start.
+	Abandoned bool
 	// First and Last are the oldest retained message and the newest one.
 	First, Last Position
 	Groups      map[string]GroupInfo
@@ -120,7 +122,8 @@ func channelFrom(from *wire.ChannelInfo) ChannelInfo {
 		groups[group.Name] = GroupInfo{committed, group.Unread, group.GetHolder(), paused, group.FailureReason}
 	}
 	first, last := positionFrom(from.GetFirst()), positionFrom(from.GetLast())
-	return ChannelInfo{from.GetExists(), from.GetForm().GetClosed(), first, last, groups, from.GetShard(), from.GetLeader()}
+	closed, abandoned := from.GetForm().GetClosed(), from.GetForm().GetAbandoned()
+	return ChannelInfo{from.GetExists(), closed, abandoned, first, last, groups, from.GetShard(), from.GetLeader()}
 }
 
 func timeFrom(unixMillis uint64) time.Time {

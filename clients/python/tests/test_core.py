@@ -24,3 +24,17 @@ async def test_a_client_that_has_lost_events_closes_and_leaves_nobody_waiting(
     assert await failure(client.send("chat", "b")) == (Refused, Code.CLOSED)
     assert "MemoryError" in caplog.text
     await client.close()
+
+
+async def test_a_writer_whose_core_has_failed_does_not_know_what_is_stored(
+    stage: Stage, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, hold = await stage.holding()
+    writer = client.writer("chat")
+    await writer.write("a")
+    await stage.a.call("send")
+    monkeypatch.setattr("runnel._engine.Engine.on_message", None)
+    stage.a.deliver(1)
+    assert await failure(hold.next()) == (HoldLost, Code.CLOSED)
+    assert await failure(writer.flush()) == (Unknown, Code.CLOSED)
+    assert await failure(writer.write("b")) == (Unknown, Code.CLOSED)

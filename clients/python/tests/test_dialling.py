@@ -48,3 +48,20 @@ async def test_a_client_without_a_name_is_shown_by_its_process_and_host(
     async with runnel.Client(cluster.servers, timeout=PATIENCE) as client, client.attach("unnamed"):
         holder = (await client.inspect("unnamed")).groups["default"].holder
     assert holder == f"{os.getpid()}@{socket.gethostname()[:60]}"
+
+
+@pytest.mark.parametrize(("slow_lookup", "lookups"), [(0, 1), (PATIENCE, 2)])
+async def test_only_a_slow_lookup_s_answer_serves_the_next_attempt(
+    monkeypatch: pytest.MonkeyPatch, slow_lookup: float, lookups: int
+) -> None:
+    asked: list[str] = []
+
+    def look_up(host: str, *_: object, **__: object) -> list[Any]:
+        asked.append(host)
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", 0))]
+
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    monkeypatch.setattr("runnel._connection.SLOW_LOOKUP", slow_lookup)
+    dialer = Dialer()
+    assert [await dialer._look_up("broker.test") for _ in range(2)] == [["127.0.0.1"]] * 2
+    assert len(asked) == lookups

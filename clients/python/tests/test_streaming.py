@@ -166,3 +166,25 @@ async def test_a_takeover_logs_no_waiting_commit(stage: Stage) -> None:
     stage.a.push(interrupt=pb.Interrupt(shard=SHARD, token=TOKEN, lost=error(Code.DISPLACED)))
     await until(commits[0].done)
     assert await failure(commits[0]) == (Refused, Code.DISPLACED)
+
+
+@pytest.mark.parametrize("ending", ["close", "abort"])
+def test_a_closed_blocking_client_s_writer_does_not_call_stored_messages_refused(
+    cluster: Cluster, topic: str, ending: str
+) -> None:
+    with blocking.Client(cluster.servers, timeout=60) as client:
+        writer = client.writer(topic)
+        writer.write("a")
+        assert client.send(topic, "b").seq == 2
+        getattr(client, ending)()
+    for call in (lambda: writer.write("c"), writer.flush):
+        with pytest.raises(runnel.Unknown, match="CLOSED"):
+            call()
+
+
+async def test_a_new_writer_goes_on_at_once_after_a_seen_refusal(client: runnel.Client, topic: str) -> None:
+    first = client.writer(topic)
+    assert await failure(first.write(b"x" * (2 << 20))) == (Refused, Code.MESSAGE_TOO_LARGE)
+    async with client.writer(topic) as second:
+        await second.write("a")
+    assert second.stored == 1

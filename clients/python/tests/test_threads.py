@@ -50,6 +50,59 @@ with runnel.blocking.Client(timeout=60) as writer:
     pool.run(handle)
 """
 
+GEVENT_TIMEOUT_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import sys, gevent, runnel.blocking
+
+def note_shared_lock(frame, event, _):
+    code = frame.f_code
+    if event == "call" and (code.co_name.startswith("notify") or "run_callback_threadsafe" in code.co_names):
+        print("the client's thread woke a greenlet in a way that races with timers")
+
+def handle(loan):
+    loan.commit(loan.next())
+    pool.close()
+
+with runnel.blocking.Client(timeout=60) as client:
+    client._run(lambda: sys.setprofile(note_shared_lock))
+    client.append("hasty", [str(number) for number in range(300)])
+    taken = []
+    with client.attach("hasty") as hold:
+        for attempt in range(10**6):
+            with gevent.Timeout(0.0001 * 2 ** (attempt % 12), False):
+                taken.append(int(hold.next().text))
+            if 299 in taken:
+                break
+    assert taken == list(range(300))
+    client.send("hasty/job", "a")
+    pool = client.join(prefix="hasty/")
+    pool.run(handle)
+    client._run(lambda: sys.setprofile(None))
+"""
+
+# The main thread has ended before the first job is sent.
+OUTLIVING_SCRIPT = """
+import sys, threading, runnel.blocking
+
+def handle(loan):
+    loan.commit(loan.next())
+    print(loan.attempt)
+    done.set()
+
+def produce():
+    threading.main_thread().join()
+    client.send(prefix + "job", "a")
+    done.wait(30)
+    if not is_daemon:
+        pool.close()
+
+prefix, is_daemon, done = f"outliving-{sys.argv[1]}/", sys.argv[1] == "daemon", threading.Event()
+client = runnel.blocking.Client(timeout=60)
+pool = client.join(prefix=prefix)
+threading.Thread(target=pool.run, args=(handle,), daemon=is_daemon).start()
+threading.Thread(target=produce).start()
+"""
+
 FORKING_SCRIPT = """
 import os, runnel, runnel.blocking
 
@@ -361,3 +414,31 @@ def test_a_client_whose_loop_cannot_start_raises(monkeypatch: pytest.MonkeyPatch
     monkeypatch.setattr(asyncio, "run", refuse)
     with pytest.raises(OSError, match="too many open files"):
         blocking.Client()
+
+
+def test_greenlets_share_no_lock_with_the_client_s_thread_and_survive_timeouts(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_TIMEOUT_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout[:100]) == (0, ""), ran.stderr
+
+
+@pytest.mark.parametrize("thread", ["ordinary", "daemon"])
+def test_a_pool_outlives_the_main_thread_and_lets_the_process_end(cluster: Cluster, thread: str) -> None:
+    command = [sys.executable, "-c", OUTLIVING_SCRIPT, thread]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "1\n"), ran.stderr
+
+
+def test_a_thread_that_cannot_start_costs_a_job_no_attempt(
+    shared: blocking.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(_: threading.Thread) -> None:
+        pool._inner.close()
+        raise RuntimeError("can't start new thread")
+
+    shared.send("threadless/job", "a")
+    with shared.join(prefix="threadless/") as pool, monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse)
+        with pytest.raises(RuntimeError, match="can't start"):
+            pool.run(print)
+    assert shared.inspect("threadless/job").groups["default"].paused.attempts == 0

@@ -2,6 +2,8 @@
 
 import { readFile } from "node:fs/promises";
 
+import { onAbort } from "./aborts.js";
+
 /** A provider that takes longer has failed, and is asked again. */
 const PATIENCE_MS = 10_000;
 
@@ -22,13 +24,21 @@ export function sourceOf({ token }: TokenOptions): TokenSource {
   return typeof source === "string" ? source.trim() : source;
 }
 
-export function provide(source: TokenSource): Promise<string> {
+/** It gives up after `patience` milliseconds, or when the signal is aborted. */
+export function provide(source: TokenSource, patience = PATIENCE_MS, signal?: AbortSignal): Promise<string> {
   return new Promise((resolve, reject) => {
-    const timer = setTimeout(() => reject(new Error("it did not answer")), PATIENCE_MS).unref();
+    const timer = setTimeout(
+      () => reject(new Error("it did not answer")),
+      Math.min(patience, PATIENCE_MS),
+    ).unref();
+    const unwatch = signal && onAbort(signal, () => reject(signal.reason));
     Promise.resolve()
       .then(() => (typeof source === "string" ? source : source()))
       .then((token) => resolve(token.trim()))
       .catch(reject)
-      .finally(() => clearTimeout(timer));
+      .finally(() => {
+        clearTimeout(timer);
+        unwatch?.();
+      });
   });
 }

@@ -33,23 +33,48 @@ export function newClientId(): Buffer {
   return createHash("sha256").update(randomBytes(16)).update(time).digest().subarray(0, 16);
 }
 
+/** An attempt to connect may not outlast a lookup that takes this long, so its answer is kept for the next. */
+const SLOW_LOOKUP_MS = 1_000;
+/** That is longer than any pause between attempts. */
+const ANSWER_LIFETIME_MS = 15_000;
+
+/** The lookups that are under way or kept. Attempts share them, or they would fill Node's few threads. */
+const lookups = new Map<string, Promise<dns.LookupAddress[]>>();
+
+function resolve(host: string, options: dns.LookupOptions): Promise<dns.LookupAddress[]> {
+  const [began, forget] = [performance.now(), () => lookups.delete(host)];
+  const found = new Promise<dns.LookupAddress[]>((onOk, onFailure) =>
+    dns.lookup(host, { ...options, all: true }, (error, addresses) =>
+      error ? onFailure(error) : onOk(addresses),
+    ),
+  );
+  lookups.set(host, found);
+  const keep = () =>
+    performance.now() - began < SLOW_LOOKUP_MS ? forget() : setTimeout(forget, ANSWER_LIFETIME_MS).unref();
+  found.then(keep, forget);
+  return found;
+}
+
 /**
  * Gives a name's addresses in random order, and Node moves on from one that is silent. A frozen node still accepts
  * connections, so in a fixed order it could get every attempt.
  */
 const lookup: LookupFunction = (host, options, done) =>
-  dns.lookup(host, { ...options, all: true }, (error, addresses = []) => {
-    const drawn = addresses.map((address) => ({ address, rank: Math.random() }));
-    done(
-      error,
-      drawn.sort((a, b) => a.rank - b.rank).map(({ address }) => address),
-    );
-  });
+  void (lookups.get(host) ?? resolve(host, options)).then(
+    (addresses) => {
+      const drawn = addresses.map((address) => ({ address, rank: Math.random() }));
+      done(
+        null,
+        drawn.sort((a, b) => a.rank - b.rank).map(({ address }) => address),
+      );
+    },
+    (error: NodeJS.ErrnoException) => done(error, []),
+  );
 
 export class Dialer {
   constructor(private readonly tls?: Tls) {}
 
-  /** Looks the name up each time. The bytes last only until `onBytes` returns. */
+  /** The bytes last only until `onBytes` returns. */
   dial(address: string, onReady: () => void, onBytes: (bytes: Buffer) => void): Socket {
     const callback = (length: number) => {
       onBytes(SCRATCH.subarray(0, length));

@@ -9,7 +9,7 @@ import type { Events } from "./core/records.js";
 import type { Dialer } from "./dialer.js";
 import { Driver, clock } from "./driver.js";
 import { ConditionFailed, HoldLost, Refused, type RunnelError, Unknown, ignore } from "./errors.js";
-import { Failures, SendPromise } from "./failures.js";
+import { Failures, SendPromise, WriterPromise } from "./failures.js";
 import type { History } from "./history.js";
 import type { Holding } from "./holding.js";
 import * as limits from "./limits.js";
@@ -112,7 +112,7 @@ export class Engine extends Driver implements Events {
     this.#calls.set(id, { promise, resolve, reject, convert, signal, unwatch });
     write(id, clock(), seconds);
     // A send that is still in the batch would keep a channel blocked after all its other promises had been collected.
-    if (Kind === SendPromise && !this.#failures.areAllSeen) this.exchange();
+    if (promise instanceof SendPromise && !this.#failures.areAllSeen) this.exchange();
     else this.flushSoon();
     return promise;
   }
@@ -336,7 +336,9 @@ export class Engine extends Driver implements Events {
     this.#failures.close();
     for (const member of this.members.values()) member.end(new Refused(code, message));
     for (const hold of this.holds.values()) hold.lose(new HoldLost(code, message));
-    for (const call of this.#calls.keys()) this.#fail(call, new Failure(code, message));
+    for (const [call, { promise }] of this.#calls) {
+      this.#fail(call, new (promise instanceof WriterPromise ? Unknown : Failure)(code, message));
+    }
     this.#endClosing();
   }
 

@@ -97,3 +97,6 @@ export class Failures {
     this.engine.flushSoon();
   }
 }
+
+/** The promise of a writer's wait. It speaks for earlier messages, so only the core may refuse it. */
+export class WriterPromise<T> extends SendPromise<T> {}

@@ -54,7 +54,11 @@ async function ask(address: string, kind: Request["kind"], options: NodeOptions)
   if (node !== undefined && !(Number.isInteger(node) && node > 0 && node < 2 ** 32)) {
     throw new Refused("BAD_REQUEST", "`node` must be the id of a member");
   }
-  const token = await provide(sourceOf(options)).catch((cause: unknown) => {
+  const token = await provide(
+    sourceOf(options),
+    limits.timeout(options.timeout ?? limits.DEFAULT_TIMEOUT_MS),
+    options.signal,
+  ).catch((cause: unknown) => {
     throw new Refused("UNAUTHENTICATED", `no access token was provided: ${cause}`, { cause });
   });
   splitAddress(address);

@@ -2,7 +2,7 @@
 
 import { clock } from "./driver.js";
 import { type Engine, type Progress, encodeRefusal } from "./engine.js";
-import { SendPromise } from "./failures.js";
+import { WriterPromise } from "./failures.js";
 import * as limits from "./limits.js";
 import type { Position } from "./values.js";
 
@@ -32,7 +32,7 @@ export class Writer implements AsyncDisposable {
   readonly #id: number;
   readonly #seconds: number;
   readonly #progress: Progress = { stored: 0, isCrowded: false };
-  #latestWait: SendPromise<unknown> | undefined;
+  #latestWait: WriterPromise<unknown> | undefined;
 
   /** @internal */
   constructor(engine: Engine, { topic, channel }: limits.Subject, timeout: number) {
@@ -89,6 +89,11 @@ export class Writer implements AsyncDisposable {
     // The engine keeps the converter, and so this writer, until the call has ended.
     const convert = (answer: T) => (void this, answer);
     const write = (call: number) => engine.commands.awaitWriter(call, this.#id, untilStored);
-    return (this.#latestWait = engine.call(write, convert, limits.NO_OPTIONS, SendPromise) as SendPromise<T>);
+    return (this.#latestWait = engine.call(
+      write,
+      convert,
+      limits.NO_OPTIONS,
+      WriterPromise,
+    ) as WriterPromise<T>);
   }
 }

@@ -23,3 +23,18 @@ test("a client whose core fails closes, and leaves nobody waiting", async (t) =>
   await s.client.close();
   equal(written.mock.callCount(), 1);
 });
+
+test("a writer whose core has failed does not know what is stored", async (t) => {
+  t.mock.method(console, "error", () => {});
+  using s = await stage();
+  const [hold, writer] = [await s.hold(), s.client.writer("chat")];
+  await writer.write("a");
+  await s.one.call("send");
+  t.mock.method(Core.prototype, "exchange", () => {
+    throw new RangeError("out of memory");
+  });
+  s.one.send(delivery(1));
+  await rejects(hold.next(), { name: "HoldLost", code: "CLOSED" });
+  await rejects(writer.flush(), { name: "Unknown", code: "CLOSED" });
+  await rejects(writer.write("b"), { name: "Unknown", code: "CLOSED" });
+});

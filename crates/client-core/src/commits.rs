@@ -4,6 +4,7 @@
 //! interval become one call for the highest position, which is made when the interval ends and begins the next.
 //! Such a call has no number while it waits here.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -50,6 +51,12 @@ impl Commits {
     /// The hold that has a waiting commit for a channel of this name, in whichever topic and group.
     pub fn waiting_for(&self, channel: &[u8]) -> Option<HoldId> {
         self.by_name.get(&hash(channel)).copied()
+    }
+
+    /// The holds whose waiting commits `wanted` picks, in order.
+    pub fn holds_where(&self, wanted: impl Fn(&Call) -> bool) -> BTreeSet<HoldId> {
+        let is_wanted = |interval: &Interval| interval.waiting.as_deref().is_some_and(&wanted);
+        self.intervals.iter().filter(|(_, interval)| is_wanted(interval)).map(|(&hold, _)| hold).collect()
     }
 
     /// Keeps a commit. Its hold has an interval, and no other commit waits for a channel of that name.

@@ -287,7 +287,12 @@ impl Dialler {
         let from = Some(self.own_ip).filter(|ip| !ip.is_unspecified());
         let fits = |to: &SocketAddr| from.is_none_or(|from| from.is_ipv4() == to.is_ipv4());
         let mut connected = Err(io::ErrorKind::AddrNotAvailable.into());
-        for to in tokio::net::lookup_host(address).await?.filter(fits) {
+        let name = address.to_owned();
+        let found = match runnel_tls::names::known(address) {
+            Some(known) => known,
+            None => tokio::task::spawn_blocking(move || runnel_tls::names::look_up(&name)).await??,
+        };
+        for to in found.into_iter().filter(fits) {
             let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
             // Without this, a node that restarts could not listen on the port that the system picks here.
             socket.set_reuseaddr(true)?;

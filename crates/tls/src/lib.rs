@@ -9,6 +9,7 @@
 #[cfg(feature = "authority")]
 pub mod authority;
 mod credentials;
+pub mod names;
 mod pem;
 mod trust;
 

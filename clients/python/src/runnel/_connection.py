@@ -27,6 +27,10 @@ if TYPE_CHECKING:
 
 # The most that one read takes. Left to itself, asyncio has the system map and unmap 256 KiB for each.
 READ_BYTES = 64 << 10
+# An attempt to connect may not outlast a lookup of so many seconds, so its answer is kept for the next.
+SLOW_LOOKUP = 1.0
+# That is longer than any pause between attempts.
+ANSWER_LIFETIME = 15.0
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -49,14 +53,6 @@ def new_client_id() -> bytes:
     return hashlib.sha256(os.urandom(16) + time.time_ns().to_bytes(16, "big")).digest()[:16]
 
 
-def _resolve(host: str, lookup: concurrent.futures.Future[list[str]]) -> None:
-    try:
-        found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
-        lookup.set_result(list(dict.fromkeys(str(address[0]) for *_, address in found)))
-    except Exception as error:
-        lookup.set_exception(error)
-
-
 @dataclass
 class Dialer:
     """Opens every socket of a client."""
@@ -64,9 +60,11 @@ class Dialer:
     tls: Tls | None = None
     # The names that are being looked up. Attempts share a lookup, so a slow resolver gets one thread a name.
     _lookups: dict[str, concurrent.futures.Future[list[str]]] = field(default_factory=dict, init=False)
+    # The answers of slow lookups, each with the end of its life.
+    _kept: dict[str, tuple[list[str], float]] = field(default_factory=dict, init=False)
 
     async def dial(self, address: str, protocol: asyncio.BaseProtocol) -> None:
-        """Looks the name up each time, and races its addresses. asyncio sets TCP_NODELAY."""
+        """Looks the name up, and races its addresses. asyncio sets TCP_NODELAY."""
         host, port = split_address(address)
         context, name = (self.tls.context(), self.tls.name or host) if self.tls else (None, None)
         connected = await race(await self._look_up(host), port)
@@ -78,14 +76,30 @@ class Dialer:
         """asyncio would use its default executor, all of whose threads may be waiting for this client."""
         with contextlib.suppress(ValueError):
             return [str(ipaddress.ip_address(host))]
+        addresses, until = self._kept.get(host, ([], 0.0))
+        if time.monotonic() < until:
+            return addresses
         lookup = self._lookups.get(host)
         if lookup is None or lookup.done():
             lookup = concurrent.futures.Future()
             # A future that is running stays as it is when one of the attempts is cancelled.
             lookup.set_running_or_notify_cancel()
-            threading.Thread(target=_resolve, args=(host, lookup), name="runnel-lookup", daemon=True).start()
+            threading.Thread(
+                target=self._resolve, args=(host, lookup), name="runnel-lookup", daemon=True
+            ).start()
             self._lookups[host] = lookup
         return await asyncio.wrap_future(lookup)
+
+    def _resolve(self, host: str, lookup: concurrent.futures.Future[list[str]]) -> None:
+        began = time.monotonic()
+        try:
+            found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+        except Exception as error:
+            return lookup.set_exception(error)
+        addresses = list(dict.fromkeys(str(address[0]) for *_, address in found))
+        if time.monotonic() - began >= SLOW_LOOKUP:
+            self._kept[host] = (addresses, time.monotonic() + ANSWER_LIFETIME)
+        lookup.set_result(addresses)
 
 
 class Connection(asyncio.BufferedProtocol):

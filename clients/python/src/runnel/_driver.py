@@ -54,6 +54,9 @@ class Driver(records.Events):
 
         A command that is not urgent waits for the next exchange, whatever brings that about.
         """
+        # A refusal that has been seen by now must not block this command.
+        while self.notices:
+            self._batch += self.notices.popleft()
         self._batch += command
         if self.is_unbatched or len(self._batch) >= FULL_BATCH_BYTES:
             self.exchange()
@@ -67,10 +70,11 @@ class Driver(records.Events):
             return self.abort_if_forked()
         while self.notices:
             self._batch += self.notices.popleft()
-        batch, self._batch = self._batch, bytearray()
         if self._core is None:
+            self._batch.clear()
             return self.on_crash(False)
         try:
+            batch, self._batch = self._batch, bytearray()
             records.dispatch(self._core.exchange(monotonic(), b"".join((batch, command))), self)
         except BaseException as error:
             # Events have been lost, so going on could skip a message.

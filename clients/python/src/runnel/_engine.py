@@ -11,7 +11,7 @@ from time import monotonic
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _records as records
-from ._bearer import Provider, provide
+from ._bearer import Bearer, Provider
 from ._calls import Call
 from ._connection import Dialer
 from ._driver import Driver
@@ -62,6 +62,10 @@ class CommitFuture(asyncio.Future[None]):
         super().add_done_callback(callback, **context)
 
 
+class WriterFuture(SendFuture[Any]):
+    """The future of a writer's wait. It speaks for earlier messages, so only the core may refuse it."""
+
+
 class Engine(TurnEvents, Driver):
     """Its first command must be `start` or `ask`."""
 
@@ -83,6 +87,7 @@ class Engine(TurnEvents, Driver):
         self._calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
         self._failures = Failures(self)
         self._closed = asyncio.Event()
+        self._bearer = Bearer(settings.token)
         self._asking: asyncio.Task[None] | None = None
         # The answers to the latest `Locate` and `Count`.
         self._location: Location | None = None
@@ -279,8 +284,8 @@ class Engine(TurnEvents, Driver):
             member.end(Refused(code, message))
         for holding in list(self.holds.values()):
             holding.lose(Error(code, message))
-        for call in list(self._calls):
-            self._fail(call, failure(code, message))
+        for call, (future, _) in list(self._calls.items()):
+            self._fail(call, (Unknown if isinstance(future, WriterFuture) else failure)(code, message))
 
     def _succeed(self, call: int, result: object) -> None:
         future, _ = self._calls.pop(call)
@@ -301,7 +306,7 @@ class Engine(TurnEvents, Driver):
         # An eager task would otherwise run the application's code in the middle of a batch of events.
         await asyncio.sleep(0)
         try:
-            answer = records.token(True, await provide(self.settings.token))
+            answer = records.token(True, await self._bearer.provide())
         except Exception as error:
             answer = records.token(False, f"{type(error).__name__}: {error}")
         self.exchange(answer)

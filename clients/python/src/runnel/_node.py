@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 
 from . import _records as records
-from ._bearer import TokenOption, provide, source_of
+from ._bearer import Bearer, TokenOption, source_of
 from ._connection import Dialer, new_client_id
 from ._engine import Engine, Settings
 from ._errors import Refused
@@ -77,7 +77,7 @@ async def _ask(
     timeout = seconds(timeout)
     relay_to = 0 if node is None else integer("a node's id", node, 1, MAX_UINT32)
     try:
-        text = await asyncio.wait_for(provide(source_of(token)), timeout)
+        text = await asyncio.wait_for(Bearer(source_of(token)).provide(), timeout)
     except Exception as error:
         raise Refused(Code.UNAUTHENTICATED, f"no access token was provided: {error}") from error
 

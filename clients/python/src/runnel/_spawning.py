@@ -7,26 +7,53 @@ with the application's greenlets, because gevent's sockets work only on the thre
 from __future__ import annotations
 
 import asyncio
-import concurrent.futures
 import contextlib
+import queue
 import sys
 import threading
-from collections.abc import Awaitable, Callable, Iterator
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterator
 from typing import Any
 
-# A pool's `concurrency` is what limits its handlers. The executor starts a thread only when none is idle.
-_MAX_HANDLER_THREADS = 1 << 16
+# How often an idle handler's thread checks whether the process is waiting for it, in seconds.
+_EXIT_CHECK_INTERVAL = 0.5
+_senders: weakref.WeakKeyDictionary[Any, Callable[[Callable[[], object]], None]] = weakref.WeakKeyDictionary()
 
 
-def _patching_gevent() -> Any:
+def patching_gevent() -> Any:
     """The module `gevent`, if it has patched this process's threads."""
     monkey = sys.modules.get("gevent.monkey")
     return sys.modules["gevent"] if monkey and monkey.is_module_patched("threading") else None
 
 
+def sender_to_hub(gevent: Any) -> Callable[[Callable[[], object]], None]:
+    """Gives a function with which any thread has the calling thread's hub call something.
+
+    gevent's `run_callback_threadsafe` changes its loop's count of watchers, which races with timers.
+    The loop then takes itself for idle, and raises `LoopExit`. Sending to an async watcher changes no count.
+    """
+    hub = gevent.get_hub()
+    if hub not in _senders:
+        waiting: deque[Callable[[], object]] = deque()
+        watcher = hub.loop.async_(ref=False)
+
+        def receive() -> None:
+            while waiting:
+                waiting.popleft()()
+
+        def send(callback: Callable[[], object]) -> None:
+            waiting.append(callback)
+            watcher.send()
+
+        watcher.start(receive)
+        _senders[hub] = send
+    return _senders[hub]
+
+
 def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
     """Runs a function on a real daemon thread. Returns a function that joins it."""
-    if _patching_gevent():
+    if patching_gevent():
         from gevent.threadpool import ThreadPool
 
         pool = ThreadPool(1)
@@ -37,31 +64,84 @@ def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
     return thread.join
 
 
-@contextlib.contextmanager
-def handler_threads() -> Iterator[Callable[[Callable[[], object]], Awaitable[object]]]:
-    """Gives a function with which the client's loop runs a handler in its own thread or greenlet."""
-    gevent = _patching_gevent()
-    if not gevent:
-        threads = concurrent.futures.ThreadPoolExecutor(_MAX_HANDLER_THREADS, "runnel-handler")
+def reporting_to_loop(
+    function: Callable[[], object], name: str
+) -> tuple[Callable[[], None], asyncio.Future[object]]:
+    """Gives what another thread must run to call `function`, and the running loop's future of its outcome."""
+    loop = asyncio.get_running_loop()
+    outcome: asyncio.Future[object] = loop.create_future()
+
+    def report(settle: Callable[[Any], None], value: object) -> None:
+        with contextlib.suppress(RuntimeError):
+            loop.call_soon_threadsafe(lambda: None if outcome.done() else settle(value))
+
+    def run() -> None:
         try:
-            yield lambda handle: asyncio.get_running_loop().run_in_executor(threads, handle)
-        finally:
-            threads.shutdown(wait=False)
-        return
-    hub = gevent.get_hub()
+            try:
+                if not outcome.cancelled():
+                    report(outcome.set_result, function())
+            except (StopIteration, SystemExit, KeyboardInterrupt, GeneratorExit) as error:
+                # A future cannot carry the first of these, and the others would end the client's event loop.
+                raise RuntimeError(f"{name} raised {type(error).__name__}") from error
+        except BaseException as error:
+            report(outcome.set_exception, error)
 
-    def start(handle: Callable[[], object]) -> Awaitable[object]:
-        outcome: concurrent.futures.Future[object] = concurrent.futures.Future()
+    return run, outcome
 
-        def run() -> None:
-            if outcome.set_running_or_notify_cancel():
-                try:
-                    outcome.set_result(handle())
-                except BaseException as error:
-                    outcome.set_exception(error)
 
-        awaited = asyncio.wrap_future(outcome)
-        hub.loop.run_callback_threadsafe(gevent.spawn, run)
-        return awaited
+def is_exiting() -> bool:
+    """Whether only handlers' threads keep the process from ending."""
+    return not threading.main_thread().is_alive() and not any(
+        thread.is_alive() and not thread.daemon and not isinstance(thread, _HandlerThread)
+        for thread in threading.enumerate()
+    )
 
-    yield start
+
+class _HandlerThread(threading.Thread):
+    pass
+
+
+class _HandlerThreads:
+    """Starts a thread only when none is idle. A `ThreadPoolExecutor` would end with the main thread."""
+
+    def __init__(self) -> None:
+        self._work: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._idle = threading.Semaphore(0)
+        self._is_closed = False
+
+    def start(self, run: Callable[[], None]) -> None:
+        if is_exiting():
+            raise RuntimeError("the process is ending")
+        if not self._idle.acquire(blocking=False):
+            _HandlerThread(target=self._serve, name="runnel-handler", daemon=False).start()
+        self._work.put(run)
+
+    def close(self) -> None:
+        self._is_closed = True
+        while self._idle.acquire(blocking=False):
+            self._work.put(None)
+
+    def _serve(self) -> None:
+        while True:
+            with contextlib.suppress(queue.Empty):
+                if (run := self._work.get(timeout=_EXIT_CHECK_INTERVAL)) is None:
+                    return
+                run()
+                del run
+                self._idle.release()
+            if (self._is_closed or is_exiting()) and self._idle.acquire(blocking=False):
+                return
+
+
+@contextlib.contextmanager
+def handler_threads() -> Iterator[Callable[[Callable[[], None]], object]]:
+    """Gives a function with which the client's loop starts a handler in its own thread or greenlet.
+
+    That function raises `RuntimeError` if the handler cannot be started.
+    """
+    if gevent := patching_gevent():
+        send = sender_to_hub(gevent)
+        yield lambda run: send(lambda: gevent.spawn(run))
+    else:
+        with contextlib.closing(_HandlerThreads()) as threads:
+            yield threads.start

@@ -6,6 +6,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import functools
+import importlib
 import inspect
 import threading
 from collections.abc import Callable, Generator
@@ -14,6 +15,7 @@ from typing import Any, Generic, TypeVar
 from ._driver import log
 from ._engine import Engine
 from ._errors import Error, Unknown
+from ._spawning import patching_gevent, sender_to_hub
 from .wire.codes import Code
 
 T = TypeVar("T")
@@ -54,8 +56,16 @@ class Errand(Generic[T]):
     def __init__(self) -> None:
         self.error: BaseException | None = None
         self.has_ended = False
-        self._lock = threading.RLock()
-        self._changed = threading.Condition(self._lock)
+        # gevent's locks are not safe for two threads to share, so its hub is asked to set an event.
+        self._send_to_hub = None
+        if gevent := patching_gevent():
+            self._send_to_hub, self._event = (
+                sender_to_hub(gevent),
+                importlib.import_module("gevent.event").Event(),
+            )
+        else:
+            self._lock = threading.RLock()
+            self._changed = threading.Condition(self._lock)
 
     def end(self, outcome: Callable[[], T]) -> None:
         """Runs on the loop, once."""
@@ -65,17 +75,30 @@ class Errand(Generic[T]):
             self.error = Unknown(Code.CLOSED, _LOOP_ENDED)
         except BaseException as error:
             self.error = error
+        if self._send_to_hub is not None:
+            self.has_ended = True
+            self._send_to_hub(self._event.set)
+            return
         with self._lock:
             self.has_ended = True
             self._changed.notify()
 
     def wait(self, loop: asyncio.AbstractEventLoop) -> T:
         """Raises `Unknown` if the loop ends first."""
+        if self._send_to_hub is None:
+            self._wait_as_thread(loop)
+        while not self.has_ended:
+            if loop.is_closed():
+                raise Unknown(Code.CLOSED, _LOOP_ENDED)
+            self._event.wait(LOOP_CHECK_INTERVAL)
+        if self.error is not None:
+            raise self.error
+        return self.value
+
+    def _wait_as_thread(self, loop: asyncio.AbstractEventLoop) -> None:
         try:
             self._lock.acquire()
-            while not self.has_ended:
-                if loop.is_closed():
-                    raise Unknown(Code.CLOSED, _LOOP_ENDED)
+            while not self.has_ended and not loop.is_closed():
                 self._changed.wait(LOOP_CHECK_INTERVAL)
         finally:
             # An interrupted `wait` may or may not hold the lock. No call may come before this release.
@@ -83,9 +106,6 @@ class Errand(Generic[T]):
                 self._lock.release()
             except RuntimeError:
                 pass
-        if self.error is not None:
-            raise self.error
-        return self.value
 
 
 class ThreadFuture(concurrent.futures.Future[T]):

@@ -9,9 +9,8 @@ from typing import Any
 
 from . import _limits as limits
 from . import _records as records
-from ._engine import Engine, Progress
+from ._engine import Engine, Progress, WriterFuture
 from ._errors import Refused
-from ._failures import SendFuture
 from ._threads import callable_from_any_thread
 from ._values import Position
 from .wire import runnel_pb2 as pb
@@ -89,7 +88,7 @@ class Writer:
         self._engine.notices.append(records.release_writer(self._id))
 
     def _wait(self, until_stored: bool) -> asyncio.Future[Any]:
-        future: SendFuture[Any] = SendFuture(loop=self._engine.loop)
+        future = WriterFuture(loop=self._engine.loop)
         # The engine keeps the converter, and so this writer, until the call has ended.
         return self._engine.call(
             future, lambda: self, None, lambda call, *_: records.await_writer(call, self._id, until_stored)

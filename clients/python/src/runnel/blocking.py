@@ -19,9 +19,9 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast, overload
 import runnel
 
 from ._engine import Engine
-from ._errors import EndOfChannel, Refused
+from ._errors import EndOfChannel, Error, Refused, Unknown
 from ._paging import Paged
-from ._spawning import handler_threads, start_loop_thread
+from ._spawning import handler_threads, is_exiting, reporting_to_loop, start_loop_thread
 from ._threads import Errand, is_on
 from .wire.codes import Code
 
@@ -41,6 +41,9 @@ _Undo = Callable[[Any], None]
 class _Call(Errand[Any]):
     """A blocking call, as the client's loop sees it."""
 
+    # How it fails if there is no loop to make it on.
+    too_late: type[Error] = Refused
+
     def __init__(self, engine: Engine, call: Callable[[], Any], undo: _Undo | None) -> None:
         super().__init__()
         self._engine, self._call, self._undo = engine, call, undo
@@ -55,7 +58,7 @@ class _Call(Errand[Any]):
         """
         engine = self._engine
         if engine.is_inherited():
-            raise Refused(Code.CLIENT_COPIED)
+            raise self.too_late(Code.CLIENT_COPIED)
         if is_on(engine.loop):
             raise RuntimeError("a blocking call would stop the client's own event loop; use another thread")
         try:
@@ -63,7 +66,7 @@ class _Call(Errand[Any]):
                 engine.loop.call_soon_threadsafe(self.start)
             except RuntimeError:
                 if engine.loop.is_closed():
-                    raise Refused(Code.CLOSED) from None
+                    raise self.too_late(Code.CLOSED) from None
                 raise
             return self.wait(engine.loop)
         except BaseException as error:
@@ -105,6 +108,12 @@ class _Call(Errand[Any]):
     async def _await_result(self) -> Any:
         result = self._call()
         return await result if inspect.isawaitable(result) else result
+
+
+class _WriterCall(_Call):
+    """A writer's call speaks for its earlier messages, and only the loop can say what became of those."""
+
+    too_late = Unknown
 
 
 class _Wrapper(Generic[Inner]):
@@ -309,18 +318,25 @@ class Pool(_Wrapper[runnel.Pool]):
     def run(self, handler: Callable[[Loan], object]) -> None:
         """Calls the handler with each loan, in a thread of its own, until the pool is closed.
 
-        If the handler raises, that is logged and the message comes again after a back-off.
+        If the handler raises, that is logged and the message comes again after a back-off. If no thread
+        can be started, the loan goes back unharmed, the pool is closed, and this raises `RuntimeError`.
         """
+        failures: list[RuntimeError] = []
 
-        def handle(loan: Loan) -> None:
+        async def handle(loan: runnel.Loan) -> None:
+            run, outcome = reporting_to_loop(functools.partial(handler, Loan(loan)), "the handler")
             try:
-                handler(loan)
-            except (StopIteration, SystemExit, KeyboardInterrupt, GeneratorExit) as error:
-                # A future cannot carry the first of these, and the others would end the client's event loop.
-                raise RuntimeError(f"the handler raised {type(error).__name__}") from error
+                start(run)
+            except RuntimeError as error:
+                failures.append(error)
+                self._inner.close()
+            else:
+                await outcome
 
         with handler_threads() as start:
-            self._run(lambda: self._inner.run(lambda loan: start(functools.partial(handle, Loan(loan)))))
+            self._run(lambda: self._inner.run(handle))
+        if failures and not is_exiting():
+            raise failures[0]
 
     def close(self) -> None:
         """Takes no more loans. `run` returns when its handlers have."""
@@ -368,6 +384,9 @@ class Writer(_Wrapper[runnel.Writer]):
     def __exit__(self, raising: type[BaseException] | None, *_: object) -> None:
         if raising is None:
             self.flush()
+
+    def _run(self, function: Callable[[], Any], undo: _Undo | None = None) -> Any:
+        return _WriterCall(self._inner._engine, function, undo).run()
 
 
 class Admin(_Wrapper[runnel.Admin]):

@@ -88,6 +88,9 @@ impl Machine {
                 self.end_wait(id, Err(no_room()));
             }
         }
+        if !spares_sent {
+            self.cancel_merged(now, ids);
+        }
         let is_wanted = |call: &Call| {
             call.caller.is_some_and(|caller| ids.contains(&caller.id)) && !(spares_sent && call.is_sent)
         };

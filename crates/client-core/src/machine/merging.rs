@@ -3,14 +3,17 @@
 //! Merging changes only when a commit is sent. Every caller gets the outcome of the call that covers its
 //! position, and every other call for the channel is numbered behind the commits that were made before it.
 
-use runnel_proto::wire::{Topic, call::Kind};
-use runnel_proto::{Error, Position};
+use std::collections::BTreeSet;
+
+use runnel_proto::wire::{self, Topic, call::Kind};
+use runnel_proto::{Code, Error, Position};
 
 use super::Machine;
-use crate::agenda::{CallId, HoldId, Timer};
+use crate::agenda::{CallId, Ending, HoldId, Timer};
 use crate::call::{Call, Caller};
 use crate::commits::MERGE_INTERVAL;
 use crate::operation::HoldOperation;
+use crate::outcome::Failure;
 use crate::time::Instant;
 
 /// A merged commit does not wait for more than so many messages, since they count as unread meanwhile.
@@ -63,6 +66,26 @@ impl Machine {
     pub(super) fn refuse_commits(&mut self, id: HoldId, reason: &Error) {
         if let Some(commit) = self.take_commit(id) {
             self.give_up(&commit, reason.clone());
+        }
+    }
+
+    /// Ends the commits among `ids` that are merged behind others, and gives the rest of them their numbers.
+    /// The call goes on for its other callers and still has the highest position, so the outcome is unknown.
+    pub(super) fn cancel_merged(&mut self, now: Instant, ids: &BTreeSet<CallId>) {
+        let is_wanted = |caller: &Caller| ids.contains(&caller.id);
+        for hold in
+            self.commits.holds_where(|commit| commit.caller.iter().chain(&commit.merged).any(is_wanted))
+        {
+            self.hasten_commits(now, hold);
+        }
+        for shard in self.shards_where(|session| session.has_calls()) {
+            for number in self.session(shard).numbers_where(|call| call.merged.iter().any(is_wanted)) {
+                let commit = self.session(shard).get_mut(number).expect("it has just been listed");
+                for caller in Vec::from_iter(commit.merged.extract_if(.., |caller| is_wanted(caller))) {
+                    let ended = Call::new(wire::Call::default(), Some(caller));
+                    self.tell_caller(&ended, Ending::Done(Err(Failure::Unknown(Code::Deadline.into()))));
+                }
+            }
         }
     }
 

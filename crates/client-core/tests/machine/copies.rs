@@ -53,3 +53,15 @@ fn copies_that_make_the_same_call_at_different_times_salt_it_differently() {
     });
     assert_ne!(salts[0], salts[1]);
 }
+
+#[test]
+fn a_forked_child_does_not_call_refused_what_its_parent_will_send() {
+    let mut stage = Stage::new(config());
+    let unsent = stage.send("a");
+    stage.machine.abort_after_fork();
+    let later = stage.send("b");
+    assert_eq!(
+        [unsent, later].map(|call| stage.outcome(call)),
+        ["unknown CLIENT_COPIED", "refused CLIENT_COPIED"]
+    );
+}

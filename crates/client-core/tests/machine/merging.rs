@@ -152,3 +152,22 @@ fn a_fast_reader_commits_after_64_messages() {
     stage.wait(5);
     assert_eq!(stage.requests(), ["node 1: #3 commit 65", "node 1: #4 commit 66"]);
 }
+
+#[test]
+fn a_cancel_ends_a_commit_wherever_it_is_merged_and_no_other() {
+    for (wait, cancelled) in [0, 250].into_iter().flat_map(|wait| [0, 1, 2].map(|at| (wait, at))) {
+        let (mut stage, hold) = streaming();
+        let mut commits = Vec::from([2, 3, 4].map(|seq| commit(&mut stage, hold, seq)));
+        stage.wait(wait);
+        let cancelled = commits.remove(cancelled);
+        stage.machine.cancel(stage.now, &[cancelled].into(), false);
+        stage.settle();
+        assert_ne!(stage.outcome(cancelled), "waiting");
+
+        stage.wait(10);
+        assert_eq!(stage.requests(), ["node 1: #3 commit 4"]);
+        stage.answer(1, 3, done());
+        assert!(commits.iter().all(|&call| stage.outcome(call) == "ok"));
+        assert_eq!(stage.machine.stats().queued_calls, 0);
+    }
+}

@@ -1,14 +1,14 @@
 //! A connection to a node, with TLS or without.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
-use runnel_tls::Tls;
+use runnel_tls::{Tls, names};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -23,11 +23,11 @@ pub(super) fn closed_by_node() -> io::Error {
 
 /// Tokio would look a name up on its pool of blocking threads, all of which may be waiting for this client.
 async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(numeric) = address.parse() {
-        return Ok(vec![numeric]);
+    if let Some(known) = names::known(address) {
+        return Ok(known);
     }
     let (address, (sender, found)) = (address.to_owned(), tokio::sync::oneshot::channel());
-    let look_up = move || drop(sender.send(address.to_socket_addrs().map(Vec::from_iter)));
+    let look_up = move || drop(sender.send(names::look_up(&address)));
     std::thread::Builder::new().name("runnel-lookup".into()).spawn(look_up)?;
     found.await.map_err(io::Error::other)?
 }

@@ -126,7 +126,7 @@ pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mut last_commit = None;
         let followed = tokio::select! {
-            followed = follow(&mut hold, &mut last_commit, &args, connection) => followed,
+            followed = follow(client, &mut hold, &mut last_commit, &args, connection) => followed,
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
         };
@@ -140,6 +140,7 @@ pub async fn consume(args: Consume, connection: &Connection) -> Result<()> {
 }
 
 async fn follow(
+    client: &Client,
     hold: &mut Hold,
     last_commit: &mut Option<Pending<()>>,
     args: &Consume,
@@ -159,7 +160,13 @@ async fn follow(
                 }
             }
             HoldEvent::HandedBack(held) => explain_silence(&held.paused),
-            HoldEvent::Finished(_) | HoldEvent::LoanEnded => return Ok(()),
+            HoldEvent::Finished(_) => {
+                if client.inspect(args.named.channel()).await?.form.is_some_and(|form| form.abandoned) {
+                    super::tail::note_abandonment();
+                }
+                return Ok(());
+            }
+            HoldEvent::LoanEnded => return Ok(()),
             HoldEvent::Lost(error) => return Err(Failure::Refused(error).into()),
         }
     }

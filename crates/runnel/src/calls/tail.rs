@@ -72,7 +72,7 @@ async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<
         }
         if let Some(form) = followed.form.filter(|form| form.closed && followed.end == Some(after)) {
             if form.abandoned {
-                note!("The channel was abandoned, so its writer may not have finished.");
+                note_abandonment();
             }
             return Ok(());
         }
@@ -119,4 +119,8 @@ async fn has_life_ended(
         Code::NotHeld => client.inspect(channel).await?.last.is_none_or(|last| last.life != after.life),
         _ => false,
     })
+}
+
+pub fn note_abandonment() {
+    note!("The channel was abandoned, so its writer may not have finished.");
 }

@@ -49,3 +49,26 @@ async fn an_empty_channel_and_a_loan_end_too() {
     assert_eq!(positions(&all), sent);
     loan.commit(sent[1]).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn consume_says_whether_its_channel_was_abandoned() {
+    use crate::harness::program::{run, runnel};
+    use runnel_client::{Append, Form, NodeId, wire};
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    for (name, closed) in [("finished", true), ("abandoned", false)] {
+        let append = Append {
+            messages: vec![wire::Send { body: "Once".into(), headers: Vec::new() }],
+            form: Some(Form { closed, abandon_after: 1, ..Form::default() }),
+            ..Append::default()
+        };
+        client.append(name, append).await.unwrap();
+        let ended = run(&mut runnel(&format!(
+            "consume {name} --deadline 60s --servers {}",
+            cluster.address(NodeId(1))
+        )))
+        .await;
+        assert_eq!(ended.stderr.contains("was abandoned"), !closed, "{ended:?}");
+        assert!(ended.ok().contains("Once"));
+    }
+}

@@ -1,0 +1,62 @@
+"""No function that gives tokens can hold up a client."""
+
+from __future__ import annotations
+
+import asyncio
+import threading
+
+import pytest
+from cluster import PATIENCE, until
+from stage import Stage
+
+import runnel
+from runnel._bearer import Bearer
+
+
+async def test_a_call_ends_while_a_plain_function_blocks(stage: Stage) -> None:
+    may_answer, has_answered = threading.Event(), threading.Event()
+
+    def provide() -> str:
+        may_answer.wait(PATIENCE)
+        has_answered.set()
+        return "late"
+
+    with pytest.raises(runnel.Refused):
+        await stage.client(token=provide).send("chat", "a", timeout=0.1)
+    assert not has_answered.is_set()
+    may_answer.set()
+    await until(lambda: stage.a.hellos)
+    assert stage.a.hellos[0].access_token == "late"
+
+
+async def test_a_plain_function_s_late_answer_counts(monkeypatch: pytest.MonkeyPatch) -> None:
+    calls: list[threading.Event] = []
+
+    def provide() -> str:
+        calls.append(may_answer := threading.Event())
+        may_answer.wait(PATIENCE)
+        return str(calls.index(may_answer))
+
+    bearer = Bearer(provide)
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setattr("runnel._bearer.PATIENCE", 0.01)
+        await bearer.provide()
+    await until(lambda: calls)
+    again = asyncio.create_task(bearer.provide())
+    await until(lambda: len(calls) == 2)
+    calls[0].set()
+    assert await again == "0"
+    calls[1].set()
+
+
+async def test_a_function_that_was_cancelled_is_asked_again(stage: Stage) -> None:
+    troubles = [asyncio.CancelledError()]
+
+    async def provide() -> str:
+        if troubles:
+            raise troubles.pop()
+        return "second"
+
+    stage.a.refusals = 1
+    await stage.client(token=provide).ready()
+    assert stage.a.hellos[0].access_token == "second"
