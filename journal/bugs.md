@@ -565,3 +565,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2315](2315-a-gevent-timeout-killed-a-worker.md) A gevent timeout killed a blocking worker.
 - [2316](2316-a-pool-outliving-the-main-thread-parked-jobs.md) A pool that outlived the main thread parked every job.
 - [2317](2317-a-new-writer-was-refused-after-a-seen-refusal.md) A new writer was refused after a seen refusal.
+- [2318](2318-a-distant-worker-never-joined-most-shards.md) A distant worker never joined most shards.

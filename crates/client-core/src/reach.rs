@@ -18,6 +18,8 @@ const MEMBERS_PER_SHARD: u32 = 64;
 const MIN_SHARDS: usize = 64;
 /// How often a member asks one of its shards for the pool's size.
 const SURVEY_PERIOD: Duration = Duration::from_millis(500);
+/// The longest that it waits for an answer before it asks another.
+const LONGEST_SURVEY: Duration = Duration::from_secs(16);
 /// While few members have room, the busy ones draw other shards this often. Some shards' members may all be stuck.
 const DRAW_PERIOD: Duration = Duration::from_secs(30);
 
@@ -31,6 +33,8 @@ pub(crate) struct Reach {
     max_stride: u32,
     /// The shard whose answer counts next. Heeding all would halve the stride many times for one reason.
     surveyed: Option<ShardId>,
+    /// How many surveys in a row have had no answer. Each doubles the wait for the next, or over a slow link none would count.
+    unanswered: u32,
     surveyed_at: Option<Instant>,
     /// When the member last had no room.
     full_at: Option<Instant>,
@@ -42,7 +46,17 @@ impl Reach {
     pub fn everywhere() -> Reach {
         let (surveyed, surveyed_at, full_at, content_at) = Default::default();
         let home = ShardId::CONTROL;
-        Reach { home, seed: 0, stride: 1, max_stride: 1, surveyed, surveyed_at, full_at, content_at }
+        Reach {
+            home,
+            seed: 0,
+            stride: 1,
+            max_stride: 1,
+            surveyed,
+            unanswered: 0,
+            surveyed_at,
+            full_at,
+            content_at,
+        }
     }
 
     /// Begins with the fewest shards, so that a fleet which starts all at once does not first join them all.
@@ -73,10 +87,12 @@ impl Reach {
     }
 
     pub fn is_survey_due(&self, now: Instant) -> bool {
-        self.max_stride > 1 && self.surveyed_at.is_none_or(|at| now >= at + SURVEY_PERIOD)
+        let wait = SURVEY_PERIOD.saturating_mul(2u32.saturating_pow(self.unanswered)).min(LONGEST_SURVEY);
+        self.max_stride > 1 && self.surveyed_at.is_none_or(|at| now >= at + wait)
     }
 
     pub fn survey(&mut self, now: Instant, shard: ShardId) {
+        self.unanswered = self.unanswered.saturating_add(self.surveyed.is_some().into());
         (self.surveyed, self.surveyed_at) = (Some(shard), Some(now));
     }
 
@@ -85,6 +101,7 @@ impl Reach {
         if self.surveyed.take_if(|surveyed| *surveyed == shard).is_none() {
             return false;
         }
+        self.unanswered = 0;
         // Members that are stuck with their loans serve no shard, so one with room to spare does not count on them.
         let is_busy = self.full_at.is_some_and(|at| now < at + 2 * SURVEY_PERIOD);
         let (members, with_room) = (size.members / self.stride, size.with_room / self.stride);
@@ -165,6 +182,25 @@ mod tests {
             unvisited.retain(|&shard| !member.covers(shard));
         }
         assert_eq!((member.stride, unvisited), (16, vec![]));
+    }
+
+    #[test]
+    fn a_lone_member_joins_every_shard_however_late_the_answers_are() {
+        for round_trip in [800, 2_500].map(Duration::from_millis) {
+            let mut now = Instant::now();
+            let (mut member, mut answers) = (fleet(now, 1)[0], std::collections::VecDeque::new());
+            for shard in (1..=160).map(ShardId) {
+                now += Duration::from_millis(250);
+                while let Some((_, from)) = answers.pop_front_if(|(due, _)| *due <= now) {
+                    member.learn(now, from, PoolSize { members: member.stride, with_room: member.stride });
+                }
+                if member.is_survey_due(now) {
+                    member.survey(now, shard);
+                    answers.push_back((now + round_trip, shard));
+                }
+            }
+            assert_eq!(member.stride, 1);
+        }
     }
 
     #[test]
