@@ -566,3 +566,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2316](2316-a-pool-outliving-the-main-thread-parked-jobs.md) A pool that outlived the main thread parked every job.
 - [2317](2317-a-new-writer-was-refused-after-a-seen-refusal.md) A new writer was refused after a seen refusal.
 - [2318](2318-a-distant-worker-never-joined-most-shards.md) A distant worker never joined most shards.
+- [2430](2430-the-console-suspended-a-folders-index.md) The console suspended a folder's index.
+- [2431](2431-the-console-took-a-wait-for-a-suspension.md) The console took a wait for a suspension.
+- [2432](2432-the-console-plotted-calls-as-messages.md) The console plotted calls as messages.
+- [2433](2433-the-consoles-counts-fell-in-a-split.md) The console's counts fell in a split.
+- [2434](2434-the-console-raised-alarms-for-a-second.md) The console raised alarms for a second.
+- [2435](2435-a-console-suspension-was-not-logged.md) A console suspension was not logged.

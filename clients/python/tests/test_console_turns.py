@@ -158,3 +158,37 @@ async def test_a_conversation_is_shown_as_its_turns(
     await expect(rows.locator("pre")).to_have_text(["0", 409 * "long " + "lon…"])
     await turns.delete("ada/42")
     await expect(rows).to_have_count(0)
+
+
+async def test_a_folder_s_index_is_no_conversation_and_a_wait_is_no_suspension(
+    nodes: LocalCluster, client: runnel.Client, page: Page
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield await turn.wait("approval")
+
+    await (turns := await Turns.open(client)).send("ada/42", "?")
+    await turns.reindex()
+    async with background() as spawn:
+        spawn(turns.serve(answer))
+        await page.goto(nodes.urls[0])
+        await find(page, "ada")
+        found = card(page, "In all topics")
+        await expect(found).to_contain_text("1 channel.")
+        await expect(found).to_contain_text("Waiting or suspended")
+        await found.get_by_role("link").click()
+        await expect(card(page, "Turns")).to_contain_text("waiting")
+        await expect(card(page, "Readers")).to_contain_text("Waiting")
+        await page.get_by_role("button", name="Resume").click()
+        await expect(page.get_by_role("status")).to_contain_text("still waiting for a reply")
+    url, order = f"{nodes.urls[0]}/api/suspend", {"topic": "turns", "name": "ada/.conversations"}
+    assert (await page.request.post(url, data=order, headers={"Runnel-Console": "1"})).status == 409
+
+
+async def test_counts_that_leave_something_out_say_so(nodes: LocalCluster, page: Page) -> None:
+    url = f"{nodes.urls[0]}/api/cluster"
+    picture = await (await page.request.get(url, headers={"Runnel-Console": "1"})).json()
+    assert all("is_incomplete" in topic for topic in picture["topics"])
+    picture["topics"][0]["is_incomplete"] = True
+    await page.route(f"{url}?*", lambda route: route.fulfill(json=picture))
+    await page.goto(nodes.urls[0])
+    await expect(page.locator(".figure", has_text="Live channels")).to_contain_text("incomplete")

@@ -33,7 +33,8 @@ class SingleNode:
         archive, data = self._folder / "archive", self._folder / "restored"
         subprocess.run([PROGRAM, "backup", "--to", archive, self._folder / "first"], check=True)
         subprocess.run(
-            [PROGRAM, "restore", "--replace", "--from", archive, "--data", data, "--address", self.address], check=True
+            [PROGRAM, "restore", "--replace", "--from", archive, "--data", data, "--address", self.address],
+            check=True,
         )
         self._start(data)
 

@@ -10,6 +10,9 @@ import { turns } from "./turns.js";
 const SUSPENSIONS = { "for 5 minutes": 300, "for an hour": 3600, "for a day": 86400, "until resumed": "" };
 /** How long an action's result is shown. */
 const RESULT_TIMES = { good: 5000, bad: 20_000 };
+const PAUSES = { waiting: "Waiting for a reply", postponed: "Postponed" };
+/** A worker's suspension ends within so many milliseconds of its turn's wait. */
+const SAME_END = 5000;
 
 function pause(group, now) {
   const until = group.suspended_until;
@@ -29,11 +32,13 @@ function failure(group, channel, skip) {
   ];
 }
 
-function groups(channel, now, skip) {
+function groups(channel, now, skip, paused) {
+  const isTurnsOwn = (group) => paused && group.role === "conversations" && Math.abs(group.suspended_until - paused.until) < SAME_END;
+  const state = (group) => (isTurnsOwn(group) && !group.parked ? ["calm", PAUSES[paused.status]] : stateOf(group, now));
   const holder = ({ holder }) => (holder == null ? h("span.muted", "Nobody") : h("span.name", holder || "(no name)"));
   return table([
     ["Group", "", (group) => h("span.name", group.name)],
-    ["State", "", (group) => [pill(stateOf(group, now)), " ", note(pause(group, now)), ...failure(group, channel, skip)]],
+    ["State", "", (group) => [pill(state(group)), " ", note(pause(group, now)), ...failure(group, channel, skip)]],
     ["Holder", "", holder],
     ["Committed", "number", (group) => position(group.committed)],
     ["Unread", "number", (group) => count(group.unread)],
@@ -71,7 +76,7 @@ export function channel(main, query) {
   const group = h("select", { "aria-label": "Group" });
   const length = h("select", { "aria-label": "How long" }, Object.entries(SUSPENSIONS).map(([words, value]) => h("option", { value }, words)));
   const suspend = h("button", { click: () => act("suspend", "Suspended.") }, "Suspend");
-  const resume = h("button.primary", { click: () => act("resume", "Resumed.") }, "Resume");
+  const resume = h("button.primary", { click: () => act("resume", resumed()) }, "Resume");
   const readers = card("Readers", [group, suspend, length, resume], outcome, standing);
   // No action is offered until it is known what kind of channel this is.
   readers.hidden = true;
@@ -79,7 +84,8 @@ export function channel(main, query) {
 
   const showMessages = messages(log, query, refresh);
   const showTurns = turns(conversation, query, refresh);
-  let [now, refreshing, clearing] = [0, Promise.resolve(), null];
+  let [now, refreshing, clearing, paused] = [0, Promise.resolve(), null, undefined];
+  const resumed = () => (paused ? `Any suspension has ended, but its turn is still ${PAUSES[paused.status].toLowerCase()}.` : "Resumed.");
 
   function report(tone, words) {
     clearTimeout(clearing);
@@ -102,13 +108,15 @@ export function channel(main, query) {
   async function look() {
     const info = await get("channel", query);
     fill(summary, origin(info), figures(info, now));
-    fill(standing, groups(info, now, skip));
+    fill(standing, groups(info, now, skip, paused));
     fill(group, h("option", { value: "" }, "Every group"), info.groups.map(({ name }) => h("option", { value: name }, name)));
     const isOnlyText = info.role === "outputs" && info.groups.length < 2;
     [readers.hidden, group.hidden, suspend.hidden, length.hidden] = [false, info.groups.length < 2, isOnlyText, isOnlyText];
     resume.hidden = isOnlyText && !info.groups[0]?.suspended_until;
     await showMessages(info);
-    await showTurns(info);
+    const before = paused?.until;
+    paused = (await showTurns(info))?.find(({ status }) => status in PAUSES);
+    if (paused?.until !== before) fill(standing, groups(info, now, skip, paused));
   }
 
   /** One at a time, so that an older answer never replaces a newer. */

@@ -8,6 +8,9 @@ export const link = (view, { topic, name }) => `#${view}?${new URLSearchParams({
 /** A group's state, as a tone and words. A suspension is somebody's wish, and no trouble. */
 export function stateOf(group, now) {
   if (group.parked) return ["bad", "Parked"];
+  // A worker suspends a conversation for as long as its turn waits.
+  const mayWait = group.role === "conversations" && group.unread && group.suspended_until <= Number.MAX_SAFE_INTEGER;
+  if (group.suspended_until && mayWait) return ["calm", "Waiting or suspended"];
   if (group.suspended_until) return ["calm", "Suspended"];
   if (group.retry_at > now) return ["warn", "Backing off"];
   if (!group.unread) return ["good", "Caught up"];

@@ -41,15 +41,16 @@ const shardName = (shard) => (shard.id ? `Shard ${shard.id}` : "Control group");
 const worstFirst = (things, state) => [...things].sort((a, b) => TONES.indexOf(state(a)[0]) - TONES.indexOf(state(b)[0]));
 const countShards = (shards, isCounted) => shards.filter((shard) => shard.id && isCounted(shard)).length;
 
-export function verdict({ healthy, shards }) {
+export function verdict({ healthy, checking, shards }) {
   const stopped = countShards(shards, (shard) => shardState(shard)[0] === "bad");
   if (stopped) return ["bad", `${plural(stopped, "shard")} down`];
+  if (checking) return ["muted", "Checking"];
   return healthy ? ["good", "Healthy"] : ["warn", "Degraded"];
 }
 
 function troubles(picture) {
   const { problems, shards } = picture;
-  const degraded = countShards(shards, (shard) => shard.state === "degraded");
+  const degraded = !picture.checking && countShards(shards, (shard) => shard.state === "degraded");
   const uncounted = countShards(shards, (shard) => ["leaderless", "unseen"].includes(shard.state));
   const lines = [
     ...problems.slice(0, LISTED_PROBLEMS).map(({ summary, remedies }) => [summary, remedies.join(" ")]),
@@ -67,9 +68,11 @@ function figures({ topics, history }) {
   const awaited = topics.filter((topic) => topic.role !== "outputs");
   const unread = sum("unread_channels", awaited);
   const [latest, oldest] = [history.at(-1) ?? {}, Math.max(0, ...awaited.map((topic) => topic.oldest_unread_age))];
+  const isIncomplete = topics.some((topic) => topic.is_incomplete);
+  const extent = isIncomplete ? "still counting, so all counts are incomplete" : `in ${plural(topics.length, "topic")}`;
   return h(".figures",
     figure("Sends a second", count(latest.sends), `p99 ${latency(latest.acknowledgment_p99)}`),
-    figure("Live channels", count(sum("channels")), `in ${plural(topics.length, "topic")}`),
+    figure("Live channels", count(sum("channels")), extent),
     figure("Unread channels", count(unread), size(sum("unread_bytes", awaited))),
     figure("Oldest unread", unread ? span(oldest) : "–", "at most"),
     figure("Suspended", count(sum("suspended")), "on purpose"),
@@ -131,7 +134,7 @@ function shards({ shards }, picked) {
 function topics({ topics }) {
   const isOutputs = (topic) => topic.role === "outputs";
   return card("Topics", null, table([
-    ["Topic", "", (topic) => [h("span.name", topic.name), " ", note(ROLES[topic.role])]],
+    ["Topic", "", (topic) => [h("span.name", topic.name), " ", note([ROLES[topic.role], topic.is_incomplete && "incomplete"].filter(Boolean).join(" · "))]],
     ["Channels", "number", (topic) => count(topic.channels)],
     ["Unread", "number", (topic) => count(topic.unread_channels)],
     ["Suspended", "number.wide", (topic) => count(topic.suspended)],

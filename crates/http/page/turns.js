@@ -33,7 +33,8 @@ function row(turn) {
       present.map(([name, value]) => h(".note", `${name}: `, h("bdi", asText(value))))));
 }
 
-/** Gives a function that shows a conversation's turns in `parent`. The buttons call `refresh` to have that called again. */
+/** Gives a function that shows a conversation's turns in `parent`. The buttons call `refresh` to have that called again.
+ * The function gives the turns that it shows, unless all are known to be finished. */
 export function turns(parent, query, refresh) {
   /** The `before` of each page that has been turned to. Without any, the page follows the conversation's end. */
   let cursors = [];
@@ -51,7 +52,7 @@ export function turns(parent, query, refresh) {
   }
 
   return async (channel) => {
-    if (channel.role !== "conversations" || channel.name.endsWith(".conversations")) return fill(parent);
+    if (channel.role !== "conversations" || channel.name.endsWith(".conversations")) return void fill(parent);
     const current = `${channel.last?.life} ${channel.generation}`;
     if (current !== lineage) [cursors, lineage] = [[], current];
     // Finished turns change only by a new record.
@@ -60,5 +61,6 @@ export function turns(parent, query, refresh) {
     const page = await get("turns", cursors.length ? { ...query, before: cursors.at(-1) } : query);
     settled = page.turns.every((turn) => turn.ended_at) ? state : null;
     draw(page);
+    return page.turns;
   };
 }

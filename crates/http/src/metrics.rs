@@ -34,6 +34,7 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 const COUNTERS: &[(&str, &str)] = &[
     ("sends", "Messages acknowledged."),
     ("commits", "Commits acknowledged."),
+    ("committed_messages", "Messages that commits have moved their groups past."),
     ("live_deliveries", "Messages pushed to a holder that was caught up."),
     ("backlog_deliveries", "Messages pushed after waiting."),
     ("births", "Channels that began a life."),

@@ -4,6 +4,7 @@
 //! is unread until the conversation has a copy. Both concern only the group `default`. See `docs/turns-reference.md`.
 
 use runnel_client::Cluster;
+use runnel_proto::name::TURNS_INDEX;
 use serde::Serialize;
 
 /// The group in which the workers of turns commit.
@@ -30,6 +31,11 @@ impl Role {
         } else {
             Role::Conversations
         }
+    }
+
+    /// Whether a channel of such a topic lists a folder's conversations.
+    pub fn is_index(self, name: &[u8]) -> bool {
+        self == Role::Conversations && name.ends_with(TURNS_INDEX.as_bytes())
     }
 
     /// Any other group of a topic of turns reads it as a plain topic.

@@ -36,6 +36,7 @@ counters! {
     deaths,
     /// Commits acknowledged, on the leader.
     commits,
+    committed_messages,
     /// Messages pushed straight from the entry that carried them.
     live_deliveries,
     /// Messages pushed after waiting.

@@ -1,5 +1,6 @@
 //! One channel, and the search by name. Looking moves nothing and does not count as activity.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -7,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use futures_util::future::join_all;
-use runnel_client::{Channel, Position, ShardId, Start};
+use runnel_client::{Channel, ChannelInfo, Failure, Position, ShardId, Start};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -106,6 +107,9 @@ pub async fn search(State(pollers): State<Pollers>, Query(named): Query<Named>) 
         let silent = step.iter().zip(&pages).filter_map(|(shard, page)| page.is_none().then_some(*shard));
         let role = Role::of(&cluster, &named.topic);
         let channels = pages.iter().flatten().flat_map(|page| page.channels.iter().take(NAMES_PER_SHARD));
+        // An index sorts ahead of its folder's conversations, and is easily taken for one.
+        let is_shown = |it: &&ChannelInfo| !role.is_index(&it.name) || it.name == named.name;
+        let channels = channels.filter(is_shown);
         Ok(Written::of(&json!({
             "channels": channels.map(|channel| describe(&named.topic, role, channel)).collect::<Value>(),
             "has_more": pages.iter().flatten().any(|page| page.channels.len() > NAMES_PER_SHARD || !page.next.is_empty()),
@@ -128,8 +132,14 @@ pub async fn suspend(
         let why = "this channel only has the text of an answer, which would go on; suspend its conversation instead";
         return Err(Problem::new(StatusCode::CONFLICT, why));
     }
-    poller.client.suspend_for(named.channel(), duration).await?;
-    changed(&poller, &named, by, "suspended").await
+    if role.is_index(named.name.as_bytes()) {
+        let why =
+            "this channel only lists a folder's conversations, which would go on; suspend those instead";
+        return Err(Problem::new(StatusCode::CONFLICT, why));
+    }
+    let (client, channel) = (poller.client.clone(), named.channel());
+    change(poller, named, by, "suspended".into(), async move { client.suspend_for(channel, duration).await })
+        .await
 }
 
 pub async fn resume(
@@ -138,8 +148,8 @@ pub async fn resume(
     Json(named): Json<Named>,
 ) -> Result<Written, Problem> {
     let poller = pollers.visit()?;
-    poller.client.resume(named.channel()).await?;
-    changed(&poller, &named, by, "resumed").await
+    let (client, channel) = (poller.client.clone(), named.channel());
+    change(poller, named, by, "resumed".into(), async move { client.resume(channel).await }).await
 }
 
 pub async fn skip(
@@ -150,21 +160,43 @@ pub async fn skip(
     let message = named.message.as_deref().unwrap_or_default().parse::<Position>();
     let message = message.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     let poller = pollers.visit()?;
-    poller.client.skip(named.channel(), message).await?;
-    changed(&poller, &named, by, &format!("moved past its message {message}")).await
+    let (client, channel, how) =
+        (poller.client.clone(), named.channel(), format!("moved past its message {message}"));
+    change(poller, named, by, how, async move { client.skip(channel, message).await }).await
 }
 
-async fn changed(
-    poller: &Poller,
-    named: &Named,
+/// Makes a change and logs it, in a task of its own, since the request's is dropped if its browser goes.
+async fn change<T>(
+    poller: Arc<Poller>,
+    named: Named,
     Subject(by): Subject,
-    how: &str,
+    how: String,
+    call: impl Future<Output = Result<T, Failure>> + Send + 'static,
 ) -> Result<Written, Problem> {
-    let Named { topic, name, group, seconds, .. } = named;
-    tracing::info!(topic, channel = name, group, seconds, by, "a channel has been {how} from the console");
-    poller.recent.forget();
-    if let Ok(channel) = poller.client.inspect(named.channel()).await {
-        poller.lagging.lock().note(topic, [channel]);
-    }
+    let task = tokio::spawn(async move {
+        let outcome = call.await.map(drop);
+        let has = match outcome {
+            Ok(()) => "has",
+            Err(Failure::Unknown(_)) => "may have",
+            Err(Failure::Refused(_)) => return outcome,
+        };
+        let Named { topic, name, group, seconds, .. } = &named;
+        tracing::info!(
+            topic,
+            channel = name,
+            group,
+            seconds,
+            by,
+            "a channel {has} been {how} from the console"
+        );
+        poller.recent.forget();
+        if outcome.is_ok()
+            && let Ok(channel) = poller.client.inspect(named.channel()).await
+        {
+            poller.lagging.lock().note(topic, [channel]);
+        }
+        outcome
+    });
+    task.await.map_err(|_| Problem::unavailable("the node is stopping"))??;
     Ok(Written::of(&json!({})))
 }

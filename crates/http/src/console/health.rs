@@ -104,6 +104,7 @@ impl Health {
                 "role": Role::of(self.cluster(), &topic.name),
                 "channels": sum(|part| part.channels),
                 "is_surely_empty": has_all_shards && parts().all(|part| part.channels == 0 && !part.is_incomplete),
+                "is_incomplete": !has_all_shards || parts().any(|part| part.is_incomplete),
                 "unread_channels": sum(|part| part.unread_channels),
                 "unread_bytes": sum(|part| part.unread_bytes),
                 "suspended": sum(|part| part.suspended_channels),

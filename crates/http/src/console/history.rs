@@ -51,8 +51,11 @@ impl History {
     pub fn add(&mut self, now: u64, health: &Health) {
         let totals = health.statuses().map(|(at, status)| {
             let count = |name: &str| status.counters.get(name).copied().unwrap_or(0);
-            let counts =
-                [count("sends"), count("live_deliveries") + count("backlog_deliveries"), count("commits")];
+            let counts = [
+                count("sends"),
+                count("live_deliveries") + count("backlog_deliveries"),
+                count("committed_messages"),
+            ];
             let Timings { acknowledgment, sync, .. } = status.timings.clone().unwrap_or_default();
             let (acknowledgment, sync) = (acknowledgment.unwrap_or_default(), sync.unwrap_or_default());
             (status.node, Totals { at, counts, acknowledgment, sync })

@@ -3,6 +3,7 @@
 //! A browser never causes a call of its own. It is given what this node's one [`Poller`] has seen, which asks the
 //! cluster at its own pace, and only while somebody is looking.
 
+mod alarms;
 mod channels;
 mod health;
 mod history;

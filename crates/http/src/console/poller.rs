@@ -11,6 +11,7 @@ use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::alarms::Alarms;
 use super::health::Health;
 use super::history::History;
 use super::lagging::Lagging;
@@ -88,7 +89,7 @@ impl Pollers {
 
     async fn keep(self, poller: Arc<Poller>, cluster_id: Option<u64>) {
         let search = tokio::spawn(look_for_lagging(poller.clone()));
-        let mut history = History::default();
+        let (mut history, mut alarms) = (History::default(), Alarms::default());
         // An empty node may first hear of a cluster that a restore has replaced. The next visit then makes another poller.
         while poller.unvisited() < LINGER && self.vitals.cluster_id() == cluster_id {
             let (began, mut pause) = (Instant::now(), ROUND);
@@ -99,7 +100,7 @@ impl Pollers {
                     poller.picture.borrow().as_ref().map(|picture| picture.health.0.cluster.clone());
                 let cluster = surveyed.filter(|it| it.version > cluster.version).unwrap_or(cluster);
                 let survey = Builder::clone(&self.builder).deadline(NODE_PATIENCE).survey(cluster).await;
-                poller.show(Health(survey), &mut history);
+                poller.show(Health(survey), &mut history, &mut alarms);
             }
             tokio::time::sleep_until(began + pause).await;
         }
@@ -132,14 +133,16 @@ impl Poller {
         self.pace.call(leader.unwrap_or(0), || call(&self.client)).await
     }
 
-    fn show(&self, health: Health, history: &mut History) {
+    fn show(&self, mut health: Health, history: &mut History, alarms: &mut Alarms) {
+        let is_checking = alarms.hold_back(&mut health.0.diagnosis.problems, Instant::now());
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         history.add(now, &health);
         let written = Written::of(&json!({
             "now": now,
             "period": period(health.cluster()).as_millis() as u64,
             "cluster": format!("{:016x}", health.cluster().id),
-            "healthy": health.0.diagnosis.is_healthy(),
+            "healthy": !is_checking && health.0.diagnosis.is_healthy(),
+            "checking": is_checking,
             "problems": health.problems(),
             "nodes": health.nodes(|node| json!(history.latest_of(node))),
             "shards": health.shards(),

@@ -149,3 +149,17 @@ async fn a_founder_without_its_peers_answers_through_a_crowd_of_idle_callers_and
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["address"] == http.to_string() && line["level"] == "INFO"), "{log}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_commit_counts_every_message_that_it_passes() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.builder().connect().await.unwrap();
+    let (mut hold, mut last) = (client.attach("chat").await.unwrap(), None);
+    for _ in 0..5 {
+        client.send("chat", "hello").await.unwrap();
+        last = Some(hold.next().await.unwrap().position);
+    }
+    hold.commit(last.unwrap()).await.unwrap();
+    until("the commit is counted", async || Scrape::of(&http).sum("commits_total") == 1.0).await;
+    assert_eq!(Scrape::of(&http).sum("committed_messages_total"), 5.0);
+}

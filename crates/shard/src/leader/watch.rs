@@ -121,8 +121,17 @@ impl Observer for Watch<'_> {
 
 impl Leading<'_> {
     fn call_applied(&mut self, applied: Applied) {
-        let Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry } =
-            applied;
+        let Applied {
+            origin,
+            action,
+            outcome,
+            subject,
+            is_birth,
+            awaited_parking,
+            displaced,
+            newly_committed,
+            entry,
+        } = applied;
         // The others wait as queries, for a fence or for the news to spread.
         let answered_here = match action {
             Action::Send(_) | Action::Release => true,
@@ -161,6 +170,7 @@ impl Leading<'_> {
                 self.parts.holds.watch_new_life_for_abandonment(subject, &mut self.cx);
             }
             self.invite_for(action, subject, displaced);
+            self.cx.local.counters.committed_messages += newly_committed;
             self.took_effect(action, subject, entry);
             if let Action::Change(key, group, _, Change::Detach { untaken: true }) = action {
                 let (pools, holders) = self.parts.pools_and_holders();

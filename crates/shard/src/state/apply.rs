@@ -29,6 +29,8 @@ pub struct Applied<'a> {
     pub subject: Option<Subject<'a>>,
     /// Whether it began the channel's life.
     pub is_birth: bool,
+    /// How many messages a commit has moved its group past.
+    pub newly_committed: u64,
     /// Whether the call's group awaited parking before it. Only then can a commit let deliveries go on.
     pub awaited_parking: bool,
     /// The session and the fencing token that had the channel before the call, if the call replaced them.
@@ -55,8 +57,20 @@ impl<'a> Applied<'a> {
             is_birth: false,
             awaited_parking: false,
             displaced: None,
+            newly_committed: 0,
             entry,
         }
+    }
+}
+
+/// The committed position of a commit's group. It is 0 for any other call.
+#[inline]
+fn committed_for(action: Action, record: &Record) -> u64 {
+    match action {
+        Action::Change(_, group, _, Change::Commit(_) | Change::CommitAndSuspend { .. }) => {
+            record.cursor(group).map_or(0, |cursor| cursor.committed)
+        }
+        _ => 0,
     }
 }
 
@@ -488,6 +502,7 @@ impl State {
         let holder = cursor.filter(|it| it.is_held_by_session());
         let attached = holder.filter(|cursor| !cursor.is_lent()).map(|cursor| cursor.session());
         let holder = holder.map(|cursor| (cursor.session(), cursor.token()));
+        let committed_before = committed_for(action, record);
         let (last_before, mut only_adds_messages) = (record.last, matches!(action, Action::Send(_)));
         let result = match action {
             _ if !self.sessions.may_follow(origin) => Err(Code::EarlierSendRefused),
@@ -547,11 +562,22 @@ impl State {
         self.sessions.record(origin, outcome);
         let (subject, is_birth) = (Some(Subject { slot, record }), is_absent && record.exists());
         let displaced = holder.filter(|_| matches!(outcome, Outcome::Attached(_)));
-        let entry = &entry.data;
+        let (entry, newly_committed) =
+            (&entry.data, committed_for(action, record).saturating_sub(committed_before));
         self.table.forbid_reading(streams(action).then_some(slot));
         observer.call_applied(
             self,
-            Applied { origin, action, outcome, subject, is_birth, awaited_parking, displaced, entry },
+            Applied {
+                origin,
+                action,
+                outcome,
+                subject,
+                is_birth,
+                awaited_parking,
+                displaced,
+                newly_committed,
+                entry,
+            },
         );
         self.table.forbid_reading(None);
     }
