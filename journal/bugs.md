@@ -572,3 +572,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2433](2433-the-consoles-counts-fell-in-a-split.md) The console's counts fell in a split.
 - [2434](2434-the-console-raised-alarms-for-a-second.md) The console raised alarms for a second.
 - [2435](2435-a-console-suspension-was-not-logged.md) A console suspension was not logged.
+- [2022](2022-a-split-gave-up-the-last-sound-copy.md) A split or a move gave up a copy that an absent replica lacked.

@@ -568,6 +568,9 @@ pub struct Report {
     /// If it has a checkpoint that would repair the receiver's replica, about how large that is.
     #[prost(uint64, optional, tag = "121")]
     pub offered_bytes: Option<u64>,
+    /// It may lack a message that a node which the shard is leaving still has.
+    #[prost(bool, tag = "122")]
+    pub needs_old_copies: bool,
 }
 
 /// What a leader tells the receiver's replica.

@@ -7,7 +7,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use runnel_cluster::control::MAX_MEMBERS;
-use runnel_cluster::peer::{Heartbeat, Item, Kind, MessageCopies, Reluctance};
+use runnel_cluster::peer::{Heartbeat, Item, Kind, MessageCopies, Reluctance, Report};
 use runnel_cluster::witness::Answer;
 use runnel_model::config::HEARTBEAT;
 use runnel_model::notes::{Note, Witnessed};
@@ -54,7 +54,9 @@ impl Node {
             Some(Kind::Alive(_)) if !self.heeds(from) => {}
             Some(Kind::Alive(_)) => _ = self.workers.local_mut().replicated_at.insert(from, self.now),
             Some(Kind::Wanted(copies) | Kind::Found(copies)) if !self.is_after_last_salvage(&copies) => {}
-            Some(Kind::Wanted(wanted)) if let Some(parent) = self.unsplit_ancestor(ShardId(wanted.shard)) => {
+            Some(Kind::Wanted(wanted))
+                if let Some(parent) = self.ancestor_with_messages(ShardId(wanted.shard)) =>
+            {
                 self.with_shard(parent, |replica, cx| replica.copies_wanted(from, wanted, cx));
             }
             // A leader hears of every write that it counts, but that protects nothing if no start has to ask it.
@@ -194,6 +196,9 @@ impl Node {
         peer.topics_in_force = take(&mut heartbeat.topics_in_force);
         peer.topics_with_excess_eras = take(&mut heartbeat.topics_with_excess_eras);
         peer.awaited_copies = take(&mut heartbeat.awaited_copies);
+        let has_copy = |it: &&Report| !it.has_no_copy && it.damaged_at.is_none() && it.last_index > 0;
+        peer.copies.clear();
+        peer.copies.extend(heartbeat.replicas.iter().filter(has_copy).map(|it| it.shard));
         peer.is_provisional = heartbeat.is_provisional;
         peer.loss.incoming = heartbeat.link_loss;
         peer.shard_rooms.clone_from(&heartbeat.shard_rooms);

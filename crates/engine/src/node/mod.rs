@@ -321,6 +321,7 @@ impl Node {
         self.workers.local_mut().counters.unwitnessed_ticks += u64::from(!self.witnessing.is_current(now));
         self.review_fitness();
         self.review_awaited_copies();
+        self.review_copied_children();
         let leaders = self.workers.shards().filter_map(Shard::leader);
         self.view.topics_with_excess_eras =
             leaders.flat_map(|it| it.topics_with_excess_eras()).copied().collect();

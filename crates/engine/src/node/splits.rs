@@ -1,6 +1,6 @@
 //! A node's part in a split: it starts the child, and tells the control group. `shard/split.rs` has the whole protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_cluster::control::Growth;
@@ -135,6 +135,35 @@ impl Node {
         self.view.awaited_copies = awaited;
     }
 
+    /// Lets the replicas go on that have waited for their descendants' copies.
+    pub(super) fn review_copied_children(&mut self) {
+        if !self.workers.shards().any(Shard::awaits_copied_children) {
+            return self.view.copied_children.clear();
+        }
+        let copied = self.workers.shards().filter(|it| it.can_export()).map(|it| it.shard);
+        let copied = BTreeSet::from_iter(copied.filter(|&it| self.waiting_ancestor(it).is_some()));
+        let new = copied.difference(&self.view.copied_children);
+        for ancestor in Vec::from_iter(new.filter_map(|&it| self.waiting_ancestor(it))) {
+            self.with_shard(ancestor, |it, cx| it.hasten_transfer(cx.now));
+        }
+        self.view.copied_children = copied;
+    }
+
+    /// The replica that keeps a shard's messages from before its split until the shard has been copied here.
+    fn waiting_ancestor(&self, shard: ShardId) -> Option<ShardId> {
+        let placed = self.view.cluster.shard(shard)?;
+        let ancestors = self.view.cluster.lineage(placed).skip(1);
+        let mut ancestors = ancestors.filter_map(|it| self.workers.shard(ShardId(it.id)));
+        let waits = |it: &&Shard| it.awaits_copied_children() && it.state.summary.covers(placed.first_hash);
+        ancestors.find(waits).map(|it| it.shard)
+    }
+
+    /// The replica that looks for a shard's missing messages in its place, since that has no whole copy here.
+    pub(super) fn ancestor_with_messages(&self, shard: ShardId) -> Option<ShardId> {
+        let is_whole = self.workers.shard(shard).is_some_and(|it| it.can_export() && !it.misses_messages());
+        self.unsplit_ancestor(shard).or_else(|| self.waiting_ancestor(shard).filter(|_| !is_whole))
+    }
+
     /// The replica that has a shard's messages here, if it has yet to split that shard off.
     pub(super) fn unsplit_ancestor(&self, shard: ShardId) -> Option<ShardId> {
         let (ancestor, link) = self.ancestor_of(self.view.cluster.shard(shard)?)?;
@@ -146,7 +175,7 @@ impl Node {
         let me = self.view.node;
         let has_left = |it: &&wire::Shard| it.joining.is_empty() && it.leaving.contains(&me.0);
         let mut left = self.view.cluster.shards_on(me).filter(has_left);
-        left.any(|it| self.unsplit_ancestor(ShardId(it.id)) == Some(shard))
+        left.any(|it| self.ancestor_with_messages(ShardId(it.id)) == Some(shard))
     }
 
     /// Whether a shard may yet get its replica here from a split, so that no empty one must be made.

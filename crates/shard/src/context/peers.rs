@@ -51,6 +51,8 @@ pub struct Peer {
     pub topics_in_force: Vec<TopicsInForce>,
     pub topics_with_excess_eras: Vec<u32>,
     pub awaited_copies: Vec<u32>,
+    /// The shards of this node of which it has reported a sound copy.
+    pub copies: Vec<u32>,
     pub sums: Option<UsageSums>,
     pub asks_about: Vec<u32>,
     /// It asks for heartbeats, and for frequent ones.

@@ -73,6 +73,7 @@ struct Heard {
     /// Since when it has confirmed nothing although it had entries to confirm.
     stuck_since: Option<Instant>,
     members_known_at: u64,
+    needs_old_copies: bool,
     fetching: bool,
     pace: CatchUpPace,
     /// As in its last [`Report`].
@@ -180,6 +181,11 @@ impl Followers {
         self.of(replica, now).is_some_and(|heard| heard.keeps_up && heard.has_good_copy())
     }
 
+    /// Whether a follower has just said that it needs nothing of the nodes that the shard is leaving.
+    pub fn can_spare_old_copies(&self, replica: ReplicaId, now: Instant) -> bool {
+        self.of(replica, now).is_some_and(|heard| !heard.needs_old_copies)
+    }
+
     pub fn members_known_at(&self, replica: ReplicaId) -> u64 {
         let heard = self.heard.get(&replica.node()).filter(|heard| heard.replica == replica);
         heard.map_or(0, |heard| heard.members_known_at)
@@ -240,6 +246,7 @@ impl Shard {
             has_no_copy: !self.has_copy(),
             damaged_at: self.repair.is_damaged.then(|| LogEnd::of(&self.state.summary)),
             offered_bytes: self.offer_to(node, cx),
+            needs_old_copies: self.needs_old_copies(cx),
         }
     }
 
@@ -348,6 +355,7 @@ impl Shard {
             *heard = Heard { replica, owed: last_index, ..Heard::default() };
         }
         (heard.at, heard.members_known_at) = (cx.now, report.members_known_at);
+        heard.needs_old_copies = report.needs_old_copies;
         (heard.last_index, heard.takes_no_entries, heard.waits_for_room) =
             (report.last_index, report.takes_no_entries, report.waits_for_room);
         (heard.has_no_copy, heard.is_damaged) = (report.has_no_copy, report.damaged_at.is_some());

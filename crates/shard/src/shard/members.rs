@@ -15,6 +15,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire;
 
 use super::Shard;
+use super::message_repair::is_given_up;
 use crate::context::{Context, ReadContext};
 
 impl Shard {
@@ -36,7 +37,7 @@ impl Shard {
     /// that were never committed, and only its parent's log could tell which.
     pub fn salvage(&mut self, term: u64, is_split_in_doubt: bool, cx: &mut Context, log: &mut impl Log) {
         // Any damage is found again, and then there is no other replica to repair it from.
-        (self.transfer, self.repair) = Default::default();
+        (self.transfer, self.repair, self.splits.copied_first_from) = Default::default();
         // The state learns of entries only when they are written.
         self.write(cx, log);
         let redating = match is_split_in_doubt {
@@ -148,6 +149,18 @@ impl Shard {
             .or_else(|| unwanted().next().filter(|_| self.voters().all(is_well)))
     }
 
+    /// Whether this replica may lack a message that a node which the shard is leaving still has. A transfer may bring tombstones.
+    pub(super) fn needs_old_copies(&self, cx: ReadContext) -> bool {
+        let leaving = cx.view.cluster.shard(self.shard).map_or(&[][..], |placed| &placed.leaving);
+        let is_needed = |node: NodeId| {
+            self.may_have_last_copy(node, cx) || cx.view.awaited_copies.contains_key(&(node, self.shard))
+        };
+        // A follower may not have heard of the move yet.
+        self.is_receiving()
+            || leaving.is_empty() && self.leader.is_none() && self.misses_messages()
+            || leaving.iter().copied().map(NodeId).any(is_needed)
+    }
+
     /// The shard's move, if this replica leads and the nodes that it has left are no longer needed as members.
     ///
     /// For that it is not enough that their removal is committed. Members change when an entry is
@@ -168,9 +181,11 @@ impl Shard {
             && !summary.is_exchanging()
             && has_just_its_voters
             && self.voters().all(knows);
-        let keeps_old_copies = placed.leaving.iter().copied().map(NodeId).any(|node| {
-            self.may_have_last_copy(node, cx) || cx.view.awaited_copies.contains_key(&(node, self.shard))
-        });
+        let may_need_them =
+            |id: ReplicaId| id != self.id() && !self.followers.can_spare_old_copies(id, cx.now);
+        let has_old_copies = placed.leaving.iter().any(|&node| !is_given_up(NodeId(node), cx));
+        let keeps_old_copies =
+            self.needs_old_copies(cx) || has_old_copies && self.voters().any(may_need_them);
         is_over.then_some(Moved { shard: self.shard.0, version: summary.moved_version, keeps_old_copies })
     }
 }

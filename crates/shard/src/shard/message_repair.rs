@@ -108,7 +108,7 @@ impl MessageRepair {
 }
 
 /// Whether an operator has asked for a node to be emptied, and it has been declared dead.
-fn is_given_up(node: NodeId, cx: ReadContext) -> bool {
+pub(super) fn is_given_up(node: NodeId, cx: ReadContext) -> bool {
     cx.view.cluster.member(node).is_none_or(|member| member.dead && member.draining)
 }
 

@@ -23,7 +23,8 @@
 //! **A replica that misses the entry** gets the lower half by a transfer. It passes its id to a child that has no copy, so that one
 //! keeps its vote and is sent the upper half. A replica that has the entry in its log takes no transfer that would skip it. The
 //! majority that committed a split therefore has the child's data. If that lacks damaged messages, the absent replica may have their
-//! last copies. So it answers the child's requests for them, and takes the lower half only once it has.
+//! last copies. So it answers the child's requests for them, and takes the lower half only once it has. A replica of the
+//! child that is out of reach may lack messages too, and nobody can tell. The upper half is then copied first.
 //!
 //! **After a salvage or a restore** the parent may be back before a split that has happened. It then repeats the split, and the
 //! offspring has no voters. That becomes a replica only on the disk from which a salvage has the child go on.
@@ -40,7 +41,7 @@ use super::Shard;
 use super::lease::Leases;
 use super::message_repair::{MessageRepair, is_within_reach};
 use crate::consensus::{Consensus, EntryLog, Vote};
-use crate::context::{Context, NodeEvent, ReadContext};
+use crate::context::{Context, NodeEvent, Peer, ReadContext};
 use crate::state::State;
 
 /// What a replica keeps track of for splits.
@@ -54,6 +55,8 @@ pub struct Splits {
     span: Option<(Instant, u64)>,
     /// It was too large or too busy in the last span.
     is_outgrown: bool,
+    /// The children from this hash on get their copies by transfers, while this replica still has their data. 0 means none.
+    pub(super) copied_first_from: u32,
 }
 
 impl Splits {
@@ -71,6 +74,11 @@ pub(super) fn has_unknown_split(append: &Message, cx: ReadContext) -> bool {
     append.entries.iter().filter(|entry| entry.entry_type != EntryType::EntryNormal).any(|entry| {
         matches!(Membership::decode(&entry.data), Ok(Membership::Split(it)) if cx.view.cluster.shard(it.child).is_none())
     })
+}
+
+/// Whether a replica would lose a descendant's messages if `received` took the place of its `own` state.
+fn gives_up(own: &Summary, received: &Summary, descendant: &wire::Shard) -> bool {
+    descendant.parent != 0 && own.covers(descendant.first_hash) && !received.covers(descendant.first_hash)
 }
 
 impl Shard {
@@ -166,9 +174,7 @@ impl Shard {
         if !self.can_apply() || received.end_hash == 0 || !own.covers(received.end_hash) {
             return false;
         }
-        let is_given_up = |it: &&wire::Shard| {
-            it.parent != 0 && own.covers(it.first_hash) && !received.covers(it.first_hash)
-        };
+        let is_given_up = |it: &&wire::Shard| gives_up(own, received, it);
         let may_need_copy = |it: &wire::Shard| {
             let has_copy = |node: &NodeId| !it.joining.contains(&node.0) && *node != cx.view.node;
             let holders = Vec::from_iter(it.all_node_ids().filter(has_copy));
@@ -184,6 +190,40 @@ impl Shard {
         !knows_of_split || cluster.shards_on(cx.view.node).filter(is_given_up).any(may_need_copy)
     }
 
+    /// Whether `received` must wait until the descendants that it lacks have copies of their own on this node, which this brings about.
+    ///
+    /// That is so while fewer than two other nodes of a descendant report a copy. One that is absent may have tombstones, and one that
+    /// was log-only at the split has nothing. The one that remains could be left with the only intact copy of a message.
+    pub(super) fn must_copy_upper_half_first(&mut self, received: &Summary, cx: ReadContext) -> bool {
+        let (own, me) = (&self.state.summary, cx.view.node);
+        let is_at_risk = |it: &wire::Shard| {
+            let others =
+                Vec::from_iter(it.all_node_ids().filter(|&node| node != me && !it.joining.contains(&node.0)));
+            let has_all =
+                |peer: &Peer| peer.copies.contains(&it.id) && !peer.awaited_copies.contains(&self.shard.0);
+            let is_whole = |&&node: &&NodeId| is_within_reach(node, cx) && has_all(&cx.view.peers.all[&node]);
+            others.iter().filter(is_whole).count() < others.len().min(2)
+                && !cx.view.copied_children.contains(&ShardId(it.id))
+        };
+        let mut given_up = cx.view.cluster.shards_on(me).filter(|it| {
+            gives_up(own, received, it) && cx.view.cluster.lineage(it).any(|it| it.id == self.shard.0)
+        });
+        let must_wait = self.can_apply()
+            && self.has_copy()
+            && given_up.any(is_at_risk)
+            && !self.must_split_before(received);
+        if must_wait {
+            self.splits.copied_first_from = received.end_hash;
+        }
+        must_wait
+    }
+
+    /// Whether this replica has put a transfer off until its descendants have copies, and still has their data.
+    pub fn awaits_copied_children(&self) -> bool {
+        let from = self.splits.copied_first_from;
+        from != 0 && self.can_apply() && self.state.summary.covers(from)
+    }
+
     /// Whether this replica has yet to pass its id to one of its shard's children.
     pub fn owes_id_to(&self, child: &wire::Shard) -> bool {
         child.id > self.splits.last_child && !self.is_empty()
@@ -191,7 +231,9 @@ impl Shard {
 
     /// Whether this replica has what one of its shard's children begins with, or will once it has applied the split.
     pub fn has_data_of(&self, child: &wire::Shard) -> bool {
-        let covers = !self.state.is_placeholder() && self.state.summary.covers(child.first_hash);
+        let covers = !self.state.is_placeholder()
+            && self.state.summary.covers(child.first_hash)
+            && !(1..=child.first_hash).contains(&self.splits.copied_first_from);
         self.owes_id_to(child)
             && self.has_copy()
             && (covers || self.state.offspring.iter().any(|it| it.shard.0 == child.id))

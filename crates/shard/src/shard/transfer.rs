@@ -144,6 +144,11 @@ impl Shard {
         }
     }
 
+    /// Ends the pause before the next pull.
+    pub fn hasten_transfer(&mut self, now: Instant) {
+        self.transfer.retry_at = now;
+    }
+
     /// Whether the leader has said that this replica needs a transfer.
     pub fn awaits_transfer(&self) -> bool {
         self.transfer.needed.is_some()
@@ -313,6 +318,10 @@ impl Shard {
                 self.consensus.commit_within(&state.summary.term_ends());
                 self.transfer.retry_at = cx.now + TIMEOUT;
             }
+            Ok((_, state)) if self.must_copy_upper_half_first(&state.summary, cx.read()) => {
+                tracing::info!(shard = self.shard.0, "a shard that has been split off must be copied first");
+                self.transfer.retry_at = cx.now + TIMEOUT;
+            }
             Ok((missing_messages, state)) => self.install(state, missing_messages, cx),
             Err(_) if cx.view.health.nearly_full => {
                 tracing::warn!(
@@ -358,6 +367,7 @@ impl Shard {
             let same_term = vote.term == self.consensus.term();
             self.consensus = self.consensus.after_transfer(vote, &state.summary);
             self.repair.finish();
+            self.splits.copied_first_from = 0;
             self.message_repair = MessageRepair::new(missing_messages);
             (self.state, self.discarded, self.demand.underestimate) = (state, None, 0);
             if let Some(leader) = leader.filter(|_| same_term) {

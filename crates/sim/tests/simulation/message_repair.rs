@@ -379,3 +379,28 @@ fn a_leader_whose_disk_cannot_read_any_message_hands_over() {
         world.mend_sectors(A);
     });
 }
+
+#[test]
+fn a_move_keeps_the_old_copy_while_an_absent_follower_lacks_a_message() {
+    play_with_bad_disks(3, |world, client, body| {
+        world.kill(C);
+        harm(world, &[A, B], body, Damage::Flip);
+        world.set_least_heal_after();
+        world.joined("");
+        await_voters(world, A, &[A, B, D]);
+        await_missing(world, &[D], 1);
+        world.run_for(seconds(3));
+        assert_eq!(world.ask(client, Operation::SetHealAfter(seconds(3_600))), Ok(()));
+        world.kill(D);
+        world.run_for(seconds(2));
+        world.start(C);
+        world.run_for(seconds(5));
+        assert_eq!(read_old(world, client).as_ref(), Ok(body));
+        world.run_for(seconds(10));
+        assert!(world.cluster().shards[1].is_on(C));
+
+        world.start(D);
+        await_repair(world, D);
+        world.run_until("the move is over", seconds(20), |world| !world.cluster().shards[1].is_moving());
+    });
+}

@@ -192,3 +192,37 @@ fn a_replica_that_has_missed_a_split_keeps_a_last_copy_although_its_sender_lacks
         },
     );
 }
+
+#[test]
+fn a_replica_that_has_missed_a_split_keeps_the_upper_half_while_an_absent_one_may_lack_messages() {
+    play_so_often(
+        6,
+        |seed| Setup::plain(5, seed),
+        |world, client| {
+            let subject = split_without_the_last_copy(world, client);
+            for _ in 0..8 {
+                let send = world.send(client, &subject, 512 << 10);
+                world.outcome(send).unwrap();
+            }
+            talk(world, client, 12, 100);
+            // A restart leaves A without its log, and without any memory of what B lacks.
+            world.kill(B);
+            world.kill(A);
+            world.start(A);
+            world.start(C);
+            let has_lower_half = |world: &mut World| {
+                let applied = |node| {
+                    Some(world.status(node)?.replicas.iter().find(|it| it.shard == SHARD.0)?.applied_index)
+                };
+                applied(C).is_some_and(|index| index > 0 && applied(A) == Some(index))
+            };
+            world.run_until("C has the lower half", seconds(30), has_lower_half);
+            world.kill(A);
+            assert!(world.wipe(A));
+            world.start(A);
+            world.start(B);
+            world.await_whole();
+            world.run_until("B is repaired", seconds(40), |world| world.gauge(B, "missing_messages") == 0);
+        },
+    );
+}
