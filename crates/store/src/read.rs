@@ -217,6 +217,11 @@ fn local_messages(
             }
             return Ok(Some(Err(Missing::Lost)));
         }
+        // The search could not read this one, and took it to be late enough.
+        if found.stored().time < read.since && messages.is_empty() {
+            read.first = position.next();
+            return local_messages(parts, read);
+        }
         let message = found.stored().to_wire(position, &found.0);
         let message =
             message.map_err(|_| Fault::Space(read.space, format!("message {position} is malformed")))?;

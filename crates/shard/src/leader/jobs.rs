@@ -39,7 +39,7 @@ impl Leading<'_> {
             Reading::Follow { id, first, .. } => {
                 self.parts.follows.read_done(id, first, result, &mut self.cx).map(Stranded::Read)
             }
-            Reading::Messages { reply_to, topic, name, first, end, gone_since } => {
+            Reading::Messages { reply_to, topic, name, first, end, gone_since, asked } => {
                 let kind = match result {
                     // The oldest held message is late enough, so one that has gone may have been too.
                     Ok(messages)
@@ -58,7 +58,18 @@ impl Leading<'_> {
                         {
                             return Some(Stranded::Read(reply_to));
                         }
-                        answer::Kind::Refused(Code::NotHeld.into())
+                        // Messages have left the history meanwhile. Only a read from a position is bound to those.
+                        let is_connected = self.cx.local.clients.all.contains_key(&reply_to.connection);
+                        answer::Kind::Refused(match (asked.start, slot.filter(|_| is_connected)) {
+                            (Some(wire::read::Start::From(_)), _) => Code::NotHeld.into(),
+                            (_, Some(slot)) => {
+                                super::pages::begin_read(reply_to, slot, asked, &mut self.cx).err()?
+                            }
+                            (_, None) => Error::new(
+                                Code::Overloaded,
+                                "the channel's history changed during the read; try again",
+                            ),
+                        })
                     }
                 };
                 self.cx.answer(reply_to.connection, reply_to.number, kind);

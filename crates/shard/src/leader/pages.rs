@@ -90,7 +90,7 @@ fn listing_start(topic: TopicId, cx: &LeaderContext) -> Began {
     Began { saved_index: cx.state.saved_index(), time: cx.state.summary.time, eras }
 }
 
-fn begin_read(
+pub fn begin_read(
     reply_to: ReplyTo,
     slot: SlotId,
     read: wire::Read,
@@ -135,8 +135,15 @@ fn begin_read(
     if sheds_read(reply_to, &job, cx) {
         return Err(too_late());
     }
-    let reading =
-        Reading::Messages { reply_to, topic: job.topic, name: job.name.clone(), first, end, gone_since };
+    let reading = Reading::Messages {
+        reply_to,
+        topic: job.topic,
+        name: job.name.clone(),
+        first,
+        end,
+        gone_since,
+        asked: read,
+    };
     start_read(reply_to.connection, ReadKind::Page, reading, job, cx);
     Ok(())
 }

@@ -33,6 +33,7 @@ pub enum Reading {
         first: Position,
         end: Position,
         gone_since: bool,
+        asked: wire::Read,
     },
     /// A `list`, with the records that the index did not have yet.
     Names {

@@ -206,6 +206,13 @@ impl Node {
         done.into_iter().for_each(|done| self.broker.handle_done(done));
     }
 
+    /// Has the store reclaim all that it can.
+    pub fn reclaim(&mut self) {
+        let mut done = Vec::new();
+        while self.disk.store.reclaim(&mut done).unwrap() {}
+        done.into_iter().for_each(|done| self.broker.handle_done(done));
+    }
+
     /// How many messages the store has read.
     pub fn messages_read(&self) -> u64 {
         self.disk.store.read_totals().0

@@ -208,3 +208,49 @@ fn status_shows_a_read_that_has_waited_three_seconds() {
     node.run(100);
     assert_eq!(shown(&node), [0, 0]);
 }
+
+#[test]
+fn a_read_is_answered_although_older_messages_are_reclaimed_while_it_waits() {
+    for is_since in [true, false] {
+        let mut node = Node::new();
+        node.connect(READER, 1);
+        let change = wire::TopicChange { name: "default".into(), history: Some(3_000), ..Default::default() };
+        node.call(
+            READER,
+            "",
+            "",
+            Kind::Admin(wire::Admin { kind: Some(wire::admin::Kind::SetTopic(change)) }),
+        );
+        let send = |node: &mut Node, channel| {
+            let message = wire::Send { body: vec![1; 20_000].into(), ..Default::default() };
+            let answer::Kind::Sent(position) = node.call(READER, "", channel, Kind::Send(message)) else {
+                panic!()
+            };
+            position
+        };
+        let backlog = Vec::from_iter((0..40).map(|_| send(&mut node, "chat")));
+        node.run(600);
+        let new = send(&mut node, "chat");
+        let from = |start| Kind::Read(wire::Read { start, ..Default::default() });
+        let answer::Kind::Page(wanted) =
+            node.call(READER, "", "chat", from(Some(wire::read::Start::From(new))))
+        else {
+            panic!()
+        };
+
+        node.connect(ConnectionId(2), 2);
+        node.queued_reads = Some(Vec::new());
+        ask(&mut node, from(is_since.then_some(wire::read::Start::Since(wanted.messages[0].time))), 0);
+        node.run(5);
+        let read = node.queued_reads.take().unwrap().remove(0);
+        node.call(ConnectionId(2), "", "chat", Kind::Attach(Default::default()));
+        node.call_as_holder(ConnectionId(2), "chat", Kind::Commit(backlog[39]));
+        node.run(150);
+        node.reclaim();
+        node.take_read(read);
+        match answer_in(node.run(20)) {
+            Some(answer::Kind::Page(page)) => assert_eq!(page.messages[0].position, Some(new)),
+            other => panic!("{other:?}"),
+        }
+    }
+}

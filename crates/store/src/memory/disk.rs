@@ -74,6 +74,7 @@ struct State {
     syncs: u64,
     /// No sector can be read, of any file.
     fails_reads: bool,
+    fails_next_read: bool,
 }
 
 impl State {
@@ -124,6 +125,7 @@ impl MemoryDisk {
                 capacity: u64::MAX,
                 syncs: 0,
                 fails_reads: false,
+                fails_next_read: false,
             })),
         }
     }
@@ -148,6 +150,7 @@ impl MemoryDisk {
             capacity: state.capacity,
             syncs: state.syncs,
             fails_reads: state.fails_reads,
+            fails_next_read: false,
         };
         MemoryDisk { fuse, state: Arc::new(Mutex::new(state)) }
     }
@@ -194,6 +197,10 @@ impl MemoryDisk {
 
     pub fn spoil_all_sectors(&self) {
         self.state.lock().fails_reads = true;
+    }
+
+    pub fn fail_next_read(&self) {
+        self.state.lock().fails_next_read = true;
     }
 
     pub fn mend_sectors(&self) {
@@ -281,7 +288,8 @@ struct MemoryFile {
 
 impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let fails_reads = self.disk.state.lock().fails_reads;
+        let fails_once = std::mem::take(&mut self.disk.state.lock().fails_next_read);
+        let fails_reads = fails_once || self.disk.state.lock().fails_reads;
         let data = self.data.lock();
         let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
         if fails_reads || data.bad.range(sectors).next().is_some() {

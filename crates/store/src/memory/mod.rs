@@ -135,6 +135,11 @@ impl Drive {
         self.disk.spoil_all_sectors();
     }
 
+    /// Makes the next read of a file fail, and no later one.
+    pub fn fail_next_read(&self) {
+        self.disk.fail_next_read();
+    }
+
     /// Makes all sectors readable again.
     pub fn mend_sectors(&self) {
         self.disk.mend_sectors();

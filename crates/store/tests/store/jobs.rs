@@ -246,3 +246,20 @@ fn a_read_that_pauses_keeps_all_that_it_has_read_together() {
     assert!(matches!(done, Ok(Done::Unfinished(_, Job::Read(_, rest))) if rest.so_far.len() == 32));
     assert_eq!(rig.counter("span_reads"), 1);
 }
+
+#[test]
+fn a_read_since_a_time_gives_no_earlier_message_after_a_failed_read() {
+    let drive = Drive::new(0);
+    let mut rig = Rig::on(&drive);
+    let start = rig.shard.summary.time;
+    for _ in 1..=21 {
+        rig.wait(1);
+        rig.send("chat", 36);
+    }
+    rig.checkpoint().unwrap();
+    for (since, count) in [(16, 6), (22, 0)] {
+        drive.fail_next_read();
+        let read = Read { since: start + since, ..rig.shard.read(SPACE, "chat") };
+        assert_eq!(read_messages(&rig.store, read).unwrap().unwrap().len(), count);
+    }
+}
