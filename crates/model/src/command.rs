@@ -94,6 +94,8 @@ pub enum Command<'a> {
     /// The true time may be so many milliseconds after this entry's. It holds for the entry's later commands. At the
     /// entry's end, it only records that the times of the entry's messages were in so much doubt.
     Doubt(u64),
+    /// The entry's messages from this time on may have been sent up to so many milliseconds after their times.
+    DatedEarly(u64, u64),
     Call(Origin, Action<'a>),
 }
 
@@ -183,6 +185,7 @@ mod tag {
     pub const REDATE: u8 = 21;
     pub const VOID_EARLIER_OFFSETS: u8 = 22;
     pub const DOUBT: u8 = 25;
+    pub const DATED_EARLY: u8 = 26;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
@@ -340,6 +343,11 @@ impl<'a> Command<'a> {
                 out.number(code as u32);
             }
             Command::DiskFull(is_full) => out.extend([tag::DISK_FULL, u8::from(is_full)]),
+            Command::DatedEarly(from, millis) => {
+                out.push(tag::DATED_EARLY);
+                out.number(from);
+                out.number(millis);
+            }
             Command::Doubt(millis) => {
                 out.push(tag::DOUBT);
                 out.number(millis);
@@ -483,6 +491,7 @@ impl<'a> Command<'a> {
                 return Code::try_from(reader.number::<i32>()?).map(Command::Unpaid).or(Err(Malformed));
             }
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
+            tag::DATED_EARLY => return Ok(Command::DatedEarly(reader.number()?, reader.number()?)),
             tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
             tag::FORGET_ERAS => return Ok(Command::ForgetEras(TopicId(reader.number()?), reader.number()?)),
             tag::RESTAMP => {
@@ -770,6 +779,7 @@ mod tests {
                 Command::Redate(key, a),
                 Command::VoidEarlierOffsets,
                 Command::Doubt(a),
+                Command::DatedEarly(a, b),
                 Command::OnBehalfOf(SubjectId(a)),
                 Command::Unpaid(Code::QuotaExceeded),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),

@@ -14,6 +14,7 @@ pub mod cold;
 pub mod command;
 pub mod config;
 pub mod counters;
+pub mod early_dates;
 pub mod fingerprint;
 pub mod ids;
 pub mod message;

@@ -10,6 +10,7 @@ use runnel_proto::{Position, Token, name};
 use crate::channel::{Cursor, Eras, Key, Record};
 use crate::codec::Malformed;
 use crate::cold::LastPack;
+use crate::early_dates::EarlyDates;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
 
 /// When the verdicts take up more than this, the older half is dropped.
@@ -87,6 +88,9 @@ pub struct Summary {
     /// How far the true time may have been after the log's, and until when. Each ends later than the one before, and is narrower.
     #[prost(message, repeated, tag = "26")]
     pub doubts: Vec<Doubt>,
+    /// When messages may have been dated too early.
+    #[prost(message, repeated, tag = "28")]
+    pub early_dates: Vec<EarlyDates>,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -197,6 +201,7 @@ impl Summary {
             coming: self.coming.clone(),
             going: self.going.clone(),
             doubts: self.doubts.clone(),
+            early_dates: self.early_dates.clone(),
             generations: self.generations.clone(),
             ended_terms: self.ended_terms.clone(),
             splits: self.splits.clone(),

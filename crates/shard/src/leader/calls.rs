@@ -417,7 +417,7 @@ impl Leading<'_> {
         }
         if has_messages {
             let time = self.cx.time();
-            self.cx.proposals.note_doubt(self.cx.view.clock.doubt(time, now));
+            self.cx.proposals.note_doubt(time, self.cx.view.clock.doubt(time, now));
         }
         self.cx.note_activity();
         Ok(())

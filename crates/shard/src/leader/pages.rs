@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use prost::Message;
 use runnel_model::channel::Key;
+use runnel_model::early_dates::EarlyDates;
 use runnel_model::ids::{ConnectionId, GroupId, Map, TopicId};
 use runnel_model::storage;
 use runnel_model::storage::{Job, Records};
@@ -103,14 +104,16 @@ pub fn begin_read(
     let (oldest, end) = (record.position(record.first()), record.position(record.last));
     let (first, since) = match read.start {
         None => (oldest, 0),
-        Some(read::Start::Since(time)) => (oldest, time),
+        Some(read::Start::Since(time)) => {
+            (oldest, EarlyDates::earliest_date(&cx.state.summary.early_dates, time))
+        }
         Some(read::Start::Last(count)) => {
             (oldest.max(record.position(record.last.saturating_sub(count) + 1)), 0)
         }
         Some(read::Start::From(from)) if from.life == 0 => (record.position(1), 0),
         Some(read::Start::From(from)) => (Position::new(from.life, from.seq.max(1)), 0),
     };
-    let gone_since = matches!(read.start, Some(read::Start::Since(_))) && record.may_have_lost_since(since);
+    let gone_since = matches!(read.start, Some(read::Start::Since(time)) if record.may_have_lost_since(time));
     if first < oldest || (gone_since && first > end) {
         return Err(not_held(oldest, end));
     }

@@ -34,6 +34,8 @@ struct Batch {
     due: Instant,
     /// By how many milliseconds the true time may have been after the time that one of its messages was given.
     doubt: u64,
+    /// The time of the first message that had any.
+    doubted_from: LogTime,
     queries: Vec<Query>,
 }
 
@@ -101,7 +103,7 @@ impl Proposals {
             let mut data = std::mem::take(&mut self.spare);
             data.reserve(USUAL_BYTES);
             data.resize(TIME_BYTES, 0);
-            self.open.push_back(Batch { data, due, doubt: 0, queries: Vec::new() });
+            self.open.push_back(Batch { data, due, doubt: 0, doubted_from: 0, queries: Vec::new() });
         }
         let batch = self.open.back_mut().expect("there is one now");
         batch.due = batch.due.min(due);
@@ -185,8 +187,9 @@ impl Proposals {
 
     /// The messages of the last command may have been sent so many milliseconds after their time.
     #[inline]
-    pub fn note_doubt(&mut self, doubt: u64) {
+    pub fn note_doubt(&mut self, time: LogTime, doubt: u64) {
         if let Some(batch) = self.open.back_mut() {
+            batch.doubted_from = if batch.doubt == 0 { time } else { batch.doubted_from };
             batch.doubt = batch.doubt.max(doubt);
         }
     }
@@ -248,6 +251,9 @@ impl Proposals {
         // entry's end, that doubt lengthens nothing that the entry's calls begin.
         if earlier_doubt > doubt {
             Command::Doubt(earlier_doubt).encode(&mut data);
+        }
+        if earlier_doubt != 0 {
+            Command::DatedEarly(batch.doubted_from, earlier_doubt).encode(&mut data);
         }
         // The entry stays in memory for seconds, so it gets just the room that it needs.
         let entry = Bytes::copy_from_slice(&data);

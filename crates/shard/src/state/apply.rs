@@ -10,6 +10,7 @@ use runnel_model::codec::Reader;
 use runnel_model::cold::{ColdExtent, LastPack};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
 use runnel_model::counters::Counters;
+use runnel_model::early_dates::EarlyDates;
 use runnel_model::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
 use runnel_model::stats::Entry;
 use runnel_model::storage::EntryHeader;
@@ -382,6 +383,9 @@ impl State {
                 Command::Doubt(millis) => {
                     self.latest = self.latest.max(time.saturating_add(millis));
                     self.summary.note_doubt(Doubt { until: self.latest, width: millis });
+                }
+                Command::DatedEarly(from, width) => {
+                    EarlyDates { from, to: self.summary.time, width }.add_to(&mut self.summary.early_dates)
                 }
                 Command::OnBehalfOf(subject) => self.on_behalf_of = Some(subject),
                 Command::Unpaid(code) => self.unpaid = Some(code),

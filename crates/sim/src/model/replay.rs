@@ -100,6 +100,7 @@ impl Replay {
             for command in commands {
                 match command.expect("a leader encoded it") {
                     Command::Doubt(millis) => replay.latest = replay.now.max(time + millis),
+                    Command::DatedEarly(..) => {}
                     command => replay.apply(command, &data, coverage),
                 }
             }

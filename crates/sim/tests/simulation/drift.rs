@@ -721,3 +721,19 @@ fn a_wall_clock_that_stops_while_the_third_node_is_down_does_not_stop_the_log() 
         assert_time_stays_right(world, client, seconds(5));
     });
 }
+
+#[test]
+fn a_read_since_a_time_leaves_out_nothing_that_a_slow_clock_has_dated_early() {
+    let (mut world, client) = reboot_with_a_wrong_clock(-5_000, |world, client| _ = world.sent(client));
+    let since = runnel_client::Start::Since((runnel_sim::EPOCH + world.now()).as_millis() as u64 - 400);
+    let sent = [(); 8].map(|()| {
+        let position = world.sent(client);
+        world.run_for(seconds(1));
+        position
+    });
+    world.start(C);
+    world.await_whole();
+    let read = world.call(client, &chat(), None, |chat| Operation::Read(chat, since, 100));
+    let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("the read has failed") };
+    assert_eq!(Vec::from_iter(page.messages.iter().map(|it| it.position)), sent);
+}
