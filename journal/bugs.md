@@ -576,3 +576,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2023](2023-a-failed-read-widened-a-read-since.md) A failed read of the disk made a read since a time begin too early.
 - [2024](2024-reclaiming-refused-a-read-since.md) Reclaiming made a read say that held messages had gone.
 - [2025](2025-a-slow-clock-hid-messages-from-a-read.md) One slow clock hid messages from a read since a time.
+- [2026](2026-corrected-clocks-ended-a-suspension-early.md) Corrected clocks and resumed machines ended a suspension early.

@@ -127,6 +127,8 @@ pub struct Clock {
     has_stalled: bool,
     /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
     settled_latest: LogTime,
+    /// By how many milliseconds most wall clocks are behind their nodes' earliest bounds, whether they have a vote or not.
+    walls_lag: u64,
 }
 
 impl Clock {
@@ -235,6 +237,25 @@ impl Clock {
         let latest = if self.is_settled(now) { self.latest(now) } else { self.settled_latest };
         let doubt = latest.saturating_sub(time);
         if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
+    }
+
+    /// Takes how far each peer's wall clock is behind that peer's earliest bound. `members` is as for [`Clock::check`].
+    pub fn hear_lags(&mut self, peers: impl Iterator<Item = u64> + Clone, members: usize) {
+        let own = self
+            .bounds
+            .map_or(0, |it| time(it.at(self.own.at).least, self.own.at))
+            .saturating_sub(self.wall());
+        let all = peers.chain([own]);
+        let mut behind = Vec::from_iter(all.clone().filter(|&lag| lag > NEAR as u64 / 1_000));
+        behind.sort_unstable_by(|one, other| other.cmp(one));
+        self.walls_lag = behind.get(all.count().max(members.min(2)) / 2).copied().unwrap_or(0);
+    }
+
+    /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been
+    /// set right, and the log's time cannot follow them.
+    pub fn possible_lead(&self, time: LogTime, now: Instant) -> u64 {
+        let lead = time.saturating_sub(self.latest(now)) + self.walls_lag;
+        if lead > NEAR as u64 / 1_000 { lead } else { 0 }
     }
 
     /// Whether this node cannot tell the time, or cannot tell which of two clocks has it. A node that hears more clocks may.

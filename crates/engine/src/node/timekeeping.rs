@@ -98,6 +98,7 @@ impl Node {
         let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
+        peer.wall_lag = heartbeat.earliest.saturating_sub(heartbeat.wall);
         let round_trips = peer.round_trips.extremes(now);
         // A heartbeat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
@@ -135,6 +136,8 @@ impl Node {
         // A member that is nobody's witness yet may never have started, and must not be waited for.
         let witnesses = self.view.cluster.member(self.view.node).map_or(0, |member| member.witnesses.len());
         self.view.clock.check(walls, witnesses + 1);
+        let heard = self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, STALE));
+        self.view.clock.hear_lags(heard.map(|peer| peer.wall_lag), witnesses + 1);
         self.report_leap();
     }
 

@@ -264,7 +264,10 @@ impl Leading<'_> {
 
     fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change<'static>, Error> {
         let (end, is_time) = match suspend.end {
-            Some(suspend::End::Until(time)) => (time, true),
+            Some(suspend::End::Until(time)) => {
+                let logged = self.cx.time();
+                (time.saturating_add(self.cx.view.clock.possible_lead(logged, self.cx.now)), true)
+            }
             Some(suspend::End::Duration(duration)) => {
                 // Counted from the latest that it can be now, and not from the log's time.
                 let doubt = self.cx.view.clock.latest(self.cx.now).saturating_sub(self.cx.time());

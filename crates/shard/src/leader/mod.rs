@@ -155,6 +155,11 @@ impl Leader {
         self.term.is_established()
     }
 
+    /// See [`Term::void_leases`].
+    pub(crate) fn void_leases(&mut self, asked_until: Instant) {
+        self.term.void_leases(asked_until);
+    }
+
     pub fn lease_until(&self) -> Instant {
         self.term.lease_until()
     }

@@ -22,6 +22,8 @@ pub struct Term {
     first_index: u64,
     is_announced: bool,
     lease_until: Instant,
+    /// A lease that ends no later than this was asked for before the monotonic clock may have stood still.
+    void_through: Instant,
     fenced_until: Option<Instant>,
     /// The highest time that the leader has known to be reached.
     reached: LogTime,
@@ -38,6 +40,7 @@ impl Term {
             first_index,
             is_announced: false,
             lease_until: Instant::ZERO,
+            void_through: Instant::ZERO,
             fenced_until: Some(fence),
             reached: 0,
             reached_at: now,
@@ -77,7 +80,14 @@ impl Term {
 
     #[inline]
     pub fn extend_lease(&mut self, until: Instant) {
-        self.lease_until = self.lease_until.max(until);
+        if until > self.void_through {
+            self.lease_until = self.lease_until.max(until);
+        }
+    }
+
+    /// Gives up the lease, and those that are yet to be granted and end by `asked_until`.
+    pub fn void_leases(&mut self, asked_until: Instant) {
+        (self.lease_until, self.void_through) = (Instant::ZERO, asked_until);
     }
 
     /// When the fence ends, unless it has been lifted.

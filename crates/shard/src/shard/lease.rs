@@ -90,6 +90,15 @@ impl Leases {
     }
 }
 
+impl super::Shard {
+    /// Gives up every lease that this replica has asked for, because more time may have passed than its monotonic clock shows.
+    pub fn void_leases(&mut self, now: Instant) {
+        if let Some(leader) = &mut self.leader {
+            leader.void_leases(self.leases.wanted_until(now));
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -180,3 +180,23 @@ fn a_deposed_leader_gives_no_hold_back_to_a_client_that_reconnects() {
         assert_eq!(world.gauge(A, "holds"), 0);
     });
 }
+
+#[test]
+fn a_leader_whose_monotonic_clock_has_stood_still_does_not_use_the_rest_of_its_lease() {
+    for seed in 0..4 {
+        let world = &mut World::ready(Setup::plain(3, seed));
+        let (holder, successor) = (world.add_client(), connected_client(world));
+        let hold = hold_with_backlog(world, holder);
+        world.run_for(seconds(2));
+        // This renews the lease.
+        world.last(successor);
+        let paused_at = world.now();
+        world.pause(A);
+        displace_behind_a(world, holder, successor);
+        world.hold_back_monotonic_clock(A, world.now() - paused_at);
+        assert_withheld(world, hold, |world| {
+            world.go_on(hold);
+            world.unpause(A);
+        });
+    }
+}

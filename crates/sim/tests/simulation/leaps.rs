@@ -404,3 +404,25 @@ fn suspended_machines_learn_the_time_at_once_from_one_that_kept_running() {
         });
     }
 }
+
+#[test]
+fn a_suspension_until_a_time_does_not_end_early_after_clocks_have_been_set_right() {
+    for (corrected, wait) in [(&ALL[..], 2), (&ALL[1..], 2), (&ALL[..], 620)] {
+        unjudged(3, |world, client| {
+            let message = world.sent(client);
+            // Nodes cannot tell this from a correction, so the client goes by the new time.
+            step_clocks(world, corrected, -20_000);
+            world.run_for(seconds(wait));
+
+            let ends = world.now() + seconds(25);
+            let suspension = Suspension::Until(EPOCH + ends - seconds(20));
+            let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
+            world.outcome(suspend).unwrap();
+            let hold = world.attached(client);
+            world.run_for(ends - world.now() - Duration::from_millis(TOLERANCE_MS as u64));
+            assert_eq!(world.hold(hold).taken, []);
+            world.run_for(seconds(5));
+            assert_eq!(world.hold(hold).taken, [message]);
+        });
+    }
+}
