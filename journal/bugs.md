@@ -577,3 +577,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2024](2024-reclaiming-refused-a-read-since.md) Reclaiming made a read say that held messages had gone.
 - [2025](2025-a-slow-clock-hid-messages-from-a-read.md) One slow clock hid messages from a read since a time.
 - [2026](2026-corrected-clocks-ended-a-suspension-early.md) Corrected clocks and resumed machines ended a suspension early.
+- [2027](2027-nodes-set-aside-the-last-copies.md) Nodes set aside the last copies of a shard.
+- [2028](2028-a-refused-upgrade-could-not-be-put-back.md) An upgrade that the other nodes refused could not be put back.

@@ -53,7 +53,7 @@ pub enum Aim {
 
 /// What has come of the calls that a node without a broker has answered.
 #[derive(Default)]
-struct Callers {
+pub struct Callers {
     count: AtomicUsize,
     /// What a member has last offered.
     offered: Mutex<Option<Greeting>>,
@@ -144,7 +144,7 @@ pub fn address_leads_here(config: &Config, listener: &TcpListener, stop: &Atomic
 }
 
 /// Does `work`, and meanwhile answers other nodes' calls with `own`.
-fn while_answering<T>(
+pub fn while_answering<T>(
     config: &Config,
     own: &Greeting,
     listener: &TcpListener,

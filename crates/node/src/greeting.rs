@@ -82,6 +82,9 @@ pub struct Greeting {
     /// From a member that dials: the connection is the [clock's lane](runnel_cluster::peer::Lane::Clock).
     #[prost(bool, tag = "990")]
     pub is_for_clock: bool,
+    /// To a node that has no broker: the shards of which this one has a sound copy.
+    #[prost(uint32, repeated, tag = "84")]
+    pub copies: Vec<u32>,
 }
 
 impl Greeting {

@@ -5,6 +5,7 @@
 //! simulator would have to repeat, other than how a node comes to its cluster.
 
 mod acceptor;
+mod canvass;
 mod config;
 mod disk;
 mod engine;
@@ -44,6 +45,7 @@ use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 use runnel_store::{Folder, Identity};
 
+use canvass::Canvass;
 pub use config::{Config, check_founders};
 use founding::Aim;
 pub use init::{InitError, init};
@@ -160,6 +162,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         is_new: false,
         was_admitted: false,
         is_irreplaceable: false,
+        has_run: false,
         proven_mark: None,
     };
     let ended = run_brokers(&mut process);
@@ -181,6 +184,9 @@ fn run_brokers(process: &mut Process) -> Result<(), Error> {
         // Such a disk is rebuilt only if it has forgotten the others, and then none of its log may be kept.
         let is_alone = process.known.as_ref().is_some_and(|known| known.members.len() == 1);
         match ended {
+            Err(Error::Store(runnel_store::Error::Damaged(ref why))) if process.has_last_copies(why)? => {
+                continue;
+            }
             Err(Error::Store(runnel_store::Error::Damaged(ref why)) | Error::Distrusted(ref why))
                 if !process.prepare_to_rebuild(why.clone())? =>
             {
@@ -237,6 +243,8 @@ struct Process<'a> {
     /// The disk may have acknowledged messages that no other has. It was its cluster's only one when it was last opened, or
     /// has served although it was old, or is from before a salvage.
     is_irreplaceable: bool,
+    /// The last broker opened the disk, and ended only later.
+    has_run: bool,
     /// How far the log had got when the last broker of this process ended, if that was serving.
     proven_mark: Option<Proof>,
 }
@@ -244,6 +252,7 @@ struct Process<'a> {
 impl Process<'_> {
     /// One life of the broker.
     fn serve(&mut self) -> Result<(), Error> {
+        self.has_run = false;
         let Some(mut identity) = self.identify()? else { return Ok(()) };
         let cluster = identity.cluster.clone().expect("it has been identified");
         let node = member_at(&cluster, self.config.address())
@@ -256,6 +265,9 @@ impl Process<'_> {
         }
         self.config.vitals.set_cluster_id(Some(cluster.id));
         growth::check_command_line(self.config, &latest, node, identity.had_join)?;
+        if self.folder.has_earlier_format()? && !self.canvass(&latest, node).await_upgrade()? {
+            return Ok(());
+        }
         if !identity.had_join && !self.config.join.is_empty() {
             identity.had_join = true;
             self.folder.save_identity(&identity)?;
@@ -289,7 +301,7 @@ impl Process<'_> {
                 engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
             self.is_new &= !membership.has_served;
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
-            self.proven_mark = membership.proven_mark;
+            (self.proven_mark, self.has_run) = (membership.proven_mark, membership.has_run);
             let outcome =
                 (ended, membership.superseded.take(), membership.has_replicas, membership.has_served);
             self.known = Some(membership.end());
@@ -356,6 +368,27 @@ impl Process<'_> {
             self.folder.save_identity(&identity)?;
         }
         Ok(Some(identity))
+    }
+
+    fn canvass<'a>(&'a self, cluster: &'a Cluster, node: NodeId) -> Canvass<'a> {
+        Canvass { config: self.config, cluster, node, listener: &self.listener, stop: self.stop }
+    }
+
+    /// Whether a disk that still opens must stay in use in spite of damage, because nobody could repair it now.
+    fn has_last_copies(&self, why: &str) -> Result<bool, Error> {
+        let Some(cluster) = self.known.as_ref().filter(|_| self.has_run) else { return Ok(false) };
+        let node = member_at(cluster, self.config.address());
+        let Some(node) = node.filter(|&node| membership::can_rebuild(cluster, node)) else {
+            return Ok(false);
+        };
+        let shards = self.canvass(cluster, node).last_copies()?;
+        if !shards.is_empty() {
+            tracing::error!(
+                "damage found: {why}. No other node within reach has a copy of the shards {shards:?}, so this one keeps \
+                 its data, and opens it again. Start the nodes that are down. If there are none, see docs/failures.md"
+            );
+        }
+        Ok(!shards.is_empty())
     }
 
     /// Fails unless the disk may be set aside. False if the node was stopped first.

@@ -31,6 +31,8 @@ pub struct Membership<'a> {
     /// To the thread that writes the identity.
     to_remember: Sender<Cluster>,
     pub has_served: bool,
+    /// A broker has run on the disk, so that was fit to be opened.
+    pub has_run: bool,
     /// If the disk knows of no other member, it serves only once an operator has vouched for it.
     pub waits_when_alone: bool,
     /// The [`Node::proven_mark`] of the broker that ended last, for the one that starts next.
@@ -62,6 +64,7 @@ impl<'a> Membership<'a> {
             latest,
             to_remember,
             has_served,
+            has_run: false,
             waits_when_alone: true,
             proven_mark: None,
             superseded: None,
@@ -99,7 +102,7 @@ impl<'a> Membership<'a> {
         self.remember(broker);
         self.has_served |= broker.serves();
         (self.proven_mark, self.superseded) = (broker.proven_mark(), broker.superseded().cloned());
-        self.has_replicas = broker.has_replicas();
+        (self.has_replicas, self.has_run) = (broker.has_replicas(), true);
     }
 
     /// Lets the thread that writes to the folder end, and gives the newest description.

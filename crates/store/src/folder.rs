@@ -248,11 +248,15 @@ impl Folder {
 
     /// Stamps the folder before anything is stored in it, so that an earlier release refuses it at the start, and not halfway through a log.
     fn stamp_format(&self) -> Result<(), Error> {
-        let Some(identity) = self.read_identity()? else { return Ok(()) };
-        if fs::read(self.path.join(IDENTITY))?.get(4..8) != Some(&FORMAT.to_le_bytes()) {
-            self.save_identity(&identity)?;
+        match self.read_identity()? {
+            Some(identity) if self.has_earlier_format()? => self.save_identity(&identity),
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Whether an earlier release wrote the identity, and so can still open the folder. Opening it or saving an identity ends that.
+    pub fn has_earlier_format(&self) -> Result<bool, Error> {
+        Ok(fs::read(self.path.join(IDENTITY))?.get(4..8) != Some(&FORMAT.to_le_bytes()))
     }
 
     fn secret(&self) -> Result<Secret, Error> {

@@ -448,6 +448,15 @@ impl Node {
         self.workers.shards().any(Shard::misses_messages)
     }
 
+    /// The shards whose data this node has, with no damage that it knows of but to single messages.
+    pub fn sound_copies(&self) -> Vec<u32> {
+        let has_copy = |&shard: &u32| {
+            let replica = self.unsplit_ancestor(ShardId(shard)).unwrap_or(ShardId(shard));
+            self.workers.shard(replica).is_some_and(Shard::has_sound_copy)
+        };
+        self.view.cluster.shards.iter().map(|shard| shard.id).filter(has_copy).collect()
+    }
+
     /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.
     pub fn excused_witnesses(&self) -> usize {
         self.witnessing.excuse().witnesses.iter().filter(|&&node| self.witnessing.has_excused(node)).count()

@@ -126,9 +126,11 @@ impl Network {
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
+            let copies = if cluster.is_some() { broker.sound_copies() } else { Vec::new() };
             self.send(
                 key,
-                Greeting { cluster, admits: !self.runs_alone, ..self.greeting(node, broker) }.to_frame(),
+                Greeting { cluster, copies, admits: !self.runs_alone, ..self.greeting(node, broker) }
+                    .to_frame(),
                 broker,
             );
         }

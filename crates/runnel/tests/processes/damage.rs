@@ -242,19 +242,74 @@ async fn a_sector_that_cannot_be_read_is_repaired_while_another_node_is_dead() {
     repairs_while_a_node_is_dead(|options| options.environment = environment, harm).await;
 }
 
+/// Gives an environment for nodes, and a path. New tables can't be read in the data folder to which a link there leads.
 #[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn a_table_of_the_index_that_cannot_be_read_back_is_repaired_while_another_node_is_dead() {
-    let folder = tempfile::tempdir().unwrap();
-    let (library, order) = (folder.path().join("bad_new_table.so"), folder.path().join("order"));
+fn bad_new_tables(folder: &Path) -> (Vec<(std::ffi::OsString, std::ffi::OsString)>, std::path::PathBuf) {
+    let (library, order) = (folder.join("bad_new_table.so"), folder.join("order"));
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/processes/harness/bad_new_table.c");
     let mut compiler = std::process::Command::new("cc");
     compiler.args(["-O2", "-shared", "-fPIC", "-o"]).arg(&library).arg(source).arg("-ldl");
     assert!(compiler.status().expect("a C compiler is installed").success());
 
-    let environment =
-        vec![("LD_PRELOAD".into(), library.into()), ("BAD_TABLES".into(), order.clone().into())];
+    (vec![("LD_PRELOAD".into(), library.into()), ("BAD_TABLES".into(), order.clone().into())], order)
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_of_the_index_that_cannot_be_read_back_is_repaired_while_another_node_is_dead() {
+    let folder = tempfile::tempdir().unwrap();
+    let (environment, order) = bad_new_tables(folder.path());
     let harm =
         |data: &Path, _: &Path, _| std::os::unix::fs::symlink(data.canonicalize().unwrap(), &order).unwrap();
     repairs_while_a_node_is_dead(|options| options.environment = environment, harm).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_finds_damage_keeps_the_only_copies_within_reach() {
+    let folder = tempfile::tempdir().unwrap();
+    let (environment, order) = bad_new_tables(folder.path());
+    let mut cluster = Cluster::start_with(3, |options| options.environment = environment);
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+    [GOOD, DEAD].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    std::os::unix::fs::symlink(cluster.folder(DAMAGED).canonicalize().unwrap(), &order).unwrap();
+    disk::wipe(&cluster.folder(DEAD)).unwrap();
+    cluster.start_node(DEAD).unwrap();
+    cluster.vouch(DEAD);
+
+    let log = || fs::read_to_string(cluster.log(DAMAGED)).unwrap();
+    until("it finds the damage", async || log().contains("keeps its data") || log().contains("aside")).await;
+    fs::remove_file(&order).unwrap();
+    assert!(!log().contains("aside"), "{}", log());
+    cluster.start_node(GOOD).unwrap();
+    cluster.until_whole();
+    ledger.verify(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_set_aside_can_be_backed_up_and_restored() {
+    let (mut cluster, _, ledger) = disasters::set(3, 2).await;
+    cluster.run("cluster erase").await.ok();
+    cluster.kill_all();
+    let places = Vec::from_iter(cluster.nodes().map(|node| {
+        let folder = runnel_store::Folder::lock(cluster.folder(node)).unwrap();
+        if node == GOOD {
+            return folder.set_aside().unwrap();
+        }
+        let place = folder.set_checkpoints_aside(Default::default()).unwrap();
+        for file in disk::files(&cluster.folder(node).join("log")) {
+            fs::copy(&file, place.join("log").join(file.file_name().unwrap())).unwrap();
+        }
+        place
+    }));
+    let (archive, data) = (cluster.root().join("archive"), cluster.root().join("restored"));
+    program::run(program::runnel("backup --to").arg(&archive).args(places)).await.ok();
+    let address = cluster.address(GOOD);
+    let mut restore = program::runnel(&format!("restore --address {address} --from"));
+    program::run(restore.arg(archive).arg("--data").arg(&data)).await.ok();
+    let _node =
+        program::Running::start(program::runnel(&format!("serve --listen {address} --data")).arg(data));
+    ledger.verify(&disasters::client_of(&cluster, GOOD)).await;
 }

@@ -277,3 +277,36 @@ async fn a_migration_refuses_what_it_cannot_convert_or_would_harm() {
     migrate(root, "7401", "new").await.failed(1, "\"of-1200\" fails its checksum");
     assert_eq!(fs::read_dir(root.join("new")).unwrap().count(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_keeps_its_format_while_the_other_nodes_refuse_the_upgrade() {
+    isolated(async |_| {
+        let root = unpack("format-6-a6452b6b");
+        let stored = || {
+            let identity = fs::read(root.path().join("7400/identity")).unwrap();
+            (identity, ["7400/log", "7400/index"].map(|it| checksums(&root.path().join(it))))
+        };
+        let before = stored();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:7402").await.unwrap();
+        // A frame with a greeting that has only the versions, 7 to 7.
+        let earlier_release = tokio::spawn(async move {
+            let mut open = Vec::new();
+            while let Ok((mut caller, _)) = listener.accept().await {
+                _ = tokio::io::AsyncWriteExt::write_all(
+                    &mut caller,
+                    &[0, 0, 0, 6, 0x0a, 4, 0x70, 7, 0x78, 7],
+                )
+                .await;
+                open.push(caller);
+            }
+        });
+        let mut first = serve(root.path(), 7400);
+        first.read_errors_until("speaks version 7");
+        assert!(stored() == before, "the folder has changed");
+
+        let _second = serve(root.path(), 7401);
+        first.read_errors_until("recovered");
+        earlier_release.abort();
+    })
+    .await;
+}

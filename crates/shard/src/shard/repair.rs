@@ -84,6 +84,11 @@ impl Shard {
         self.repair.is_damaged && (!self.is_voter() || self.voters().any(|voter| may_be_good(voter.node())))
     }
 
+    /// Whether another replica could be repaired from this one.
+    pub fn has_sound_copy(&self) -> bool {
+        self.has_copy() && self.is_voter() && !self.repair.is_damaged
+    }
+
     /// Whether the replica is damaged, and carries on because no other could repair it.
     pub fn is_damaged_beyond_repair(&self) -> bool {
         self.repair.is_damaged && !self.is_repairing()

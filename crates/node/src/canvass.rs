@@ -1,0 +1,95 @@
+//! What a node without a broker asks all other members before it does something to its folder that it cannot undo.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use runnel_proto::NodeId;
+use runnel_proto::wire::Cluster;
+
+use crate::founding::while_answering;
+use crate::greeting::{Greeting, TIMEOUT};
+use crate::{Config, versions};
+
+const PAUSE: Duration = Duration::from_millis(200);
+/// For so long a damaged node looks for other copies of its shards.
+const SEARCH_FOR_COPIES: Duration = Duration::from_secs(3);
+
+pub struct Canvass<'a> {
+    pub config: &'a Config,
+    pub cluster: &'a Cluster,
+    pub node: NodeId,
+    pub listener: &'a TcpListener,
+    pub stop: &'a AtomicBool,
+}
+
+impl Canvass<'_> {
+    /// This node's shards of which no other member is heard to have a sound copy.
+    pub fn last_copies(&self) -> io::Result<BTreeSet<u32>> {
+        let own = self
+            .cluster
+            .shards_on(self.node)
+            .filter(|it| !it.is_pending && !it.joining.contains(&self.node.0));
+        let mut shards = BTreeSet::from_iter(own.map(|shard| shard.id));
+        self.ask_until(SEARCH_FOR_COPIES, |_, answer| {
+            shards.retain(|shard| answer.cluster_id != self.cluster.id || !answer.copies.contains(shard));
+            shards.is_empty()
+        })?;
+        Ok(shards)
+    }
+
+    /// If any member refuses this release, waits until most members accept it. False if the node was stopped first.
+    pub fn await_upgrade(&self) -> io::Result<bool> {
+        let (mut accepts, members) = (BTreeMap::new(), self.cluster.members.len());
+        let note = |accepts: &mut BTreeMap<String, bool>, address: String, answer: Greeting| {
+            let verdict = versions::check(&address, answer.versions());
+            if accepts.insert(address, verdict.is_ok()) != Some(false)
+                && let Err(why) = verdict
+            {
+                tracing::error!("{why}. This node waits, and the earlier release still opens its folder");
+            }
+            2 * (accepts.values().filter(|&&it| it).count() + 1) > members
+        };
+        let is_accepted =
+            self.ask_until(Duration::ZERO, |address, answer| note(&mut accepts, address, answer))?;
+        if !is_accepted && accepts.values().any(|&it| !it) {
+            self.ask_until(Duration::MAX, |address, answer| note(&mut accepts, address, answer))?;
+        }
+        Ok(!self.stop.load(Ordering::Relaxed))
+    }
+
+    /// Asks everybody, once and then again for as long as `patience` lasts. Says whether some answer `settles` the question.
+    fn ask_until(
+        &self,
+        patience: Duration,
+        mut settles: impl FnMut(String, Greeting) -> bool,
+    ) -> io::Result<bool> {
+        let (began, own_ip) = (Instant::now(), self.listener.local_addr()?.ip());
+        while_answering(self.config, &Greeting::default(), self.listener, |_| {
+            loop {
+                let (sender, answers) = crossbeam_channel::unbounded();
+                for member in self.cluster.members.iter().filter(|member| member.id != self.node.0) {
+                    let (sender, address, tls) =
+                        (sender.clone(), member.address.clone(), self.config.tls.clone());
+                    let ask = move || {
+                        let answer = Greeting::default().ask(own_ip, &address, tls.as_deref()).ok()?;
+                        sender.send((address, answer)).ok()
+                    };
+                    std::thread::Builder::new().name("ask".into()).spawn(ask)?;
+                }
+                drop(sender);
+                while let Ok((address, answer)) = answers.recv_timeout(2 * TIMEOUT) {
+                    if settles(address, answer) {
+                        return Ok(true);
+                    }
+                }
+                if began.elapsed() >= patience || self.stop.load(Ordering::Relaxed) {
+                    return Ok(false);
+                }
+                std::thread::sleep(PAUSE);
+            }
+        })?
+    }
+}
