@@ -579,3 +579,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2026](2026-corrected-clocks-ended-a-suspension-early.md) Corrected clocks and resumed machines ended a suspension early.
 - [2027](2027-nodes-set-aside-the-last-copies.md) Nodes set aside the last copies of a shard.
 - [2028](2028-a-refused-upgrade-could-not-be-put-back.md) An upgrade that the other nodes refused could not be put back.
+- [2029](2029-reclaiming-held-up-a-stop.md) A step of reclaiming held up a stop.

@@ -219,6 +219,14 @@ pub fn run(
             folder.waiting_for_room(|| engine.run(&all, membership))
         });
         all.pause(|paused| membership.broker_ended(&paused.shared.broker));
+        match &ended {
+            Ok(()) => config.vitals.set_end(None),
+            Err(error @ Error::Store(runnel_store::Error::Io(_))) => {
+                config.vitals.set_end(Some(error.to_string()))
+            }
+            // The folder has yet to be set aside or marked.
+            Err(_) => {}
+        }
         ended
     })
 }

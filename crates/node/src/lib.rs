@@ -54,7 +54,7 @@ pub use lobby::{Lobby, Ticket};
 use membership::Membership;
 pub use runnel_model::ids::SubjectId;
 pub use runnel_model::shares::{self, Shares};
-pub use vitals::{Phase, Vitals, WorkerTimes};
+pub use vitals::{End, Phase, Vitals, WorkerTimes};
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]

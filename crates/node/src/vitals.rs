@@ -33,6 +33,15 @@ pub struct WorkerTimes {
     pub paused: Duration,
 }
 
+/// When and why a node's last engine has ended. The disk's threads may still be at work.
+#[derive(Clone, Debug)]
+pub struct End {
+    /// When it ended.
+    pub at: Instant,
+    /// What has failed, unless the node was asked to stop.
+    pub failure: Option<String>,
+}
+
 /// Shared between a node and whoever watches it.
 #[derive(Debug, Default)]
 pub struct Vitals(Mutex<Signs>, Arc<Sockets>, OnceLock<Drain>, Mutex<Option<u64>>, Mutex<Shared<Ledger>>);
@@ -54,12 +63,22 @@ struct Signs {
     status: Option<(Instant, Arc<NodeStatus>)>,
     cluster: Arc<Cluster>,
     worker_times: WorkerTimes,
+    end: Option<End>,
 }
 
 impl Vitals {
     /// What it is busy with.
     pub fn phase(&self) -> Phase {
         self.0.lock().phase
+    }
+
+    /// Present once the node has nothing left to do but to wait for its disk's threads.
+    pub fn end(&self) -> Option<End> {
+        self.0.lock().end.clone()
+    }
+
+    pub(crate) fn set_end(&self, failure: Option<String>) {
+        self.0.lock().end = Some(End { at: Instant::now(), failure });
     }
 
     /// How long the engine has shown no sign of life. It gives about four a second, and none is due while it starts.
@@ -119,7 +138,7 @@ impl Vitals {
         let _ = self.2.set(Drain(Box::new(drain)));
     }
 
-    pub(crate) fn drain(&self) -> bool {
+    pub fn drain(&self) -> bool {
         self.2.get().is_none_or(|drain| drain.0())
     }
 

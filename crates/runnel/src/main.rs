@@ -6,6 +6,7 @@ mod calls;
 mod certs;
 mod check;
 mod compare;
+mod deadline;
 mod demo;
 mod dev;
 mod exit;

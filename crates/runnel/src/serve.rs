@@ -379,6 +379,7 @@ pub fn run(Args { mut settings, config }: Args) -> Result<()> {
     // Operators send this after changing certificates, which the node takes up by itself.
     signal_hook::flag::register(SIGHUP, Arc::default())?;
     let http = serve_http(settings, &config, stop.clone())?;
+    crate::deadline::enforce(stop.clone(), config.vitals.clone())?;
     let ended = runnel_node::run(config, stop.clone());
     stop.store(true, Ordering::Relaxed);
     http.into_iter().for_each(runnel_http::Server::finish);

@@ -182,3 +182,27 @@ fn the_harness_reports_a_crash_that_comes_just_before_its_own_kill() {
     waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
     assert!(cluster.kill(node).unwrap_err().to_string().contains("SIGALRM"));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_stops_although_a_thread_of_its_disk_never_ends() {
+    let folder = tempfile::tempdir().unwrap();
+    let (library, order) = (folder.path().join("hung_sync.so"), folder.path().join("order"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/hung_sync.c");
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-o"]).arg(&library);
+    assert!(compiler.status().expect("a C compiler is installed").success());
+    let environment =
+        vec![("LD_PRELOAD".into(), library.into()), ("HANG_SYNCS".into(), order.clone().into())];
+    let mut cluster = Cluster::start_with(1, |options| options.environment = environment);
+    let client = cluster.client().await;
+    let mut ledger = Ledger::new(&client, "chat").await;
+    ledger.write(&client).await;
+
+    fs::write(&order, "").unwrap();
+    let _send = cluster.begin("send other hello");
+    until("a sync hangs", async || !order.exists()).await;
+    assert!(cluster.stop(NodeId(1), PATIENCE).unwrap().success());
+    cluster.start_all();
+    ledger.verify(&client).await;
+}
