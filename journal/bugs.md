@@ -580,3 +580,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2027](2027-nodes-set-aside-the-last-copies.md) Nodes set aside the last copies of a shard.
 - [2028](2028-a-refused-upgrade-could-not-be-put-back.md) An upgrade that the other nodes refused could not be put back.
 - [2029](2029-reclaiming-held-up-a-stop.md) A step of reclaiming held up a stop.
+- [2030](2030-a-split-lifted-a-topics-limits.md) A split lifted a topic's limits.

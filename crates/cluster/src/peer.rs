@@ -353,6 +353,9 @@ pub struct Usage {
     /// The part of the unread bytes that borrowers have added.
     #[prost(uint64, tag = "4")]
     pub borrowed_bytes: u64,
+    /// How many shards are counting it afresh, and so have counted too little.
+    #[prost(uint64, tag = "5")]
+    pub recounts: u64,
 }
 
 /// What one replica holds of the topics that have limits.
@@ -378,7 +381,7 @@ pub struct UsageSums {
     /// How old their counts may be.
     #[prost(enumeration = "Freshness", tag = "1")]
     pub freshness: i32,
-    /// Only the topics that have reached a limit.
+    /// Only the topics that have reached a limit, or are being counted afresh.
     #[prost(message, repeated, tag = "2")]
     pub full: Vec<Usage>,
 }

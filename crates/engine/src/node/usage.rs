@@ -2,7 +2,8 @@
 //!
 //! Each node tells the control group's seats what its replicas hold, and the seats tell it the sums of the topics that
 //! are full. So a limit may be passed by what is sent in about two seconds. A shard's counts stand until newer ones
-//! replace them, and no limit is lifted on sums that lack a shard, so a failure lets nothing more through.
+//! replace them, and no limit is lifted on sums that lack a shard or a recount, so neither a failure nor a split
+//! lets more into a full topic.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -129,6 +130,7 @@ fn combine(sum: &Usage, other: &Usage, by: fn(u64, u64) -> u64) -> Usage {
         channels: by(sum.channels, other.channels),
         unread_bytes: by(sum.unread_bytes, other.unread_bytes),
         borrowed_bytes: by(sum.borrowed_bytes, other.borrowed_bytes),
+        recounts: by(sum.recounts, other.recounts),
     }
 }
 
@@ -198,7 +200,9 @@ impl Node {
         let reached =
             sums.iter().filter_map(|sum| Some((TopicId(sum.topic), self.limits_reached(sum)?))).collect();
         if !self.workers.shards().filter_map(Shard::leader).all(|leader| leader.has_said_full(&reached)) {
-            let is_sure = self.usages.sums.is_some();
+            let has_sums = self.usages.sums.is_some();
+            let short = BTreeSet::from_iter(sums.iter().filter(|sum| sum.recounts != 0).map(|sum| sum.topic));
+            let is_sure = |topic: TopicId| has_sums && !short.contains(&topic.0);
             self.with_leaders(|mut leading| leading.set_full(&reached, is_sure));
         }
     }
@@ -237,13 +241,15 @@ impl Node {
         let now = self.time_to_count_at(summary);
         let count = |eras: &Eras| {
             let (stats, channels) = (&eras.stats, eras.stats.channels(now));
-            let topic =
-                (channels != 0).then(|| eras.topic().id).filter(|id| limited.binary_search(id).is_ok())?;
+            let topic = (channels != 0 || stats.recount != 0)
+                .then(|| eras.topic().id)
+                .filter(|id| limited.binary_search(id).is_ok())?;
             Some(Usage {
                 topic,
                 channels,
                 unread_bytes: stats.unread_bytes(),
                 borrowed_bytes: stats.borrowed_bytes(),
+                recounts: (stats.recount != 0).into(),
             })
         };
         let pass = summary.topics.len() / PASSED_TOPICS_PER_COUNT;
@@ -275,7 +281,7 @@ impl Node {
     }
 
     fn full_topics(&self, totals: &Totals) -> Vec<Usage> {
-        most(totals.by_topic.values().filter(|sum| self.limits_reached(sum).is_some()))
+        most(totals.by_topic.values().filter(|sum| sum.recounts != 0 || self.limits_reached(sum).is_some()))
     }
 
     fn limits_reached(&self, sum: &Usage) -> Option<Full> {
@@ -363,7 +369,8 @@ mod tests {
     fn the_most_counts_fit_in_frames_and_every_seat_gets_them_all() {
         let [channels, unread_bytes, borrowed_bytes, index] = [u64::MAX; 4];
         let counts = |shard| {
-            let topics = (1..=256).map(|topic| Usage { topic, channels, unread_bytes, borrowed_bytes });
+            let topics =
+                (1..=256).map(|topic| Usage { topic, channels, unread_bytes, borrowed_bytes, recounts: 1 });
             ShardUsage { shard, index, is_leaderless: true, topics: topics.collect() }
         };
         let own = (1..=MAX_SHARDS)

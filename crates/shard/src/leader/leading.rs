@@ -181,7 +181,7 @@ impl Leading<'_> {
     }
 
     /// Says in the log which limits the topics have `reached`, where that is news. Unless it `is_sure`, none is lifted.
-    pub fn set_full(&mut self, reached: &BTreeMap<TopicId, Full>, is_sure: bool) {
+    pub fn set_full(&mut self, reached: &BTreeMap<TopicId, Full>, is_sure: impl Fn(TopicId) -> bool) {
         self.parts.topics.set_full(reached, is_sure, &mut self.cx);
     }
 

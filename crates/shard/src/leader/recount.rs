@@ -43,6 +43,9 @@ struct Recount {
 #[derive(Default)]
 pub struct Recounts {
     present: Option<Recount>,
+    /// The last topic that has had an ordinary turn, and the last that has had an urgent one.
+    last_topics: [u32; 2],
+    was_urgent: bool,
     topics_with_excess_eras: Vec<u32>,
 }
 
@@ -96,9 +99,22 @@ impl Recounts {
         {
             return Some(*topic);
         }
-        let last = self.present.as_ref().map_or(0, |recount| recount.topic.0);
-        let due = summary.topics.iter().filter(|eras| eras.stats.recount != 0);
-        let eras = due.min_by_key(|eras| eras.topic().id <= last)?;
+        let next = |is_urgent: bool| {
+            // A limit is passed unseen for as long as a topic that is in use is counted short.
+            let is_at_risk = |eras: &Eras| {
+                eras.stats.channels(summary.time) != 0
+                    && cx.view.cluster.topic_with_id(eras.topic().id).is_some_and(|it| it.has_total_limit())
+            };
+            let due = summary
+                .topics
+                .iter()
+                .filter(|eras| eras.stats.recount != 0 && (!is_urgent || is_at_risk(eras)));
+            due.min_by_key(|eras| eras.topic().id <= self.last_topics[usize::from(is_urgent)])
+        };
+        let urgent = if self.was_urgent { None } else { next(true) };
+        let eras = urgent.or_else(|| next(false))?;
+        self.was_urgent = urgent.is_some();
+        self.last_topics[usize::from(self.was_urgent)] = eras.topic().id;
         let (topic, version, era) = (TopicId(eras.topic().id), eras.stats.recount, eras.number());
         let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, cx.state);
         let uncounted = records.iter().filter(|&(key, bytes)| is_uncounted(key, bytes, cx));

@@ -190,7 +190,12 @@ impl Topics {
 
     /// Says in the log which limits the topics have `reached`, where that is news. Unless it `is_sure`, it lifts only
     /// those that have been removed, which must not count against later ones.
-    pub fn set_full(&mut self, reached: &BTreeMap<TopicId, Full>, is_sure: bool, cx: &mut LeaderContext) {
+    pub fn set_full(
+        &mut self,
+        reached: &BTreeMap<TopicId, Full>,
+        is_sure: impl Fn(TopicId) -> bool,
+        cx: &mut LeaderContext,
+    ) {
         if !cx.term.is_announced() || cx.shard == ShardId::CONTROL {
             return;
         }
@@ -205,7 +210,7 @@ impl Topics {
                 continue;
             }
             let may_lift =
-                is_sure || !cx.view.cluster.topic_with_id(topic.0).is_some_and(Topic::has_total_limit);
+                is_sure(topic) || !cx.view.cluster.topic_with_id(topic.0).is_some_and(Topic::has_total_limit);
             let full = reached.get(&topic).copied().unwrap_or_default();
             let full = if may_lift { full } else { full.or(before) };
             if full != before {

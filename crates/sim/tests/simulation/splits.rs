@@ -226,3 +226,31 @@ fn a_replica_that_has_missed_a_split_keeps_the_upper_half_while_an_absent_one_ma
         },
     );
 }
+
+#[test]
+fn a_split_lifts_no_limit_of_a_topic() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    let takes = |world: &mut World, topic: u32, name: u32| {
+        let send = world.send(client, &Subject::new(&format!("tenant-{topic}"), &name.to_string()), 100);
+        world.outcome(send).is_ok()
+    };
+    for topic in 0..300 {
+        let name = format!("tenant-{topic}");
+        let change = runnel_client::TopicChange { name, max_channels: Some(100), ..Default::default() };
+        world.ask(client, Operation::CreateTopic(change)).unwrap();
+        assert!(takes(&mut world, topic, 0));
+    }
+    let (full, nearly_full) = (299, 298);
+    assert!((1..100).all(|name| takes(&mut world, full, name)));
+    assert!((1..99).all(|name| takes(&mut world, nearly_full, name)));
+    world.run_for(seconds(3));
+    world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+    let mut taken = 0;
+    for name in 100..200 {
+        assert!(!takes(&mut world, full, name));
+        taken += u32::from(takes(&mut world, nearly_full, name));
+        world.run_for(seconds(1) / 10);
+    }
+    assert!(taken <= 21, "{taken} channels are more than two seconds' traffic");
+}

@@ -1,0 +1,12 @@
+# A split lifted a topic's limits
+
+**Found by** an independent test of splits: `a-split-lifts-a-topic-s-limits`.
+
+**Cause.** Both halves begin their counts at zero, and recount one topic at a time. The sums were believed meanwhile.
+
+**Fix.** A sum says how many shards are recounting, and no limit is lifted until none is. Every second recount goes to a limited topic that has been written to since the split,
+so one that was nearly full is counted short only for as long as its own recount takes. An exact estimate would need to tell new channels from recounted ones in the replicated state.
+
+**Test.** `splits::a_split_lifts_no_limit_of_a_topic`.
+
+**Cost.** A full topic that is emptied during a recount stays full until that ends.
