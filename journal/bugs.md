@@ -581,3 +581,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2028](2028-a-refused-upgrade-could-not-be-put-back.md) An upgrade that the other nodes refused could not be put back.
 - [2029](2029-reclaiming-held-up-a-stop.md) A step of reclaiming held up a stop.
 - [2030](2030-a-split-lifted-a-topics-limits.md) A split lifted a topic's limits.
+- [2031](2031-replacing-founders-split-shards.md) Replacing founders split shards for good.

@@ -242,6 +242,7 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
     Cluster {
         version: generation,
         topics_version: generation,
+        founders: cluster.founders,
         topics: before.topics.clone(),
         topic_index: before.topic_index.clone(),
         // The backup may lack the control group's last entries, and a shard may still have records of what they created.

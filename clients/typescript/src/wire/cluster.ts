@@ -24,6 +24,7 @@ export interface Cluster {
   drainedZones: string[];
   shardPlaces: number[];
   splitsByOrderOnly: boolean;
+  founders: number;
   bucket: string;
   coldAfter: bigint;
   diffsFrom: bigint;
@@ -343,6 +344,7 @@ function createBaseCluster(): Cluster {
     drainedZones: [],
     shardPlaces: [],
     splitsByOrderOnly: false,
+    founders: 0,
     bucket: "",
     coldAfter: 0n,
     diffsFrom: 0n,
@@ -459,6 +461,9 @@ export const Cluster: MessageFns<Cluster> = {
     }
     if (message.splitsByOrderOnly !== false) {
       writer.uint32(368).bool(message.splitsByOrderOnly);
+    }
+    if (message.founders !== 0) {
+      writer.uint32(480).uint32(message.founders);
     }
     if (message.bucket !== "") {
       writer.uint32(562).string(message.bucket);
@@ -690,6 +695,14 @@ export const Cluster: MessageFns<Cluster> = {
             }
 
             message.splitsByOrderOnly = reader.bool();
+            continue;
+          }
+          case 60: {
+            if (tag !== 480) {
+              break;
+            }
+
+            message.founders = reader.uint32();
             continue;
           }
           case 70: {

@@ -49,6 +49,7 @@ pub fn found(id: u64, founders: Vec<Member>, shards: u32) -> Cluster {
         version: 1,
         topics_version: 1,
         last_node: founders.len() as u32,
+        founders: founders.len() as u32,
         heal_after: HEAL_AFTER,
         members: (1..).zip(founders).map(|(id, founder)| Member { id, ..founder }).collect(),
         ..Cluster::default()

@@ -22,6 +22,11 @@ pub struct Growth {
 
 /// Orders the splits that are due. None is urgent, so each waits until all of its nodes are well.
 pub fn start_splits(cluster: &mut Cluster, news: &News) {
+    if cluster.founders == 0 {
+        // Founders are numbered from 1, so the last that is left is the best evidence in a cluster of format 6.
+        cluster.founders =
+            cluster.members.iter().filter(|it| it.founding_disk != 0).map(|it| it.id).max().unwrap_or(0);
+    }
     if cluster.splits_by_order_only || !news.is_calm || cluster.shards.iter().any(|it| it.is_pending) {
         return;
     }
@@ -30,8 +35,7 @@ pub fn start_splits(cluster: &mut Cluster, news: &News) {
         staying.filter(|it| news.of(it).is_serving && news.of(it).has_room).map(|it| it.id),
     );
     // The founding number stands until the cluster has more than doubled, as it may for a while when all nodes are replaced.
-    let founders = cluster.members.iter().filter(|it| it.founding_disk != 0).count();
-    let has_grown = well.len() > 2 * founders.max(REPLICAS);
+    let has_grown = well.len() > 2 * (cluster.founders as usize).max(REPLICAS);
     let wanted = if has_grown { well.len() * news.growth.shards_per_node } else { 0 };
     let outgrown = news.growth.outgrown.iter().filter_map(|&(id, end)| {
         let is_current = cluster.children_of(id).last().is_none_or(|child| child.first_hash == end);

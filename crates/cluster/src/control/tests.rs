@@ -238,3 +238,18 @@ fn one_hot_channel_splits_its_shard_only_twice() {
     });
     assert_eq!(cluster.owners().count(), 62);
 }
+
+#[test]
+fn a_cluster_whose_founders_have_been_replaced_has_not_grown() {
+    for is_recorded in [true, false] {
+        let founder =
+            |disk| Member { address: format!("node:{disk}"), founding_disk: disk, ..Member::default() };
+        let mut cluster = found(1, (1..=7).map(founder).collect(), 7);
+        cluster.founders *= u32::from(is_recorded);
+        let growth = |_: &Cluster| Growth { shards_per_node: 4, ..Growth::default() };
+        grow_to_rest(&mut cluster, growth);
+        cluster.members.iter_mut().for_each(|member| member.founding_disk = 0);
+        grow_to_rest(&mut cluster, growth);
+        assert_eq!(cluster.owners().count(), 7);
+    }
+}
