@@ -219,6 +219,7 @@ impl Leading<'_> {
                     return self.cx.shed(Code::DiskFull);
                 }
                 check_room_for_eras(admin, &self.cx)?;
+                self.check_room_for_split(admin)?;
                 let for_topics = self.parts.topics.check_room_for_topics(admin, &mut self.cx)?;
                 self.log(reply_to, call, Action::Admin(&control::encode(admin)))?;
                 if let Some(cost) = for_topics {
@@ -260,6 +261,33 @@ impl Leading<'_> {
         let ((pools, holders), table) = (self.parts.pools_and_holders(), &self.cx.state.table);
         table.peek(key).is_some_and(|slot| holders.holds.find(table, slot, group).is_some())
             || pools.expects_holder(key, group, offered, holders, &self.cx)
+    }
+
+    /// A log-only replica can confirm a split, but cannot stand in for the child, which would have no majority.
+    fn check_room_for_split(&self, admin: &runnel_proto::wire::Admin) -> Result<(), Error> {
+        let Some(runnel_proto::wire::admin::Kind::SplitShard(shard)) = admin.kind else { return Ok(()) };
+        let view = self.cx.view;
+        let nodes = Vec::from_iter(
+            view.cluster.shard(runnel_proto::ShardId(shard)).into_iter().flat_map(|it| it.node_ids()),
+        );
+        let health = |node| match view.peers.all.get(node) {
+            _ if *node == view.node => Some(view.health),
+            peer => peer
+                .filter(|it| it.heard_within(self.cx.now, 3 * runnel_model::config::SLOW_HEARTBEAT))
+                .map(|it| it.health),
+        };
+        let count = |is_full| {
+            nodes
+                .iter()
+                .filter_map(health)
+                .filter(|it| (it.nearly_full || it.is_full_and_needed) == is_full)
+                .count()
+        };
+        if count(true) > 0 && 2 * count(false) <= nodes.len() {
+            let why = format!("shard {shard} can't be split: most of its nodes are down or have no room");
+            return Err(Error::new(Code::Unsafe, why));
+        }
+        Ok(())
     }
 
     fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change<'static>, Error> {

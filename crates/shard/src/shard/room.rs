@@ -325,7 +325,9 @@ impl Shard {
     /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
     pub(super) fn redundant_through(&self) -> Option<LogEnd> {
         let is_following = self.election_timer.has_leader() && !self.leads();
-        let is_beyond = |entry: &LogEnd| (1..entry.index).contains(&self.last_confirmable());
+        // The child of a missed split has a vote, and has confirmed nothing.
+        let least = u64::from(self.has_copy());
+        let is_beyond = |entry: &LogEnd| (least..entry.index).contains(&self.last_confirmable());
         self.demand
             .catch_up
             .on_all_others

@@ -466,3 +466,19 @@ fn two_nodes_that_restart_just_as_the_third_fails_say_why_they_wait_and_lose_not
         reader.assert_is_served_once_back(world, A);
     });
 }
+
+#[test]
+fn both_halves_of_a_split_that_the_full_node_has_missed_go_on_and_no_further_split_is_taken() {
+    play(|world, crowd| {
+        let mut reader = leave_c_behind(world, crowd);
+        world.ask(reader.client, Operation::SplitShard(SHARD)).unwrap();
+        world.run_for(seconds(3));
+        world.kill(B);
+        world.run_for(seconds(20));
+        reader.commit_one(world);
+        assert_eq!(world.ask(reader.client, Operation::SplitShard(SHARD)), Err(Code::Unsafe));
+        for subject in crowd.subjects() {
+            assert!(!world.inspect(reader.client, &subject).is_err_and(|it| it.code() == Code::Unavailable));
+        }
+    });
+}
