@@ -583,3 +583,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2030](2030-a-split-lifted-a-topics-limits.md) A split lifted a topic's limits.
 - [2031](2031-replacing-founders-split-shards.md) Replacing founders split shards for good.
 - [2032](2032-a-split-beside-a-full-disk-stopped-the-upper-half.md) A split beside a full disk stopped the upper half.
+- [2033](2033-a-refused-split-took-effect.md) `cluster split` said refused, and the shard split.

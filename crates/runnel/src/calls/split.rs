@@ -16,10 +16,15 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub async fn split(shard: ShardId, connection: &Connection) -> Result<()> {
     let split = async |client: &Client| {
         client.split_shard(shard).await?;
-        let child =
-            tokio::time::timeout(PATIENCE, await_child(client, shard)).await.ok().with_context(|| {
+        let child = tokio::time::timeout(PATIENCE, await_child(client, shard))
+            .await
+            .ok()
+            .with_context(|| {
                 format!("shard {shard} will split as soon as it has a leader; see `runnel cluster status`")
-            })??;
+            })?
+            .map_err(|error| {
+                crate::exit::after_effect(error, format!("the split of shard {shard} has been ordered"))
+            })?;
         let text = format!("Split shard {shard}. The upper half of its hashes is now shard {child}.");
         connection.answer(text, json!({ "shard": shard.0, "child": child }))
     };
