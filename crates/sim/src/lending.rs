@@ -106,6 +106,12 @@ impl World {
                 unread += owed.iter().map(|group| group.unread).sum::<u64>();
                 is_paused |=
                     owed.iter().any(|it| it.paused.is_some_and(|it| it.suspended_until.max(it.retry_at) > 0));
+                // A leap back of a day lengthens a suspension by a day. The judge checks its end, and nobody waits for it.
+                let far = (crate::EPOCH + self.now() + Duration::from_secs(120)).as_millis() as u64;
+                if owed.iter().any(|it| it.paused.is_some_and(|it| it.suspended_until > far)) {
+                    self.insist(|world| world.call(reader, &subject, None, Operation::Resume))
+                        .expect("a resume is taken");
+                }
                 if !owed.is_empty() {
                     example = Some((subject.clone(), owed));
                     left.push(subject);

@@ -50,7 +50,9 @@ impl<'a> Pause<'a> {
     pub fn resume_times(run: &Run, step: &Step<'_>) -> Option<Span> {
         let Operation::Suspend { end, outcome, .. } = step.operation() else { return None };
         let asked = match *end {
-            SuspendEnd::UntilMs(until) => Span::at(millis(until)),
+            SuspendEnd::UntilMs(until) => {
+                Span::new(millis(until), (millis(until) + run.leap_back).min(FOREVER).max(millis(until)))
+            }
             SuspendEnd::ForMs(duration) => Span::new(
                 (step.span.start + millis(duration) - run.cluster_tolerance).min(FOREVER),
                 step.span.end + millis(duration) + run.cluster_tolerance,

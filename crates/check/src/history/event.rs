@@ -88,6 +88,9 @@ pub struct Header {
     pub cluster_tolerance_us: u64,
     /// How long a healed cluster may take over a delivery that is due.
     pub patience_us: u64,
+    /// How far most of the nodes' clocks have leapt back. A suspension until a time may be answered with one so much later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap_back_us: Option<u64>,
 }
 
 impl Header {
@@ -98,6 +101,7 @@ impl Header {
             clock_tolerance_us: clock_tolerance.as_micros() as u64,
             cluster_tolerance_us: cluster_tolerance.as_micros() as u64,
             patience_us: patience.as_micros() as u64,
+            leap_back_us: None,
         }
     }
 }
