@@ -70,7 +70,10 @@ async def main() -> None:
         say(cluster.cli("cluster", "salvage").stderr)
     counts = await asyncio.gather(*[count(client, name) for name in names], return_exceptions=True)
     gone = [it for it in counts if it != 61]
-    judge(not gone, f"With all three nodes up and one disk lost, {len(gone)} of {len(names)} channels cannot be read: {gone[:1]}")
+    judge(
+        not gone,
+        f"With all three nodes up and one disk lost, {len(gone)} of {len(names)} channels cannot be read: {gone[:1]}",
+    )
 
 
 logging.disable(logging.ERROR)

@@ -25,4 +25,7 @@ for node in cluster.down():
     cluster.start(node)
 require(cluster.comes_to_rest(), "The cluster did not come back.")
 has_split = len(cluster.status()["shards"]) - 1 > len(shards)
-judge(not (has_split and result.returncode == 3), f"Status {result.returncode}, {result.stdout}. The shard has split: {has_split}.")
+judge(
+    not (has_split and result.returncode == 3),
+    f"Status {result.returncode}, {result.stdout}. The shard has split: {has_split}.",
+)

@@ -41,7 +41,10 @@ async def main() -> None:
     if LATE:
         await split(cluster)
     failed: collections.Counter[str] = collections.Counter()
-    for kind, call in ("read", lambda it: client.read(it, limit=1)), ("delete", lambda it: client.delete(it, force=True)):
+    for kind, call in (
+        ("read", lambda it: client.read(it, limit=1)),
+        ("delete", lambda it: client.delete(it, force=True)),
+    ):
         for name, answer in zip(names, await asyncio.gather(*map(call, names), return_exceptions=True)):
             if isinstance(answer, runnel.Error):
                 failed[f"{kind} in shard {client.locate(name).shard}: {answer.code.name}"] += 1
