@@ -123,6 +123,7 @@ pub fn find_cluster(
         zone: config.zone.clone(),
         join: config.named().cloned().collect(),
         shards: config.shards,
+        runs_alone: config.runs_alone(),
         wanted_id: config.cluster_id.unwrap_or(0),
         ..Greeting::default()
     };

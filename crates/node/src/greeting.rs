@@ -85,6 +85,9 @@ pub struct Greeting {
     /// To a node that has no broker: the shards of which this one has a sound copy.
     #[prost(uint32, repeated, tag = "84")]
     pub copies: Vec<u32>,
+    /// From a node that is still looking: it can only be a cluster of one.
+    #[prost(bool, tag = "85")]
+    pub runs_alone: bool,
 }
 
 impl Greeting {

@@ -133,6 +133,11 @@ fn describe(founders: &[Founder]) -> Result<Cluster, InitError> {
         let why = format!("two nodes call themselves {}; give each an --advertise of its own", twin.address);
         return Err(InitError::Refused(why));
     }
+    if let Some(lone) = greetings().find(|greeting| greeting.runs_alone && founders.len() > 1) {
+        let why =
+            format!("the node at {} runs alone; restart it with --join and without --alone", lone.address);
+        return Err(InitError::Refused(why));
+    }
     let wishes: BTreeSet<u32> = greetings().filter_map(|greeting| greeting.shards).collect();
     if wishes.len() > 1 {
         return Err(InitError::Refused(format!("the nodes were given different --shards: {wishes:?}")));

@@ -319,3 +319,10 @@ async fn init_needs_every_founder_and_founds_one_cluster_however_often_it_is_run
     init(&all[..1], "30s").await.failed(3, "already");
     operate(&all, "cluster wait").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_refuses_several_founders_of_which_one_runs_alone() {
+    let (_turn, all) = (Turn::wait(), free_addresses(3).unwrap());
+    let _nodes = (Unit::start(all[0], ""), start_waiting(&all[1..], &all[..1]));
+    init(&all, "30s").await.failed(3, "runs alone");
+}
