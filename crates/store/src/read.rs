@@ -153,7 +153,7 @@ pub fn messages(
             return messages(parts, read);
         }
     }
-    let ends_early = missing == Missing::Gone && !read.so_far.is_empty();
+    let ends_early = missing == Missing::Gone && read.may_end_early && !read.so_far.is_empty();
     Ok(Some(if ends_early { Ok(take(&mut read.so_far)) } else { Err(missing) }))
 }
 

@@ -263,3 +263,14 @@ fn a_read_since_a_time_gives_no_earlier_message_after_a_failed_read() {
         assert_eq!(read_messages(&rig.store, read).unwrap().unwrap().len(), count);
     }
 }
+
+#[test]
+fn only_a_read_that_may_end_early_stops_short_at_a_message_that_has_gone() {
+    let mut rig = Rig::on(&Drive::new(0));
+    rig.send("chat", 36);
+    rig.checkpoint().unwrap();
+    for (may_end_early, expected) in [(true, Ok(1)), (false, Err(Missing::Gone))] {
+        let read = Read { last: 2, may_end_early, ..rig.shard.read(SPACE, "chat") };
+        assert_eq!(read_messages(&rig.store, read).unwrap().map(|it| it.len()), expected);
+    }
+}
