@@ -586,3 +586,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2033](2033-a-refused-split-took-effect.md) `cluster split` said refused, and the shard split.
 - [2034](2034-init-founded-a-cluster-with-a-lone-node.md) `cluster init` made a node that runs alone one of several.
 - [2035](2035-a-dying-channel-cut-a-read-short.md) A channel that died during a read cut its page short.
+- [2036](2036-status-hid-a-stopped-pending-shard.md) A pending shard stopped with a majority up, and status called it serving.

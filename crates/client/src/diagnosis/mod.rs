@@ -117,6 +117,7 @@ impl Diagnosis {
             let health = view.health(nodes);
             // Its parent has its channels until the split, and tells of any problem with them.
             if shard.is_pending
+                && !replicas.contains_key(&shard.id)
                 && let Some(parent) = shards.iter().rfind(|it: &&ShardHealth| it.id == shard.parent)
             {
                 shards.push(ShardHealth { id: shard.id, is_whole: false, ..parent.clone() });

@@ -59,7 +59,8 @@ impl Node {
                 self.view.cluster.shard(parent.shard).is_some_and(|it| it.is_on(self.view.node))
                     || self.keeps_last_copies_in(parent.shard)
             };
-            !child.is_pending
+            // The control group may be down, and unable to end the pending state.
+            (!child.is_pending || self.is_split_off(child))
                 && parent.is_some_and(|it| it.owes_id_to(child) && !(it.has_data_of(child) && stays(it)))
         };
         let child = self.view.cluster.shards.iter().filter(is_missed).min_by_key(|child| child.id)?;
