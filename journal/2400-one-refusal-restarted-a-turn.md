@@ -8,3 +8,5 @@
 A topic's limits are not transient, since they are there to turn writers away. The cost is that a waiting turn keeps its place in `concurrency`, and that a `send` to full disks fails only at its timeout.
 
 **Test.** `test_a_quota_delays_a_turn_s_records_and_repeats_nothing`, and `every_copy_has_the_same_transient_codes`.
+
+**Still open** is `an-expired-token-restarts-a-turn`. The client ends its pools and loans after 1.5 s without a good token, so there is no loan left to wait under.

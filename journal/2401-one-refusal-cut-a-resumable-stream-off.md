@@ -8,3 +8,5 @@
 A reader on another server whose token has room still cannot tell a writer that is refused for all of `abandonAfter` from a dead one.
 
 **Test.** "a transient refusal delays a writer" in `resumable-stream.test.ts`.
+
+**Still open** is `a-reader-abandons-a-refused-writer`. Smaller pieces would avoid a long debt under a quota of bytes, but do nothing at one of stored bytes. A fix needs a sign of life that no quota refuses, and the topic has no group in which the writer could hold its channel.

@@ -587,3 +587,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2034](2034-init-founded-a-cluster-with-a-lone-node.md) `cluster init` made a node that runs alone one of several.
 - [2035](2035-a-dying-channel-cut-a-read-short.md) A channel that died during a read cut its page short.
 - [2036](2036-status-hid-a-stopped-pending-shard.md) A pending shard stopped with a majority up, and status called it serving.
+- [2436](2436-a-waiting-step-hid-a-stop.md) A waiting step hid a stop.
+- [2437](2437-merged-chunks-outgrew-a-quota.md) Merged chunks outgrew a quota.
+- [2438](2438-a-late-batch-hid-a-later-exchange.md) A late batch hid a later exchange.
+- [2439](2439-a-kept-batch-undid-a-deletion.md) A kept batch undid a deletion.
+- [2440](2440-a-kept-batch-refused-a-projects-listing.md) A kept batch refused a project's listing.

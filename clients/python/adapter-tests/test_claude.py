@@ -667,9 +667,30 @@ async def test_a_load_writes_the_batches_that_were_given_up_or_fails(
     assert await store.load(KEY) == messages
 
 
-async def test_a_session_whose_only_batch_was_given_up_is_listed(client: runnel.Client) -> None:
+async def test_a_kept_batch_fails_no_listing_and_begins_no_session_unasked(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
     await give_up(store := empty_store(client), client, [message("1")])
-    assert len(await store.list_sessions(KEY["project_key"])) == 1
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "append", lambda *_, **__: pytest.fail("the session may have been deleted"))
+        await store._try_failed_under("")
+        assert await store.list_sessions(KEY["project_key"]) == []
+    assert await store.load(KEY) == [message("1")]
+
+
+async def test_a_kept_batch_that_another_server_overtakes_is_not_written(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def overtake(*arguments: Any, **options: Any) -> runnel.Appended:
+        monkeypatch.setattr(client, "append", append)
+        await other.append(KEY, [message("3", "1")])
+        return await append(*arguments, **options)
+
+    append, (store, other) = client.append, (RunnelSessionStore(client, prefix="late") for _ in range(2))
+    await store.append(KEY, [message("1")])
+    await give_up(store, client, [message("2", "1")])
+    monkeypatch.setattr(client, "append", overtake)
+    assert await store.load(KEY) == [message("1"), message("3", "1")]
 
 
 async def test_a_batch_that_was_given_up_reaches_other_servers_unasked(

@@ -63,6 +63,7 @@ class Node:
         with open(self.folder / "log", "ab") as log:
             process = subprocess.Popen([PROGRAM, *words.split(), *flags], cwd=self.folder, stderr=log)
         try:
+            self.call("cluster init")
             self.position = self.call(f"send alice/chat {BODY}")
             await until(lambda: self.ask("GET /readyz", None)[0] == 200)
             yield self

@@ -246,3 +246,55 @@ async def test_a_sender_without_consume_is_listed_and_can_rename(guarded: Cluste
             await completed(turns, f"ada/{leaf}", count)
         await Turns(web, "turns").rename("ada/second", "Renamed")
         await until(is_listed)
+
+
+async def test_a_stop_reaches_a_handler_whose_step_waits_for_a_quota(
+    guarded: Cluster, clean_loop: None
+) -> None:
+    has_result, is_cancelled = asyncio.Event(), asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        try:
+            await turn.step("fill", fill_quota)
+            yield "stored"
+        finally:
+            is_cancelled.set()
+
+    async def fill_quota() -> str:
+        with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
+            for _ in range(1000):
+                await agent.send("c", "x" * 10_000, topic="turns")
+        has_result.set()
+        return "x" * 10_000
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB") as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await until(has_result.is_set)
+        await turns.stop("c")
+        await until(is_cancelled.is_set)
+
+
+async def test_a_record_that_is_too_large_for_a_quota_is_split(guarded: Cluster, clean_loop: None) -> None:
+    async def answer(_: Turn) -> AsyncIterator[str]:
+        yield "x" * 300_000
+
+    async def has_text() -> bool:
+        [turn] = await turns.read("c")
+        assert turn["attempt"] <= 1
+        return bool(turn["text"])
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-bytes-per-second 4KiB") as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await until(has_text)

@@ -1,9 +1,10 @@
 //! Runs a handler once: stores its chunks and steps, and has it cancelled if the turn is stopped or taken over.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::try_join;
+use futures_util::{FutureExt, TryFutureExt};
 use runnel_client_core::{Channel, Outcome};
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Form};
@@ -145,11 +146,10 @@ impl Worker<'_> {
             match race(own.map(Ok), records.map(|news| news.map(|()| News::Records))).await? {
                 News::Records => self.catch_up_patiently().await?,
                 News::Step((record, done)) => {
-                    match record {
-                        Some(record) => self.record(record, Append::default()).await?,
-                        None => self.pulse.confirm().await?,
+                    self.take_step(record, draft).await?;
+                    if !self.heed_halt(draft) {
+                        _ = done.send(());
                     }
-                    _ = done.send(());
                 }
                 News::Death(cause) => return Err(refused(Code::BadRequest, cause)),
                 News::Ending(ending) => {
@@ -157,10 +157,42 @@ impl Worker<'_> {
                     return Ok(ending);
                 }
             }
-            if let Some(status) = self.conversation.transcript.current().and_then(|turn| turn.halt) {
-                draft.update(|draft| _ = draft.ending.get_or_insert(Ending::halted(status)));
-            }
+            self.heed_halt(draft);
         }
+    }
+
+    /// Stores a step's record, or else confirms the loan. A refusal can hold that up for long, so it looks out for a stop.
+    async fn take_step(&mut self, record: Option<Object>, draft: &Watched<Draft>) -> Outcome<()> {
+        let (loan, pulse, channel) = (self.loan, self.pulse, self.conversation.channel());
+        let message = record.map(outgoing);
+        let append =
+            message.clone().map(|it| self.fenced(Append { messages: vec![it], ..Append::default() }));
+        let mut step = pin!(async {
+            match append {
+                Some(append) => loan.io.append_patiently(channel, append).await.map(|it| it.end),
+                None => pulse.confirm().await.map(|()| None),
+            }
+        });
+        loop {
+            let news = loan.news_after(self.conversation.transcript.position);
+            if let Some(end) = race(step.as_mut().map_ok(Some), news.map_ok(|()| None)).await? {
+                let Some((end, message)) = end.zip(message) else { return Ok(()) };
+                self.next_seq += 1;
+                return self.take_own(end, message).await;
+            }
+            self.catch_up_patiently().await?;
+            self.heed_halt(draft);
+        }
+    }
+
+    /// Cancels the handler if its turn has been stopped, and says whether it has.
+    fn heed_halt(&mut self, draft: &Watched<Draft>) -> bool {
+        let halt = self.conversation.transcript.current().and_then(|turn| turn.halt);
+        if let Some(status) = halt {
+            draft.update(|draft| _ = draft.ending.get_or_insert(Ending::halted(status)));
+            self.handler.iter_mut().for_each(Handler::cancel);
+        }
+        halt.is_some()
     }
 }
 
@@ -188,18 +220,22 @@ async fn write_output(
             });
             io.within(Duration::from_millis(server.settings.renewal.into()), news).await;
         }
-        let (records, is_last) = draft.with(|draft| (draft.take_news(), draft.ending.is_some()));
-        let (count, has_chunks) = (records.len(), draft.with(|draft| draft.is_streaming()));
-        for (index, record) in records.into_iter().enumerate() {
-            let closed = is_last && index + 1 == count;
-            let (messages, form) =
-                (vec![outgoing(record)], closed.then(|| Form { closed, ..Form::default() }));
+        let ((mut head, mut pieces), is_last) =
+            draft.with(|draft| (draft.take_news(), draft.ending.is_some()));
+        let has_chunks = draft.with(|draft| draft.is_streaming());
+        while let Some(piece) = pieces.first() {
+            let closed = is_last && pieces.count() == 1;
+            let messages = vec![outgoing(head.clone().with_answer(piece))];
+            let form = closed.then(|| Form { closed, ..Form::default() });
             let append = Append { mode: Mode::Existing.into(), messages, form, ..Append::default() };
-            let appended = unless(
+            let outcome = unless(
                 &[Code::ChannelClosed, Code::NoSuchChannel],
                 io.append_patiently(output.clone(), append).await,
-            )?
-            .ok_or_else(|| refused(Code::Displaced, "another worker has taken the turn over"))?;
+            );
+            let Some(appended) = pieces.advance(outcome)? else { continue };
+            let appended =
+                appended.ok_or_else(|| refused(Code::Displaced, "another worker has taken the turn over"))?;
+            head = Object::default();
             if let Some(time) = asked_at.take_if(|_| has_chunks) {
                 let millis = io.time().saturating_sub(time);
                 server.topic.with_metrics(|metrics| metrics.count_first_token(millis));

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::Number;
 use serde_json::value::RawValue;
 
+use super::pieces::Pieces;
 use crate::io::refused;
 use crate::json::{Json, MAX_DEPTH, Object, encode};
 use crate::topic::check_label;
@@ -232,8 +233,9 @@ impl Draft {
                 }
                 let record =
                     Object::of_type("step").with("id", &self.id).with("name", &name).with("result", &result);
-                // The step never runs again, so its usage must not wait for the output's next record.
-                let record = if self.usage_version > 0 { self.with_usage(record) } else { record };
+                // The step never runs again, so its usage waits for the output's next record only if it does not fit.
+                let with_usage = (self.usage_version > 0).then(|| self.with_usage(record.clone()));
+                let record = with_usage.filter(|it| it.bytes() <= self.max_record_bytes).unwrap_or(record);
                 check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
                 self.results.insert(name, result);
                 return Ok(Some(self.add_step(Some(record))));
@@ -305,14 +307,13 @@ impl Draft {
         self.sent != self.kept
     }
 
-    /// The output's next records, of which there is at least one.
-    pub fn take_news(&mut self) -> Vec<Object> {
+    /// The other fields of the output's next record, and the pieces for that one and any further ones.
+    pub(super) fn take_news(&mut self) -> (Object, Pieces) {
         let sent = std::mem::replace(&mut self.sent, self.answer.mark());
         let mut first = Object::default().with_some("resumed", self.unsent_resumed.take());
         if std::mem::take(&mut self.is_usage_unsent) {
             first = self.with_usage(first);
         }
-        let pieces = self.answer.pieces_since(sent, piece_bytes(self.max_record_bytes));
-        pieces.iter().map(|piece| std::mem::take(&mut first).with_answer(piece)).collect()
+        (first, Pieces::of(&self.answer, sent, piece_bytes(self.max_record_bytes)))
     }
 }

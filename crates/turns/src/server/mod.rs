@@ -4,6 +4,7 @@ mod attempt;
 pub mod draft;
 pub mod metrics;
 pub mod outputs;
+mod pieces;
 pub mod suspects;
 mod worker;
 

@@ -20,11 +20,12 @@ use runnel_client_core::{Failure, HoldOperation, Instant, Outcome, Suspension};
 use runnel_proto::limits::LOAN_PRODUCER;
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
-use runnel_proto::wire::{Append, Effects, Message, Producer, effects};
+use runnel_proto::wire::{Append, Effects, Message, Producer, Send as Outgoing, effects};
 use runnel_proto::{Code, Position};
 
 use super::attempt::Handler;
 use super::draft::{Ending, piece_bytes};
+use super::pieces::Pieces;
 use super::suspects::Suspicion;
 use super::{Server, outputs};
 use crate::conversation::writes::MAX_RACES;
@@ -124,7 +125,7 @@ pub(super) struct Worker<'a> {
     pub outputs: BTreeMap<u64, Position>,
     pub handler: Option<Handler<'a>>,
     suspicion: Option<Suspicion>,
-    next_seq: u64,
+    pub next_seq: u64,
     /// Whether this worker has appended a `start` or an `end`, which has the answer of every earlier output.
     has_recorded_answer: bool,
 }
@@ -342,16 +343,21 @@ impl Worker<'_> {
     ) -> Outcome<()> {
         let record = record.with_flag("keeps", recorded != Mark::default());
         let record = record.with_some("usage", Some(usage).filter(|usage| !usage.is_empty()));
-        let pieces = answer.pieces_since(recorded, piece_bytes(self.max_record_bytes));
-        let mut last = record.clone().with_answer(&pieces[0]);
-        if pieces.len() > 1 || last.bytes() > self.max_record_bytes {
-            for (index, piece) in pieces.iter().enumerate() {
-                let piece = Object::of_type("piece").with("index", index).with_answer(piece);
-                self.record(piece, std::mem::take(&mut conditions)).await?;
-            }
-            last = record.with("pieces", pieces.len());
+        let mut pieces = Pieces::of(answer, recorded, piece_bytes(self.max_record_bytes));
+        let whole = record.clone().with_answer(pieces.first().unwrap_or_default());
+        if pieces.count() == 1 && whole.bytes() <= self.max_record_bytes {
+            pieces.advance(self.record(whole, conditions.clone()).await)?;
         }
-        self.record(last, conditions).await?;
+        let mut count = 0;
+        while let Some(piece) = pieces.first() {
+            let piece = Object::of_type("piece").with("index", count).with_answer(piece);
+            if pieces.advance(self.record(piece, conditions.clone()).await)?.is_some() {
+                (count, conditions) = (count + 1, Append::default());
+            }
+        }
+        if count > 0 {
+            self.record(record.with("pieces", count), conditions).await?;
+        }
         self.has_recorded_answer = true;
         Ok(())
     }
@@ -360,7 +366,12 @@ impl Worker<'_> {
     pub(super) async fn record(&mut self, record: Object, conditions: Append) -> Outcome<()> {
         let message = outgoing(record);
         let end = self.append(Append { messages: vec![message.clone()], ..conditions }).await?;
-        if end != self.conversation.transcript.position.next() {
+        self.take_own(end, message).await
+    }
+
+    /// Brings the transcript up to a record that this worker has stored.
+    pub(super) async fn take_own(&mut self, end: Position, message: Outgoing) -> Outcome<()> {
+        if end > self.conversation.transcript.position.next() {
             return self.catch_up_patiently().await;
         }
         let (position, time) = (Some(end), self.loan.io.time());
@@ -381,10 +392,14 @@ impl Worker<'_> {
         Ok(())
     }
 
+    pub(super) fn fenced(&self, append: Append) -> Append {
+        let producer = Some(Producer { id: LOAN_PRODUCER.into(), epoch: self.token(), seq: self.next_seq });
+        Append { mode: Mode::Existing.into(), producer, ..append }
+    }
+
     /// Once the handler has begun, giving up would run it again. So its records wait for as long as the loan lasts.
     async fn append(&mut self, append: Append) -> Outcome<Position> {
-        let producer = Some(Producer { id: LOAN_PRODUCER.into(), epoch: self.token(), seq: self.next_seq });
-        let append = Append { mode: Mode::Existing.into(), producer, ..append };
+        let append = self.fenced(append);
         let appended = match self.handler {
             Some(_) => self.loan.io.append_patiently(self.conversation.channel(), append).await?,
             None => self.conversation.append(append).await?,

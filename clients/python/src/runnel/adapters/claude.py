@@ -130,7 +130,7 @@ class RunnelSessionStore(SessionStore):
         async def retry() -> None:
             try:
                 before = self._failed_bytes
-                is_worth_repeating = bool(await self._try_failed_under("")) or self._failed_bytes != before
+                is_worth_repeating = await self._try_failed_under("") or self._failed_bytes != before
             finally:
                 self._retry = None
             if is_worth_repeating and self._failed:
@@ -141,36 +141,36 @@ class RunnelSessionStore(SessionStore):
 
         self._retry = self._retry or asyncio.get_running_loop().call_later(RETRY_PAUSE, begin)
 
-    async def _try_failed_under(self, prefix: str) -> Refused | Unknown | None:
-        """Writes the failed batches of the channels whose names begin so. Gives any transient failure."""
+    async def _try_failed_under(self, prefix: str) -> bool:
+        """Writes the failed batches under a prefix. Says whether any has had a transient failure."""
 
-        async def attempt(channel: str) -> Refused | Unknown | None:
+        async def attempt(channel: str) -> bool:
             try:
-                await self._write_failed(channel)
+                # A session that is not stored may have been deleted, which leaves no mark.
+                await self._write_failed(channel, may_begin_session=False)
             except (Refused, Unknown) as error:
-                return error if is_transient(error) else None
-            return None
+                return is_transient(error)
+            return False
 
-        return next(filter(None, await read_each(attempt, self._failed_under(prefix))), None)
+        return any(await read_each(attempt, self._failed_under(prefix)))
 
-    async def _write_failed(self, channel: str) -> None:
+    async def _write_failed(self, channel: str, may_begin_session: bool = True) -> None:
         """Writes a transcript's failed batches, unless their session has gone, or gone on without them."""
         if channel not in self._failed:
             return
         async with self._locks.setdefault(channel, asyncio.Lock()):
             for batch in self._failed.get(channel, []):
                 _, end = await self._log(self._main_channel(batch.key)).last()
-                if batch.session_life in (None, end.life):
-                    if not await self._continues_transcript(channel, batch):
-                        continue
+                if batch.session_life not in (None, end.life):
+                    self._forget_failed(channel, batch.uuids)
+                elif end.life or may_begin_session:
                     try:
-                        await self._append(self._log(channel), batch.key, batch.entries)
+                        if await self._append(self._log(channel), batch.key, batch.entries, batch):
+                            self._forget_failed(channel, batch.uuids)
                     except Refused as error:
+                        # A subagent's parent may be in a batch that has yet to be written.
                         if error.code != Code.NO_SUCH_CHANNEL:
                             raise
-                        # A subagent's parent may be in a batch that has yet to be written.
-                        continue
-                self._forget_failed(channel, batch.uuids)
 
     async def _continues_transcript(self, channel: str, batch: _FailedBatch) -> bool:
         """The SDK reads a transcript back from its last message, so an old batch would hide later ones."""
@@ -181,11 +181,20 @@ class RunnelSessionStore(SessionStore):
             stored.pop()
         return not stored or stored[-1]["uuid"] in known
 
-    async def _append(self, log: RecordLog, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
+    async def _append(
+        self,
+        log: RecordLog,
+        key: SessionKey,
+        entries: list[SessionStoreEntry],
+        late: _FailedBatch | None = None,
+    ) -> bool:
+        """Gives False if the entries are those of a `late` batch, and their transcript has gone on."""
         first = next(filter(_is_message, entries), None)
         parent = None if self._begins_fork(log.channel, first, entries) else _parent_of(first)
         while True:
             last, end = await log.last()
+            if late and not await self._continues_transcript(log.channel, late):
+                return False
             remembered = self._lives.get(log.channel)
             life = self._lives.get(log.channel, end.life)
             has_message = _has_message(last)
@@ -212,7 +221,7 @@ class RunnelSessionStore(SessionStore):
                     self._note_successor(log.channel, parent, entries)
                     self._remember(log.channel, written.life if first or life is not None else None)
                     self._note_last_message(log.channel, entries)
-                return
+                return True
 
     def _with_failed_parents(self, channel: str, entries: list[SessionStoreEntry]) -> list[SessionStoreEntry]:
         """Puts the failed batches that a batch descends from ahead of it, since a resume follows parents."""
@@ -294,9 +303,6 @@ class RunnelSessionStore(SessionStore):
                 return False
             return last is not None and _is_remnant(last)
 
-        # `continue_conversation` takes the latest session, which a failed batch may decide.
-        if error := await self._try_failed_under(self._sessions_prefix(project_key)):
-            raise error
         channels = await self._list(self._sessions_prefix(project_key))
         return [
             {"session_id": _last_segment(each), "mtime": each.active_at_ms}

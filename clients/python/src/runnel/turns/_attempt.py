@@ -128,9 +128,11 @@ class Turn:
             if name not in self.steps and name not in self._storing:
                 await self._ask({"begin_step": name})
                 result = await value if inspect.isawaitable(value := function()) else value
-                storing = self._ask({"end_step": {"name": name, "result": result}})
+                storing = asyncio.ensure_future(self._ask({"end_step": {"name": name, "result": result}}))
+                # Nobody awaits it any more if the attempt ends first.
+                storing.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
                 # Every attempt gets the same, such as a list for a tuple, even if the original changes now.
-                self._storing[name] = asyncio.ensure_future(storing), decode(encode(result).decode())
+                self._storing[name] = storing, decode(encode(result).decode())
             if name not in self.steps:
                 await asyncio.shield(self._storing[name][0])
                 self.steps[name] = self._storing.pop(name)[1]
