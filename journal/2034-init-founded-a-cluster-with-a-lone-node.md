@@ -7,3 +7,5 @@
 **Fix.** The greeting says so, and `init` refuses before anything is stored.
 
 **Test.** `refounding::init_refuses_several_founders_of_which_one_runs_alone`.
+
+The same test found that a plain `runnel cluster init` waited for all three default addresses, and so could not found a single node. It now asks only the first, which names any others.

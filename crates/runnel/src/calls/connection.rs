@@ -14,7 +14,7 @@ use serde_json::Value;
 use crate::output::say;
 
 /// Where `runnel dev` listens.
-const DEFAULT_SERVERS: &str = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+pub const DEFAULT_SERVERS: &str = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Common options")]

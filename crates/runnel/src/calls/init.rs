@@ -5,12 +5,16 @@ use runnel_client::{Code, Error, Failure};
 use runnel_node::InitError;
 use serde_json::json;
 
-use super::connection::Connection;
+use super::connection::{Connection, DEFAULT_SERVERS};
 use crate::output::printable;
 
 pub async fn init(connection: &Connection) -> Result<()> {
-    let (servers, patience, tls) =
+    let (mut servers, patience, tls) =
         (connection.servers.clone(), connection.deadline, connection.node_credentials()?);
+    // The default is only a guess at where nodes are. The first names any others.
+    if servers.join(",") == DEFAULT_SERVERS {
+        servers.truncate(1);
+    }
     let founding = tokio::task::spawn_blocking(move || runnel_node::init(&servers, tls.as_deref(), patience));
     let cluster = founding.await?.map_err(|error| match error {
         InitError::Unreachable(why) => Failure::Refused(Error::new(Code::Unavailable, why)),

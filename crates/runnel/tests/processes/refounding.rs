@@ -326,3 +326,19 @@ async fn init_refuses_several_founders_of_which_one_runs_alone() {
     let _nodes = (Unit::start(all[0], ""), start_waiting(&all[1..], &all[..1]));
     init(&all, "30s").await.failed(3, "runs alone");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_node_is_founded_without_flags_and_after_join_runs_alone_only_if_told_to() {
+    isolated(async |_| {
+        let mut node = Unit::start("127.0.0.1:7400".parse().unwrap(), "");
+        run(&mut runnel("cluster init --deadline 60s")).await.ok();
+        node.flags = format!("--join {}", node.address);
+        node.restart();
+        node.running.take().unwrap().read_errors_until("recovered");
+        run(&mut node.command("")).await.failed(1, "has been started with --join before");
+        node.flags = "--alone".into();
+        node.restart();
+        until_serving(node.address).await;
+    })
+    .await;
+}
