@@ -76,11 +76,6 @@ pub(super) fn has_unknown_split(append: &Message, cx: ReadContext) -> bool {
     })
 }
 
-/// Whether a replica would lose a descendant's messages if `received` took the place of its `own` state.
-fn gives_up(own: &Summary, received: &Summary, descendant: &wire::Shard) -> bool {
-    descendant.parent != 0 && own.covers(descendant.first_hash) && !received.covers(descendant.first_hash)
-}
-
 impl Shard {
     pub(super) fn judge_growth(&mut self, cx: ReadContext) {
         if self.leader.is_none() || self.shard == ShardId::CONTROL {
@@ -165,16 +160,28 @@ impl Shard {
         true
     }
 
+    /// An empty or discarded replica has none, though its summary covers every hash.
+    fn has_messages_to_keep(&self) -> bool {
+        self.can_apply() && self.has_copy() && !self.is_empty()
+    }
+
+    /// Whether `other` is a descendant whose messages this replica would lose if `received` took the place of its state.
+    fn gives_up(&self, other: &wire::Shard, received: &Summary, cx: ReadContext) -> bool {
+        self.state.summary.covers(other.first_hash)
+            && !received.covers(other.first_hash)
+            && cx.view.cluster.lineage(other).skip(1).any(|it| it.id == self.shard.0)
+    }
+
     /// Whether `received` would replace messages that a descendant may need, and `sender` could not know that.
     ///
     /// A sender that has the descendant [withholds](Shard::withholds_transfer) the transfer itself. Otherwise some other node of the
     /// descendant must be within reach, and none of those may await this copy.
     pub(super) fn must_keep_upper_half(&self, sender: NodeId, received: &Summary, cx: ReadContext) -> bool {
         let (own, cluster) = (&self.state.summary, &cx.view.cluster);
-        if !self.can_apply() || received.end_hash == 0 || !own.covers(received.end_hash) {
+        if !self.has_messages_to_keep() || received.end_hash == 0 || !own.covers(received.end_hash) {
             return false;
         }
-        let is_given_up = |it: &&wire::Shard| gives_up(own, received, it);
+        let is_given_up = |it: &&wire::Shard| self.gives_up(it, received, cx);
         let may_need_copy = |it: &wire::Shard| {
             let has_copy = |node: &NodeId| !it.joining.contains(&node.0) && *node != cx.view.node;
             let holders = Vec::from_iter(it.all_node_ids().filter(has_copy));
@@ -195,7 +202,7 @@ impl Shard {
     /// That is so while fewer than two other nodes of a descendant report a copy. One that is absent may have tombstones, and one that
     /// was log-only at the split has nothing. The one that remains could be left with the only intact copy of a message.
     pub(super) fn must_copy_upper_half_first(&mut self, received: &Summary, cx: ReadContext) -> bool {
-        let (own, me) = (&self.state.summary, cx.view.node);
+        let me = cx.view.node;
         let is_at_risk = |it: &wire::Shard| {
             let others =
                 Vec::from_iter(it.all_node_ids().filter(|&node| node != me && !it.joining.contains(&node.0)));
@@ -205,13 +212,9 @@ impl Shard {
             others.iter().filter(is_whole).count() < others.len().min(2)
                 && !cx.view.copied_children.contains(&ShardId(it.id))
         };
-        let mut given_up = cx.view.cluster.shards_on(me).filter(|it| {
-            gives_up(own, received, it) && cx.view.cluster.lineage(it).any(|it| it.id == self.shard.0)
-        });
-        let must_wait = self.can_apply()
-            && self.has_copy()
-            && given_up.any(is_at_risk)
-            && !self.must_split_before(received);
+        let mut given_up = cx.view.cluster.shards_on(me).filter(|it| self.gives_up(it, received, cx));
+        let must_wait =
+            self.has_messages_to_keep() && given_up.any(is_at_risk) && !self.must_split_before(received);
         if must_wait {
             self.splits.copied_first_from = received.end_hash;
         }
