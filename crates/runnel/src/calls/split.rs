@@ -23,7 +23,9 @@ pub async fn split(shard: ShardId, connection: &Connection) -> Result<()> {
                 format!("shard {shard} will split as soon as it has a leader; see `runnel cluster status`")
             })?
             .map_err(|error| {
-                crate::exit::after_effect(error, format!("the split of shard {shard} has been ordered"))
+                anyhow::anyhow!(
+                    "the split of shard {shard} has been ordered, and was not seen to end: {error:#}"
+                )
             })?;
         let text = format!("Split shard {shard}. The upper half of its hashes is now shard {child}.");
         connection.answer(text, json!({ "shard": shard.0, "child": child }))
