@@ -592,3 +592,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2438](2438-a-late-batch-hid-a-later-exchange.md) A late batch hid a later exchange.
 - [2439](2439-a-kept-batch-undid-a-deletion.md) A kept batch undid a deletion.
 - [2440](2440-a-kept-batch-refused-a-projects-listing.md) A kept batch refused a project's listing.
+- [2037](2037-a-replay-skipped-messages-across-a-salvage.md) A replay skipped messages across a salvage.

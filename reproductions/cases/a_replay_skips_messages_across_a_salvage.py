@@ -40,7 +40,10 @@ async def main() -> None:
     except runnel.Refused as error:
         judge(not CONTROL, f"The replay was told: {error}")
     new = [it for it in got if it.startswith("new")]
-    judge(new[:1] in ([], ["new 0"]), f"The replay ended without an error, with {len(new)} of 1000 new messages, from {new[:1]} on.")
+    judge(
+        new[:1] in ([], ["new 0"]),
+        f"The replay ended without an error, with {len(new)} of 1000 new messages, from {new[:1]} on.",
+    )
 
 
 logging.disable(logging.ERROR)

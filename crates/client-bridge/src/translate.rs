@@ -212,6 +212,8 @@ pub(crate) fn write_reply(call: u64, expected: Expected, reply: Reply, events: &
         (Expected::Held, Reply::Leased(held)) => answer::Kind::Held(*held),
         (Expected::Paused, Reply::Paused(paused)) => answer::Kind::Paused(paused),
         (Expected::Page, Reply::Page(page)) => answer::Kind::Page(wire::Page {
+            // The core keeps it for the next page.
+            generation: 0,
             messages: page.messages.into_iter().map(wire_message).collect(),
             end: Some(page.end),
         }),

@@ -309,7 +309,7 @@ fn read(start: Start, limit: u32, may_end_early: bool) -> Kind {
         Start::Since(time) => Some(read::Start::Since(time)),
         Start::Last(count) => Some(read::Start::Last(count)),
     };
-    Kind::Read(wire::Read { start, limit, may_end_early })
+    Kind::Read(wire::Read { start, limit, may_end_early, generation: None })
 }
 
 fn list(

@@ -904,11 +904,13 @@ export interface Read {
     | undefined;
   limit: number;
   mayEndEarly: boolean;
+  generation?: bigint | undefined;
 }
 
 export interface Page {
   messages: Message[];
   end: Position | undefined;
+  generation: bigint;
 }
 
 export interface ChannelInfo {
@@ -6103,7 +6105,7 @@ export const Rejoin: MessageFns<Rejoin> = {
 };
 
 function createBaseRead(): Read {
-  return { start: undefined, limit: 0, mayEndEarly: false };
+  return { start: undefined, limit: 0, mayEndEarly: false, generation: undefined };
 }
 
 export const Read: MessageFns<Read> = {
@@ -6130,6 +6132,12 @@ export const Read: MessageFns<Read> = {
     }
     if (message.mayEndEarly !== false) {
       writer.uint32(40).bool(message.mayEndEarly);
+    }
+    if (message.generation !== undefined) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.generation);
     }
     return writer;
   },
@@ -6187,6 +6195,14 @@ export const Read: MessageFns<Read> = {
             message.mayEndEarly = reader.bool();
             continue;
           }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.generation = reader.uint64() as bigint;
+            continue;
+          }
         }
         if ((tag & 7) === 4 || tag === 0) {
           break;
@@ -6201,7 +6217,7 @@ export const Read: MessageFns<Read> = {
 };
 
 function createBasePage(): Page {
-  return { messages: [], end: undefined };
+  return { messages: [], end: undefined, generation: 0n };
 }
 
 export const Page: MessageFns<Page> = {
@@ -6211,6 +6227,12 @@ export const Page: MessageFns<Page> = {
     }
     if (message.end !== undefined) {
       Position.encode(message.end, writer.uint32(18).fork()).join();
+    }
+    if (message.generation !== 0n) {
+      if (BigInt.asUintN(64, message.generation) !== message.generation) {
+        throw new globalThis.Error("value provided for field message.generation of type uint64 too large");
+      }
+      writer.uint32(240).uint64(message.generation);
     }
     return writer;
   },
@@ -6242,6 +6264,14 @@ export const Page: MessageFns<Page> = {
             }
 
             message.end = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 30: {
+            if (tag !== 240) {
+              break;
+            }
+
+            message.generation = reader.uint64() as bigint;
             continue;
           }
         }

@@ -247,7 +247,11 @@ mod tests {
 
         let replay = |numbers: &[u32], retained| {
             let messages = numbers.iter().map(|&number| message(number, u64::from(number) + 1)).collect();
-            broken(under_way().check_replayed(KEY, &Page { messages, end: Some(at(3)) }, retained))
+            broken(under_way().check_replayed(
+                KEY,
+                &Page { messages, end: Some(at(3)), generation: 0 },
+                retained,
+            ))
         };
         assert_eq!([replay(&[0, 1, 2], 100), replay(&[2], 0)], [None; 2]);
         assert_eq!([replay(&[1, 2], 100), replay(&[0, 1], 0)], [Some(Promise::Durable); 2]);

@@ -392,6 +392,7 @@ impl Worker {
             }
             Call::Inspect(_) => call::Kind::Inspect(Empty {}),
             Call::Read(_) => call::Kind::Read(wire::Read {
+                generation: None,
                 start: Some(wire::read::Start::Last(REPLAYED)),
                 ..Default::default()
             }),

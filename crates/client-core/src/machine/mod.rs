@@ -11,6 +11,7 @@ mod calls;
 mod holds;
 mod hosts;
 mod merging;
+mod page_ends;
 mod pools;
 mod room;
 mod routing;
@@ -142,6 +143,7 @@ pub struct Machine {
     /// The holds that are loans.
     loans: BTreeMap<HoldId, Terms>,
     quarantine: Quarantine,
+    page_ends: page_ends::PageEnds,
 }
 
 impl Machine {
@@ -183,6 +185,7 @@ impl Machine {
             holds: Slab::new(),
             members: BTreeMap::new(),
             quarantine: Quarantine::default(),
+            page_ends: Default::default(),
             last_member: 0,
             loans: BTreeMap::new(),
         };

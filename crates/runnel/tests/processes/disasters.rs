@@ -364,3 +364,31 @@ async fn a_node_refuses_a_client_that_has_seen_a_later_generation() {
     let is_welcome = |event: &_| matches!(event, runnel_proto::wire::event::Kind::Welcome(_)).then_some(());
     wire::Socket::greet(cluster.address(A), hello(own.version + 5)).expect(is_welcome);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_after_one_that_a_salvage_has_undone_is_refused() {
+    use runnel_client::{Code, Start};
+    let (mut cluster, client, _) = set(3, 1).await;
+    let send = async |count| {
+        for _ in 0..count {
+            client.send("paged", "hello").await.unwrap();
+        }
+    };
+    send(3).await;
+    operate(&cluster, "cluster wait").await.ok();
+    cluster.stop(A, PATIENCE).unwrap();
+    send(4).await;
+    let after_page = async |limit| {
+        let page = client.read("paged", Start::Oldest, limit).await.unwrap();
+        Start::From(page.messages.last().unwrap().position.next())
+    };
+    let (kept, undone) = (after_page(1).await, after_page(5).await);
+    cluster.kill_all();
+    cluster.start_node(A).unwrap();
+    salvage(&cluster, &[B, C]).await;
+    send(4).await;
+
+    assert_refused(client.read("paged", undone, 0).await, Code::NotHeld);
+    assert_eq!(client.read("paged", kept, 0).await.unwrap().messages.len(), 6);
+    assert_eq!(client.read("paged", after_page(5).await, 0).await.unwrap().messages.len(), 2);
+}

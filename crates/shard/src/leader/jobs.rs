@@ -39,7 +39,7 @@ impl Leading<'_> {
             Reading::Follow { id, first, .. } => {
                 self.parts.follows.read_done(id, first, result, &mut self.cx).map(Stranded::Read)
             }
-            Reading::Messages { reply_to, topic, name, first, end, gone_since, asked } => {
+            Reading::Messages { reply_to, topic, name, first, end, gone_since, asked, generation } => {
                 let kind = match result {
                     // The oldest held message is late enough, so one that has gone may have been too.
                     Ok(messages)
@@ -48,9 +48,11 @@ impl Leading<'_> {
                     {
                         answer::Kind::Refused(not_held(first, end))
                     }
-                    Ok(messages) => {
-                        answer::Kind::Page(Page { messages: reply_to.visible(messages), end: Some(end) })
-                    }
+                    Ok(messages) => answer::Kind::Page(Page {
+                        messages: reply_to.visible(messages),
+                        end: Some(end),
+                        generation,
+                    }),
                     Err(missing) => {
                         let slot = self.cx.state.table.peek(Key { topic, name: &name });
                         if missing != Missing::Gone

@@ -117,6 +117,12 @@ pub fn begin_read(
     if first < oldest || (gone_since && first > end) {
         return Err(not_held(oldest, end));
     }
+    let (summary, last_read) = (&cx.state.summary, Position::new(first.life, first.seq - 1));
+    if read.generation.is_some_and(|generation| !summary.has_kept(&record, last_read, generation)) {
+        let why = "a salvage has undone messages of the last page; read the channel again from its start";
+        return Err(Error::new(Code::NotHeld, why));
+    }
+    let generation = summary.generation_shown(record.life);
     let limit = page_limit(read.limit);
     let at_hand = match read.start {
         _ if first > end => Some(Vec::new()),
@@ -127,7 +133,7 @@ pub fn begin_read(
         cx.answer(
             reply_to.connection,
             reply_to.number,
-            answer::Kind::Page(Page { messages: reply_to.visible(messages), end: Some(end) }),
+            answer::Kind::Page(Page { messages: reply_to.visible(messages), end: Some(end), generation }),
         );
         return Ok(());
     }
@@ -146,6 +152,7 @@ pub fn begin_read(
         end,
         gone_since,
         asked: read,
+        generation,
     };
     start_read(reply_to.connection, ReadKind::Page, reading, job, cx);
     Ok(())

@@ -34,6 +34,7 @@ pub enum Reading {
         end: Position,
         gone_since: bool,
         asked: wire::Read,
+        generation: u64,
     },
     /// A `list`, with the records that the index did not have yet.
     Names {

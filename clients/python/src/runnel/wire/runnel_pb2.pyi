@@ -828,25 +828,29 @@ class Rejoin(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ...) -> None: ...
 
 class Read(_message.Message):
-    __slots__ = ("since", "last", "limit", "may_end_early")
+    __slots__ = ("since", "last", "limit", "may_end_early", "generation")
     FROM_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     LAST_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     MAY_END_EARLY_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     since: int
     last: int
     limit: int
     may_end_early: bool
-    def __init__(self, since: _Optional[int] = ..., last: _Optional[int] = ..., limit: _Optional[int] = ..., may_end_early: bool = ..., **kwargs) -> None: ...
+    generation: int
+    def __init__(self, since: _Optional[int] = ..., last: _Optional[int] = ..., limit: _Optional[int] = ..., may_end_early: bool = ..., generation: _Optional[int] = ..., **kwargs) -> None: ...
 
 class Page(_message.Message):
-    __slots__ = ("messages", "end")
+    __slots__ = ("messages", "end", "generation")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     end: Position
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+    generation: int
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., end: _Optional[_Union[Position, _Mapping]] = ..., generation: _Optional[int] = ...) -> None: ...
 
 class ChannelInfo(_message.Message):
     __slots__ = ("name", "exists", "first", "last", "active_at", "groups", "shard", "leader", "nodes", "unread_bytes", "unread_since", "form", "suspended_without_groups_until", "last_cold", "time", "generation")
