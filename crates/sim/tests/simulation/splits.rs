@@ -205,24 +205,26 @@ fn a_replica_that_has_missed_a_split_keeps_the_upper_half_while_an_absent_one_ma
                 world.outcome(send).unwrap();
             }
             talk(world, client, 12, 100);
+            let applied = |world: &World, node| {
+                let replicas = world.status(node).unwrap_or_default().replicas;
+                replicas.iter().find(|it| it.shard == SHARD.0).map_or(0, |it| it.applied_index)
+            };
+            let after_split = applied(world, A);
+            talk(world, client, 12, 100);
             // A restart leaves A without its log, and without any memory of what B lacks.
             world.kill(B);
             world.kill(A);
             world.start(A);
+            world.slow_link(A, C, seconds(1) / 10);
             world.start(C);
-            let has_lower_half = |world: &mut World| {
-                let applied = |node| {
-                    Some(world.status(node)?.replicas.iter().find(|it| it.shard == SHARD.0)?.applied_index)
-                };
-                applied(C).is_some_and(|index| index > 0 && applied(A) == Some(index))
-            };
-            world.run_until("C has the lower half", seconds(30), has_lower_half);
+            world.run_until("C has the lower half", seconds(60), |world| applied(world, C) >= after_split);
+            assert_eq!(world.counter(C, "splits"), 0, "it has missed the split");
             world.kill(A);
             assert!(world.wipe(A));
             world.start(A);
             world.start(B);
             world.await_whole();
-            world.run_until("B is repaired", seconds(40), |world| world.gauge(B, "missing_messages") == 0);
+            world.read_all(client, &subject);
         },
     );
 }

@@ -257,7 +257,7 @@ fn a_read_since_a_time_gives_no_earlier_message_after_a_failed_read() {
         rig.send("chat", 36);
     }
     rig.checkpoint().unwrap();
-    for (since, count) in [(16, 6), (22, 0)] {
+    for (since, count) in (1..=22).map(|since| (since, 22 - since as usize)) {
         drive.fail_next_read();
         let read = Read { since: start + since, ..rig.shard.read(SPACE, "chat") };
         assert_eq!(read_messages(&rig.store, read).unwrap().unwrap().len(), count);
