@@ -8,7 +8,7 @@
 Folders that were put back are told by the log, by lives that don't fit, by a message that differs, and by the cluster's date of its last backup, which each online backup raises before it writes its manifest.
 
 Two simpler designs lost. A chain of links between manifests breaks when a prune removes the common ancestor of two branches. A yes or no for each link makes every erasure after any salvage fail.
-Going back stays unseen if the undone backup was of folders, the new log has passed the old one's end in every shard, and every channel that would show it has died.
+Going back stays unseen if that date can't tell (the undone backup was of folders, or the cluster has since been backed up to another archive), the new log has passed the old one's end in every shard, and every channel that would show it has died.
 
 **Cost.** `cluster erase --archive` ends with 1 while a backup has channels that may have been lost. The case had required 0, and now takes either.
 

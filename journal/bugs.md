@@ -494,6 +494,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2125](2125-a-changed-cold-copy-passed-verify.md) A changed copy of cold history passed verify.
 - [2126](2126-a-weak-token-made-a-node-look-lost.md) A salvage took a weak token for a lost node.
 - [2127](2127-an-interrupted-restore-was-refused.md) An interrupted restore could not be run again.
+- [2128](2128-a-split-hid-a-salvage-from-restores.md) A split made a salvage's losses pass for deletions.
+- [2129](2129-an-earlier-plan-undid-an-erasure.md) A plan from before an erasure restored the erased channel.
+- [2130](2130-an-erasure-missed-the-second-archive.md) After a restore, an erasure did not cover a second archive.
+- [2131](2131-a-plan-kept-an-erased-name.md) A plan kept an erased name.
+- [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore (open).
+- [2133](2133-a-slow-clock-lowers-fencing-tokens.md) A plan under a slow clock gives out lower fencing tokens (open).
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

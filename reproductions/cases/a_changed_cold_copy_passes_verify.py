@@ -44,7 +44,9 @@ open(copies[0], "wb").write((int.from_bytes(pack, "little") ^ change).to_bytes(l
 verified = cluster.cli("backup", "verify", archive, *key)
 cluster.kill(1)
 os.rename(cluster.data(1), f"{cluster.root}/original")
-restored = cluster.cli("restore", "--replace", "--from", archive, "--data", cluster.data(1), "--address", addr(1), *key)
+restored = cluster.cli(
+    "restore", "--replace", "--from", archive, "--data", cluster.data(1), "--address", addr(1), *key
+)
 if restored.returncode == 0:
     cluster.start(1)
     require(cluster.comes_to_rest(20), f"The restored node did not start: {cluster.log(1, 2)}")

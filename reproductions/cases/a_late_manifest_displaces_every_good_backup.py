@@ -43,7 +43,9 @@ say("The prune:", pruned.returncode, pruned.stdout.strip(), pruned.stderr.strip(
 say("The archive now has:", sorted(bucket.objects))
 cluster.kill(1)
 os.rename(cluster.data(1), f"{cluster.root}/original")
-restored = cluster.cli("restore", "--replace", "--from", ARCHIVE, "--data", cluster.data(1), "--address", addr(1))
+restored = cluster.cli(
+    "restore", "--replace", "--from", ARCHIVE, "--data", cluster.data(1), "--address", addr(1)
+)
 judge(
     restored.returncode == 0,
     f"After the prune, the restore ends with {restored.returncode}. {restored.stderr}",

@@ -15,7 +15,9 @@ archive = f"{cluster.root}/archive"
 cluster.cli("send", NAME, "hello", check=True)
 back_up(cluster)
 choice = ["--as-copy"] if os.environ.get("CONTROL") == "1" else ["--prefix", NAME]
-cluster.cli("restore", "--from", archive, *choice, "--data", f"{cluster.root}/copy", "--address", addr(9), check=True)
+cluster.cli(
+    "restore", "--from", archive, *choice, "--data", f"{cluster.root}/copy", "--address", addr(9), check=True
+)
 cluster.cli("channel", "purge", "alice@example.com/", "--force", check=True)
 cluster.cli("cluster", "erase", "--archive", archive, check=True)
 cluster.cli("backup", "prune", archive, "--keep-last", 1, check=True)

@@ -24,7 +24,9 @@ plan = None if os.environ.get("CONTROL") == "1" else make_plan()
 cluster.cli("channel", "purge", "alice/", "--force", check=True)
 say(cluster.cli("cluster", "erase", "--archive", archive, check=True).stderr)
 copy = Cluster(1, listen=lambda _: addr(9), advertise=lambda _: addr(9), start=False)
-result = copy.cli("restore", "--from", archive, "--plan", plan or make_plan(), "--address", addr(9), "--data", copy.data(1))
+result = copy.cli(
+    "restore", "--from", archive, "--plan", plan or make_plan(), "--address", addr(9), "--data", copy.data(1)
+)
 if result.returncode:
     judge(plan is not None, f"The restore was refused: {result.stderr}")
 copy.found()

@@ -29,7 +29,9 @@ ARCHIVE, cluster = "s3://bucket/chat", Cluster(3, shards=2)
 cluster.cli("send", "chat-1", "hello", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)
 cluster.kill(1, 2, 3)
-planned = cluster.cli("restore", "plan", "--replace", "--from", ARCHIVE, "--nodes", cluster.servers, check=True)
+planned = cluster.cli(
+    "restore", "plan", "--replace", "--from", ARCHIVE, "--nodes", cluster.servers, check=True
+)
 plan = re.search("[0-9a-f]{16}", planned.stdout)[0]
 restore = [
     "restore",

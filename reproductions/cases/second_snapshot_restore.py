@@ -35,7 +35,7 @@ async def main():
 
     say("Machine 3 is off. The second snapshot is restored without it.")
     cluster.kill(*cluster.ids)
-    restore_and_start(cluster, second, without=[3])
+    restore_and_start(cluster, second, without=[3], archive="archive" if CONTROL or NEWER else "second")
     servers = f"{addr(1)},{addr(2)}"
     async with runnel.Client(servers) as ledger.client:
         for _ in range(100):

@@ -122,7 +122,9 @@ impl<'a> Draft<'a> {
         };
         let mut manifests = self.manifests.lock();
         if !manifests.contains_key(parent.name) {
-            manifests.insert(parent.name.into(), self.archive.manifest(parent.name)?);
+            // It need not be the newest backup, so a prune may have removed it meanwhile.
+            let manifest = self.unless_unreadable(self.archive.manifest(parent.name))?;
+            manifests.insert(parent.name.into(), manifest.unwrap_or_default());
         }
         let shard = manifests[parent.name].shards.iter().find(|it| it.shard == parent.shard.shard);
         Ok(shard.map(|it| base(it, parent.backup.cluster.id == self.cluster.id, None)).unwrap_or_default())
@@ -221,7 +223,8 @@ impl Drop for Draft<'_> {
 fn refuse_outdated(archive: &Archive, backup: &Manifest, catalog: &Catalog) -> Result<(), Error> {
     lineage::why_outdated(backup, &catalog.backups).map_or(Ok(()), |why| {
         Err(Error::Refused(format!(
-            "{why}. This backup would pass for the newest in {}, so give it a folder of its own",
+            "{why}. This backup would pass for the newest in {}, so give it a folder of its own. Before you restore it in the \
+             place of a cluster that was restored from this archive, copy this archive's `plans` there",
             archive.path().display()
         )))
     })

@@ -54,9 +54,9 @@ pub fn follows_erasure(backup: &Listed) -> bool {
 
 fn without_later_backup(file: &dyn std::fmt::Display) -> Error {
     Error::Refused(format!(
-        "a later backup, which says what has been deleted since, is damaged: {file}. If the cluster runs, take another \
-         backup, or for --undelete run `cluster erase --archive` again. Otherwise move that backup's manifest out of the \
-         archive and plan again, which brings back what only it shows to be deleted or erased"
+        "a later backup, which says what has been deleted since, is damaged: {file}. A restore with --undelete may not \
+         need it. If the cluster runs, take another backup, or for --undelete run `cluster erase --archive` again. Otherwise \
+         move that backup's manifest out of the archive and plan again, which brings back what only it shows to be erased"
     ))
 }
 

@@ -31,6 +31,7 @@ mod disks;
 #[cfg(target_os = "linux")]
 mod documents;
 mod draining;
+mod drawn_histories;
 mod effects;
 mod erasure;
 mod expiry;

@@ -54,6 +54,18 @@ async fn a_plan_works_only_in_its_own_archive_and_only_until_an_erasure() {
     restore("b", "archive").await.failed(1, "what was erased");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_plan_of_a_part_goes_with_its_backup_since_its_prefix_may_be_a_name() {
+    let history = History::begin();
+    history.back_up().await;
+    history.run("restore --prefix alice/ --data part --from archive").await.ok();
+    let replacing = history.run("restore plan --replace --nodes a:1 --from archive").await.ok();
+    history.back_up().await;
+    history.run("backup prune archive --keep-last 1").await.ok();
+    let plans = history.archive.join("plans");
+    assert_eq!(disk::files(&plans), [plans.join(replacing.trim())]);
+}
+
 /// A named pipe in the place of the last backup's records stops the command once it has applied the folder's log.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
