@@ -112,6 +112,20 @@ pub struct ShardManifest {
     /// The earlier branches of its history, oldest first.
     #[prost(message, repeated, tag = "16")]
     pub forks: Vec<Fork>,
+    /// A second copy of each block, since one bad byte would otherwise cost all of its channels. Format 6 has none.
+    #[prost(message, repeated, tag = "17")]
+    pub spare_blocks: Vec<Spare>,
+}
+
+/// A block and its second copy.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Spare {
+    /// One of [`ShardManifest::blocks`].
+    #[prost(message, required, tag = "1")]
+    pub block: Blob,
+    /// The copy.
+    #[prost(message, required, tag = "2")]
+    pub copy: Blob,
 }
 
 /// How much of a branch is part of a shard's history.
@@ -313,6 +327,11 @@ impl ShardManifest {
     /// Whether it owns any of these hashes.
     pub fn overlaps(&self, hashes: &Range<u64>) -> bool {
         self.first_hash < hashes.end && hashes.start < self.end_hash
+    }
+
+    /// A block's second copy.
+    pub(crate) fn spare_of(&self, block: Blob) -> Option<Blob> {
+        self.spare_blocks.iter().find(|spare| spare.block == block).map(|spare| spare.copy)
     }
 
     /// Counts some consecutive messages of a channel as lost.

@@ -24,7 +24,7 @@ use crate::catalog::Catalog;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
 use crate::format::{Plan, ShardManifest};
 use crate::selection::{Selection, follows_erasure};
-use crate::shard_reader::{Item, read_messages, read_summary};
+use crate::shard_reader::{Item, check_block, read_messages, read_summary};
 use crate::{Archive, Error};
 
 /// The store commits eight times this at once. Each commit is a table of the index, and merging those is most of a restore's work.
@@ -201,6 +201,9 @@ fn load(
     data: &Path,
 ) -> Result<(), Error> {
     let (failed, id) = (Error::folder(data), ShardId(shard.shard));
+    if !plan.accepts_loss {
+        shard.blocks.iter().try_for_each(|&block| check_block(archive, shard, block))?;
+    }
     let mut summary = read_summary(archive, shard)?;
     selection.recount(shard, &mut summary)?;
     let channels = selection.channels(shard, &summary);

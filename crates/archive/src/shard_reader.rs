@@ -21,7 +21,23 @@ pub fn malformed(archive: &Archive) -> Error {
     Error::damaged(archive.path(), "has a file that can't be decoded")
 }
 
-pub fn read_block(archive: &Archive, shard: &ShardManifest, blob: Blob) -> Result<Block, Error> {
+/// Reads a block from either of its copies.
+pub fn read_block(archive: &Archive, shard: &ShardManifest, block: Blob) -> Result<Block, Error> {
+    match (read_copy(archive, shard, block), shard.spare_of(block)) {
+        (Err(Error::Damaged { .. }), Some(spare)) => read_copy(archive, shard, spare),
+        (read, _) => read,
+    }
+}
+
+/// Fails if either copy of a block is damaged.
+pub fn check_block(archive: &Archive, shard: &ShardManifest, block: Blob) -> Result<(), Error> {
+    [block]
+        .into_iter()
+        .chain(shard.spare_of(block))
+        .try_for_each(|copy| read_copy(archive, shard, copy).map(drop))
+}
+
+fn read_copy(archive: &Archive, shard: &ShardManifest, blob: Blob) -> Result<Block, Error> {
     let mut reader = PackReader::new(archive, shard);
     reader.fetch([blob])?;
     Block::decode(Bytes::from(reader.open(blob)?)).map_err(|_| malformed(archive))

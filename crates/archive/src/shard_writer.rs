@@ -15,7 +15,7 @@ use runnel_model::summary::Summary;
 
 use crate::Error;
 use crate::draft::Draft;
-use crate::format::{Blob, Block, Channel, Extent, File, ShardManifest};
+use crate::format::{Blob, Block, Channel, Extent, File, ShardManifest, Spare};
 use crate::pack::PackWriter;
 use crate::sharing::Comparison;
 
@@ -53,9 +53,11 @@ pub fn write_shard(
         last = page.channels.last().map(|channel| channel.retained.clone()).unwrap_or_default();
         let shared = comparison.shared_extents(&page.channels, source)?;
         let channels = writer.copy(page.channels, shared, source)?;
-        let block = Block { summary: unwritten_summary.take(), channels };
-        let blob = records.push(&block.encode_to_vec(), &mut writer.manifest)?;
-        writer.manifest.blocks.push(blob);
+        let bytes = Block { summary: unwritten_summary.take(), channels }.encode_to_vec();
+        let block = records.push(&bytes, &mut writer.manifest)?;
+        let copy = records.push(&bytes, &mut writer.manifest)?;
+        writer.manifest.blocks.push(block);
+        writer.manifest.spare_blocks.push(Spare { block, copy });
         if page.is_last {
             break;
         }

@@ -11,7 +11,7 @@ use crate::catalog::Catalog;
 use crate::cold::check_copies;
 use crate::format::{Blob, File, Manifest, Plan, ShardManifest};
 use crate::selection::{Selection, backups_to_go_by};
-use crate::shard_reader::{Item, read_block, read_messages, read_summary};
+use crate::shard_reader::{Item, check_block, read_block, read_messages, read_summary};
 use crate::{Archive, Error, READING_THREADS, with_threads};
 
 /// What has happened to a backup's files since it was written.
@@ -116,6 +116,7 @@ fn assess_shard(
     let (written, mut summary, mut channels) = (shard.clone(), None, 0);
     shard.blocks.clear();
     for &blob in &written.blocks {
+        check_block(archive, &written, blob).or_else(|error| damage.lock().note(error))?;
         let block = read_block(archive, &written, blob).map(Some);
         let mut block = block.or_else(|error| damage.lock().note(error).map(|()| None))?;
         // No record can be read without the summary, which is in the first block.

@@ -41,7 +41,8 @@ async fn damage_costs_a_restore_only_the_messages_and_records_that_it_touches() 
     let (pack, bytes) = (file_of("1-", "pack"), fs::read(file_of("1-", "pack")).unwrap());
     fs::write(&pack, &bytes[..bytes.len() - 1]).unwrap();
     flip_first_bit(&pack);
-    flip_first_bit(&file_of("2-", "records"));
+    let records = fs::read(file_of("2-", "records")).unwrap();
+    fs::write(file_of("2-", "records"), vec![0; records.len()]).unwrap();
 
     let planned = history.cluster.plan_restore(&history.archive, "--as-copy --accept-data-loss").await;
     assert!(
@@ -58,7 +59,7 @@ async fn damage_costs_a_restore_only_the_messages_and_records_that_it_touches() 
     }
     // Nobody has deleted the channels whose records were damaged.
     history.run("backup --to archive --wait 1m").await.failed(1, "is incomplete");
-    flip_first_bit(&file_of("2-", "records"));
+    fs::write(file_of("2-", "records"), records).unwrap();
     history.restore(&format!("--backup {backup} --accept-data-loss")).await;
     assert_eq!(history.channels().await.len(), 6);
 }
@@ -131,4 +132,21 @@ async fn a_damaged_plan_is_reported_and_its_cluster_is_still_replaced() {
     history.restore("").await;
     let id = u64::from_str_radix(plan.trim(), 16).unwrap();
     assert!(history.cluster.description().await.replaced_ids.contains(&id));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_bad_bit_in_the_records_costs_no_channel_and_undoes_no_erasure() {
+    let mut history = History::begin();
+    history.send(&["chat", "erased"], "hello").await;
+    let first = history.back_up().await;
+    history.run("channel delete erased --force").await.ok();
+    history.run("cluster erase --archive archive").await.ok();
+    let erasure = history.run("backup verify archive --json").await.json()["backup"].clone();
+    flip_first_bit(&history.file(erasure.as_str().unwrap(), ".records"));
+    history.run("backup verify archive").await.failed(1, "fails its checksum");
+    for flags in ["--accept-data-loss", &format!("--backup {first} --undelete")] {
+        history.restore(flags).await;
+        assert_eq!(history.channels().await, ["chat"]);
+        assert_eq!(history.bodies("chat").await, ["hello"]);
+    }
 }
