@@ -28,11 +28,12 @@ pub fn back_up(folders: &[PathBuf], to: &Location, options: BackupOptions, now: 
         let Error::Folder { path, cause: runnel_store::Error::Damaged(_) } = &error else {
             return Err(error);
         };
+        let is_expected = sources.iter().any(|source| source.path == *path && source.is_of_removed_node());
         sources.retain(|source| source.path != *path);
         if sources.is_empty() {
             return Err(error);
         }
-        left_out.push(error);
+        left_out.extend((!is_expected).then_some(error));
     }
 }
 

@@ -40,6 +40,15 @@ impl Source {
         }
     }
 
+    /// Whether its node knows that it has been removed, and so may have deleted its data.
+    pub fn is_of_removed_node(&self) -> bool {
+        let Ok(Identity { address, cluster: Some(first), latest: Some(latest), .. }) = self.folder.identity()
+        else {
+            return false;
+        };
+        first.members.iter().any(|member| member.address == address && latest.has_removed(NodeId(member.id)))
+    }
+
     /// The folder's store in a new scratch folder, and its replicas.
     pub fn open(&self) -> Result<(Opened, StoppedNode, Scratch), Error> {
         let failed = Error::folder(&self.path);
