@@ -8,9 +8,6 @@
 
 **Fix.** How an array is cut depends only on the request. `fit_one_append` decides that before the first call, from the elements and the channel's name, and there is no fallback.
 
-**Cost.** An array that fits one append and is over a minute's worth of a quota now gets the documented 413. The log's envelope is counted at its largest, so with a name of over 200 bytes
-a few arrays go in parts that would just have fitted.
-
-**Not done.** The shard could call a whole repeat of a half-stored seq a gap. That would change what old entries do when they are replayed.
+**Cost.** An array that fits one append and is over a minute's worth of a quota now gets the documented 413. [2308](2308-an-array-within-the-limits-was-cut.md) and [2309](2309-an-upgrade-lost-the-rest-of-an-array.md) have what this fix got wrong at first.
 
 **Test.** `quotas::a_quota_does_not_decide_how_an_array_is_cut`.

@@ -600,3 +600,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2439](2439-a-kept-batch-undid-a-deletion.md) A kept batch undid a deletion.
 - [2440](2440-a-kept-batch-refused-a-projects-listing.md) A kept batch refused a project's listing.
 - [2037](2037-a-replay-skipped-messages-across-a-salvage.md) A replay skipped messages across a salvage.
+- [2308](2308-an-array-within-the-limits-was-cut.md) A fix cut arrays that fit one append.
+- [2309](2309-an-upgrade-lost-the-rest-of-an-array.md) An array that was half stored before an upgrade passed for stored.

@@ -31,8 +31,10 @@ pub const MAX_APPENDED: usize = 10_000;
 pub const MAX_APPEND_BYTES: usize = 2 * MAX_MESSAGE_BYTES + APPEND_OVERHEAD;
 /// What each message of an append after the first counts beside its own bytes.
 pub const APPEND_OVERHEAD: usize = 16;
-/// The most that one append may take in the log, where each of its messages has the channel's name.
-pub const MAX_LOGGED_APPEND_BYTES: usize = 5 << 19;
+/// Messages that take no more than this in the log, where each has its channel's name, fit one append.
+const MAX_LOGGED_MESSAGES_BYTES: usize = 5 << 19;
+/// The most that one append may take in the log. It has room for its conditions too, and for the longest id of a topic.
+pub const MAX_LOGGED_APPEND_BYTES: usize = MAX_LOGGED_MESSAGES_BYTES + 2_048 + 4 * MAX_APPENDED;
 /// The most appends over which a producer may spread one seq.
 pub const MAX_PARTS: u32 = 1 << 10;
 /// The most producers that one life of a channel remembers.
@@ -69,15 +71,13 @@ pub fn append_bytes(messages: &[Send]) -> usize {
 
 /// Whether some messages without headers are sure to fit one append, in any topic that has not lowered its limit.
 pub fn fit_one_append(messages: &[Send], channel: &[u8]) -> bool {
-    /// The most that the log adds to a message beside its channel's name.
-    const ENVELOPE_BYTES: usize = 25;
-    /// The most that an append takes in the log beside its messages.
-    const TERMS_BYTES: usize = 2_048;
-    let content: usize = messages.iter().map(|send| send.body.len()).sum();
+    /// A message's checksum, time and count of headers in the log, and the first byte of its topic.
+    const ENVELOPE_BYTES: usize = 12;
+    let with_length = |bytes| bytes + prost::length_delimiter_len(bytes);
+    let logged = |send: &Send| with_length(ENVELOPE_BYTES + with_length(channel.len()) + send.body.len());
     messages.len() <= MAX_APPENDED
         && append_bytes(messages) <= MAX_APPEND_BYTES
-        && TERMS_BYTES + content + messages.len() * (ENVELOPE_BYTES + channel.len())
-            <= MAX_LOGGED_APPEND_BYTES
+        && messages.iter().map(logged).sum::<usize>() <= MAX_LOGGED_MESSAGES_BYTES
 }
 
 /// Whether an append is within the limits, where a message may have `max_message_bytes`.

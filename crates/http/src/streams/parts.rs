@@ -36,6 +36,16 @@ pub fn are_allowed(terms: &Append, family: Family) -> bool {
         && (terms.producer.is_some() || family == Family::Stream)
 }
 
+/// Whether only the first part may be stored of an array that went whole, and was called a repeat.
+///
+/// Formats up to 6 can hold such arrays, which a quota had cut. Repeating one in parts adds what is missing, if anything is.
+pub fn may_be_half_stored(appended: &Appended, terms: &Append, family: Family, body: &[u8]) -> bool {
+    appended.verdict() == Verdict::Repeated
+        && terms.producer.as_ref().is_some_and(|producer| producer.seq == appended.producer)
+        && are_allowed(terms, family)
+        && cut(body).is_ok_and(|parts| parts.len() > 1)
+}
+
 /// Appends the body's elements on `terms`, which has no messages. The answer is that of the last part.
 pub async fn append(
     streams: &Streams,

@@ -108,7 +108,13 @@ pub async fn append(streams: &Streams, asked: &Asked, body: Body) -> Result<Resp
         }
         parts::append(streams, asked, &channel, &mut body, terms).await
     } else {
-        append_whole(streams, asked, &channel, &mut body, Append { messages: messages?, ..terms }).await
+        let whole = Append { messages: messages?, ..terms.clone() };
+        match append_whole(streams, asked, &channel, &mut body, whole).await {
+            Ok(appended) if parts::may_be_half_stored(&appended, &terms, asked.family, &body.bytes) => {
+                parts::append(streams, asked, &channel, &mut body, terms).await
+            }
+            outcome => outcome,
+        }
     };
     match appended {
         Ok(appended) => Ok(report(&appended, producer, !body.bytes.is_empty())),

@@ -127,3 +127,36 @@ fn a_message_that_is_too_large_for_a_topic_is_refused_and_not_cut_in_two() {
     expect(200, http[0], &format!("POST {path}"), &of_producer, &text);
     assert!(answers(http[0], path).concat() == text);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_that_fits_one_append_completes_an_array_that_was_begun_in_parts() {
+    let (cluster, http) = watched_cluster(1);
+    let (path, burst) = ("/v1/topics/streams/burst", array(0..8_000));
+    expect(201, http[0], &format!("PUT {path}"), &[JSON], "");
+    let first_part = Append {
+        messages: (0..5_000)
+            .map(|it: u64| wire::Send { body: it.to_string().into(), headers: vec![] })
+            .collect(),
+        producer: Some(Producer { id: "writer".into(), epoch: 0, seq: 0 }),
+        has_more_parts: true,
+        ..Append::default()
+    };
+    cluster.client().await.append(("streams", "burst"), first_part).await.unwrap();
+    for (seq, body) in [("0", burst), ("1", array(8_000..16_000))] {
+        for status in [200, 204] {
+            expect(status, http[0], &format!("POST {path}"), &producer(seq), &body);
+        }
+    }
+    assert!(answers(http[0], path) == [array(0..16_000)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_array_that_just_fits_the_log_is_stored_whole_or_not_at_all() {
+    let (cluster, http) = watched_cluster(1);
+    let client = cluster.client().await;
+    client.create_topic(TopicChange { max_unread_messages: Some(16_000), ..topic("tight") }).await.unwrap();
+    // Each element takes 262 bytes in the log, and one byte more would be too much.
+    let post = format!("POST /v1/topics/tight/{}", "n".repeat(240));
+    expect(200, http[0], &post, &producer("0"), &array(100_000..110_000));
+    expect(429, http[0], &post, &producer("1"), &array(100_000..110_000));
+}

@@ -22,7 +22,7 @@ use crate::state::State;
 const FULL_BYTES: usize = 256 << 10;
 /// Only an append of many messages to a channel with a long name can come near this.
 pub const MAX_COMMAND_BYTES: usize = runnel_proto::limits::MAX_LOGGED_APPEND_BYTES;
-const _: () = assert!(2 * FULL_BYTES + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
+const _: () = assert!(FULL_BYTES + FULL_BYTES / 2 + MAX_COMMAND_BYTES <= MAX_ENTRY_BYTES);
 
 /// A batch starts with this much room.
 const USUAL_BYTES: usize = 1_024;
