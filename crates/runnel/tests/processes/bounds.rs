@@ -301,8 +301,12 @@ async fn what_is_posted_counts_for_its_tokens_subject_and_the_log_names_the_one_
     };
     let refusal =
         (0..30).map(|_| post("mallory")).find(|answer| answer.status != 204).expect("none is refused");
-    assert_eq!((refusal.status, refusal.header("retry-after")), (429, Some("1")));
+    // An array takes 2.15 s of the pace. How much of that is left to wait depends on how fast the earlier ones were stored.
+    let wait: u64 = refusal.header("retry-after").unwrap().parse().unwrap();
+    assert!(refusal.status == 429 && (1..=3).contains(&wait), "{refusal:?}");
     assert_eq!(post("alice").status, 204);
+    tokio::time::sleep(std::time::Duration::from_secs(wait)).await;
+    assert_eq!(post("mallory").status, 204);
     let log = || fs::read_to_string(guarded.cluster.log(NODE)).unwrap();
     until("the log names the subject", async || log().contains("mallory")).await;
 }
