@@ -30,7 +30,16 @@ async function singleNode() {
     async restore() {
       await kill();
       await run(PROGRAM, ["backup", "--to", archive, first]);
-      await run(PROGRAM, ["restore", "--replace", "--from", archive, "--data", restored, "--address", address]);
+      await run(PROGRAM, [
+        "restore",
+        "--replace",
+        "--from",
+        archive,
+        "--data",
+        restored,
+        "--address",
+        address,
+      ]);
       node = start(restored);
     },
     async [Symbol.asyncDispose]() {
