@@ -4,6 +4,6 @@
 
 **Cause.** Replies did not keep their order, and nothing showed that one was on its way.
 
-**Fix.** Replies wait for the page's earlier requests. `pendingReply` gives the first, and the example disables its buttons and keeps a failed reply's error beside its turn.
+**Fix.** Replies to one question keep their order. `pendingReply` gives the first, and the example disables its buttons and keeps a failed reply's error beside its turn.
 
 **Test.** "a page's first reply counts", and `test_a_reply_shows_as_pending_and_a_loser_keeps_its_error` in Chromium.

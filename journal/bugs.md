@@ -602,3 +602,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2037](2037-a-replay-skipped-messages-across-a-salvage.md) A replay skipped messages across a salvage.
 - [2308](2308-an-array-within-the-limits-was-cut.md) A fix cut arrays that fit one append.
 - [2309](2309-an-upgrade-lost-the-rest-of-an-array.md) An array that was half stored before an upgrade passed for stored.
+- [2441](2441-a-reply-waited-behind-a-rate-limited-message.md) A reply waited behind a rate-limited message.
+- [2442](2442-two-inspects-differed.md) Two inspects differed.

@@ -1222,3 +1222,14 @@ test("events do not pass to a name's next owner", async (t) => {
     for await (const piece of response.body!) ok(!Buffer.from(piece).includes("secret"));
   }
 });
+
+test("a reply does not wait for a message that is held up", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  let isLimited = true;
+  const page = pageOf(t, turns, (url) => isLimited && url.endsWith("messages") && 429);
+  serve(async function* (turn) {
+    yield (await turn.wait<string>("approval"))!;
+  });
+  const waiting = await sees(await turns.send("c", "?"), { status: "waiting" });
+  await Promise.all([page.send("more"), page.reply(waiting, "yes").then(() => (isLimited = false))]);
+});

@@ -44,8 +44,10 @@ const LEASED: Finish<wire::Held> =
     Finish::Reply(|reply| if let Reply::Leased(held) = reply { Some(*held) } else { None });
 const PAGE: Finish<Page> =
     Finish::Reply(|reply| if let Reply::Page(page) = reply { Some(page) } else { None });
-const CHANNEL: Finish<ChannelInfo> =
-    Finish::Reply(|reply| if let Reply::Channel(info) = reply { Some(*info) } else { None });
+/// The answer's time is left out, so that two inspects of an unchanged channel are equal.
+const CHANNEL: Finish<ChannelInfo> = Finish::Reply(|reply| {
+    if let Reply::Channel(info) = reply { Some(ChannelInfo { time: 0, ..*info }) } else { None }
+});
 const TOPICS: Finish<Vec<Topic>> =
     Finish::Reply(
         |reply| if let Reply::Cluster(cluster) = reply { Some(cluster.topics.clone()) } else { None },

@@ -1,6 +1,6 @@
 //! Keeps a poison message's deaths from being held against the turns that ran beside it.
 //!
-//! A suspect is a turn that has failed twice. A turn that dies with a poison message has failed no more often than that
+//! A suspect is a turn that has failed twice. A turn that dies only with a poison message has failed no more often than that
 //! one, so a suspect is to blame for a death only if no other suspect shared its process. The transcript says whether one did.
 //!
 //! The broker keeps last attempts apart if their workers die. It does not if only their separate handler does, so that

@@ -99,6 +99,7 @@ export class Conversation {
     #stream;
     /** Requests are made one after another, so that they keep their order through retries. */
     #lastRequest = Promise.resolve();
+    #lastStop = Promise.resolve();
     /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
     #inDoubt = new Set();
     /** The id of the latest message, unless that was refused. */
@@ -171,7 +172,9 @@ export class Conversation {
         const earlier = this.#replies.get(key)?.made;
         if (earlier)
             return earlier.then(post, () => this.reply(turn, value));
-        const made = this.#inOrder(Infinity, post).catch((error) => {
+        // A message that is held up must not let the wait time out, but an earlier stop comes first.
+        const stop = this.#lastStop;
+        const made = this.#inOrder(0, () => stop.then(post)).catch((error) => {
             this.#replies.delete(key);
             this.#tellStatus();
             throw error;
@@ -228,13 +231,15 @@ export class Conversation {
         const seen = (id === undefined ? unstopped : this.turns.find((turn) => turn.id === id))?.id;
         id ??= isBehind ? undefined : (unstopped ?? this.current)?.id;
         const patienceMs = seen === undefined ? Infinity : seen === id ? 0 : STOP_WAIT_MS;
-        await this.#inOrder(patienceMs, (isOvertaking) => {
+        const made = this.#inOrder(patienceMs, (isOvertaking) => {
             // A stop that overtakes a message must name its turn, or it might end that message's instead.
             const named = isOvertaking ? seen : id;
             const key = named ?? randomId();
             const body = JSON.stringify(named === undefined ? { key } : { id: named });
             return this.#post("stop", key, body, (status) => status === 204);
         });
+        this.#lastStop = made.catch(() => { });
+        await made;
     }
     /** Stops watching. The answers go on without this reader. */
     close() {
