@@ -501,6 +501,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore (open).
 - [2133](2133-a-slow-clock-lowers-fencing-tokens.md) A plan under a slow clock gives out lower fencing tokens (open).
 - [2134](2134-one-bad-byte-in-the-records-cost-a-shard.md) One bad byte in a backup's records cost a shard.
+- [2135](2135-an-expiry-on-another-branch-passed-for-a-deletion.md) An expiry on another branch passed for a deletion.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

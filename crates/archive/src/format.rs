@@ -137,6 +137,9 @@ pub struct Fork {
     /// The shard has lost none of that branch's channels up to this life.
     #[prost(uint64, tag = "2")]
     pub last_life: u64,
+    /// It has all that happened to them up to this time of the log.
+    #[prost(uint64, tag = "3")]
+    pub time: u64,
 }
 
 /// A file of blobs, as one shard of one backup uses it.

@@ -3,7 +3,8 @@
 //! A shard's backups are on one **branch** for as long as each has all that happened before the last. A restore, a salvage and
 //! folders that were put back each begin another, which remembers how far it shares the earlier ones. That is counted in lives,
 //! which rise along a history. So for any two backups there may be a life up to which both have seen every birth, and a
-//! channel of such a life that one of them lacks has died there. The absence of any other channel says nothing.
+//! channel of such a life that one of them lacks has died there. If the other has used the channel since they parted, it is
+//! an earlier state that has died, perhaps by expiring. That, and the absence of any other channel, says nothing.
 
 use std::ops::Range;
 
@@ -18,6 +19,8 @@ use crate::format::{Fork, Manifest, Plan, ShardManifest};
 pub struct Kinship {
     /// The highest life that is shown to be the same channel in both.
     pub shown_life: u64,
+    /// The latest time of a call that is shown to be in both.
+    pub shown_time: u64,
     /// The shard's log has an entry with the term and index of the parent's last.
     pub has_last_entry: bool,
     /// The shard can't have come from the parent's state.
@@ -27,10 +30,16 @@ pub struct Kinship {
 }
 
 impl Kinship {
+    /// Notes that both have the same call to a channel of this life.
+    pub fn show(&mut self, life: u64, time: u64) {
+        (self.shown_life, self.shown_time) = (self.shown_life.max(life), self.shown_time.max(time));
+    }
+
     /// The kinship with a grandparent, if `earlier` is the parent's.
     pub fn after(self, earlier: Kinship) -> Kinship {
         Kinship {
             shown_life: self.shown_life.min(earlier.shown_life),
+            shown_time: self.shown_time.min(earlier.shown_time),
             has_last_entry: self.has_last_entry && earlier.has_last_entry,
             has_diverged: self.has_diverged || earlier.has_diverged,
             is_other_generation: self.is_other_generation || earlier.is_other_generation,
@@ -112,9 +121,9 @@ pub fn trace(
         if parent.is_of(cluster) && !may_have_lost {
             (shard.branch, shard.forks) = (parent.shard.branch, parent.shard.forks.clone());
         } else if !parent.is_partly_restored {
-            let limit = if may_have_lost { kinship.shown_life } else { u64::MAX };
+            let shown = |fork| up_to(fork, kinship.shown_life, kinship.shown_time);
             shard.forks =
-                history(parent.shard).map(|it| Fork { last_life: it.last_life.min(limit), ..it }).collect();
+                history(parent.shard).map(|fork| if may_have_lost { shown(fork) } else { fork }).collect();
         }
     }
 }
@@ -133,14 +142,23 @@ pub fn traced(backups: &[Listed], plans: &[Plan]) -> Vec<Listed> {
 }
 
 fn history(shard: &ShardManifest) -> impl Iterator<Item = Fork> {
-    shard.forks.iter().copied().chain([Fork { branch: shard.branch, last_life: shard.last_life }])
+    shard.forks.iter().copied().chain([Fork {
+        branch: shard.branch,
+        last_life: shard.last_life,
+        time: shard.time,
+    }])
 }
 
-/// The life up to which two copies of a shard have seen the same births. `None` if they are not known to be related.
-pub fn last_common_life(one: &ShardManifest, other: &ShardManifest) -> Option<u64> {
-    let common =
-        |own: Fork| Some(history(other).find(|it| it.branch == own.branch)?.last_life.min(own.last_life));
-    history(one).filter_map(common).max()
+fn up_to(fork: Fork, life: u64, time: u64) -> Fork {
+    Fork { last_life: fork.last_life.min(life), time: fork.time.min(time), ..fork }
+}
+
+/// How far two copies of a shard have the same history. `None` if they are not known to be related.
+pub fn common_history(one: &ShardManifest, other: &ShardManifest) -> Option<Fork> {
+    let common = |own: Fork| {
+        history(other).find(|it| it.branch == own.branch).map(|it| up_to(own, it.last_life, it.time))
+    };
+    history(one).filter_map(common).last()
 }
 
 /// Why a backup must not pass for newer than the `earlier` ones, if that is so.

@@ -3,15 +3,16 @@
 //! A channel has died if a backup lacks it whose [history](crate::lineage) has its birth. The archive thus needs no list of
 //! deaths, which would keep the very names that are to be erased.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use runnel_model::channel::Record;
 use runnel_model::ids::TopicId;
 use runnel_model::summary::Summary;
 
 use crate::archive::manifest_file;
 use crate::catalog::{Catalog, Listed, State};
-use crate::format::{Channel, Manifest, Plan, ShardManifest};
-use crate::lineage::{self, last_common_life};
+use crate::format::{Channel, Fork, Manifest, Plan, ShardManifest};
+use crate::lineage::{self, common_history};
 use crate::shard_reader::{Channels, malformed, read_summary};
 use crate::{Archive, Error};
 
@@ -68,7 +69,10 @@ pub fn backups_beyond_erasure(archive: &Archive, record: &str) -> Result<Vec<Str
         let traced = lineage::traced(std::slice::from_ref(listed), &plans);
         let is_covered = |shard: &ShardManifest| {
             let mut later = erased.shards.iter().filter(|it| it.overlaps(&shard.hashes()));
-            later.all(|later| last_common_life(shard, later) >= Some(shard.last_life))
+            later.all(|later| {
+                common_history(shard, later)
+                    .is_some_and(|it| it.last_life >= shard.last_life && it.time >= shard.time)
+            })
         };
         if traced[0].outline.iter().flat_map(|it| &it.shards).all(is_covered) {
             return Ok(false);
@@ -137,36 +141,32 @@ impl<'a> Selection<'a> {
     }
 
     fn filter(&self, shard: &ShardManifest, summary: &Summary) -> Filter<'_> {
-        let later = self.later_shards.iter().filter_map(|it| Some((it, last_common_life(shard, it)?)));
+        let later = self.later_shards.iter().filter_map(|it| Some((it, common_history(shard, it)?)));
         self.filter_by(later, shard, summary)
     }
 
     fn filter_by<'b>(
         &'b self,
-        later: impl Iterator<Item = (&'b ShardManifest, u64)>,
+        later: impl Iterator<Item = (&'b ShardManifest, Fork)>,
         shard: &ShardManifest,
         summary: &Summary,
     ) -> Filter<'b> {
         let later = later.filter(|(it, _)| it.overlaps(&shard.hashes()));
         Filter {
             prefix: &self.plan.prefix,
-            last_life: shard.last_life,
-            topics: summary.topics.iter().map(|eras| (eras.topic().id, eras.topic().name.clone())).collect(),
+            summary: summary.clone(),
             later: later
-                .map(|(shard, last_common_life)| Later {
-                    shard,
-                    last_common_life,
-                    channels: Channels::new(self.archive, shard),
-                })
+                .map(|(shard, common)| Later { shard, common, channels: Channels::new(self.archive, shard) })
                 .collect(),
         }
     }
 
     /// Whether it selects any channel that another backup lacks.
     fn has_more_than(&self, other: &Manifest) -> Result<bool, Error> {
+        let all = Fork { branch: 0, last_life: u64::MAX, time: u64::MAX };
         for shard in &self.backup.shards {
             let summary = read_summary(self.archive, shard)?;
-            let mut in_other = self.filter_by(other.shards.iter().map(|it| (it, u64::MAX)), shard, &summary);
+            let mut in_other = self.filter_by(other.shards.iter().map(|it| (it, all)), shard, &summary);
             for channel in self.channels(shard, &summary) {
                 if !in_other.selects(&channel?)? {
                     return Ok(true);
@@ -205,14 +205,13 @@ fn in_later_backup(error: Error) -> Error {
 /// Judges one shard's channels, in their order.
 struct Filter<'a> {
     prefix: &'a str,
-    last_life: u64,
-    topics: BTreeMap<u32, String>,
+    summary: Summary,
     later: Vec<Later<'a>>,
 }
 
 struct Later<'a> {
     shard: &'a ShardManifest,
-    last_common_life: u64,
+    common: Fork,
     channels: Channels<'a>,
 }
 
@@ -221,12 +220,19 @@ impl Filter<'_> {
         if !channel.name.starts_with(self.prefix.as_bytes()) {
             return Ok(false);
         }
-        let topic = self.topics.get(&channel.topic).map_or("", String::as_str);
+        let (summary, eras) = (&self.summary, self.summary.eras(TopicId(channel.topic)));
+        let topic = eras.map_or("", |eras| &eras.topic().name);
         let hash = u64::from(runnel_proto::name::hash(topic.as_bytes(), &channel.name));
         // A name that is only held or suspended may be as young as the backup.
-        let born = if channel.life == 0 { self.last_life } else { channel.life };
+        let born = if channel.life == 0 { summary.lives } else { channel.life };
+        let has_changed_since = |time: u64| {
+            let was_used =
+                || Record::decode(&channel.record).is_ok_and(|it| it.active_at > summary.latest_for(time));
+            time < summary.time && (was_used() || eras.is_some_and(|eras| eras.present().from > time))
+        };
         for later in &mut self.later {
-            if born <= later.last_common_life && later.shard.hashes().contains(&hash) {
+            let Fork { last_life, time, .. } = later.common;
+            if born <= last_life && later.shard.hashes().contains(&hash) && !has_changed_since(time) {
                 let later = later.channels.seek(channel.key()).map_err(in_later_backup)?;
                 if later.is_none_or(|later| channel.life != 0 && later.life != channel.life) {
                     return Ok(false);

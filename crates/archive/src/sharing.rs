@@ -5,6 +5,7 @@
 //! And each extent is read back first, so that no backup is built on a damaged one.
 
 use runnel_model::backup::{MAX_RANGES, MessageRange, MessageRanges, Messages, Stop, StoredChannel, Wanted};
+use runnel_model::channel::Record;
 use runnel_model::codec::Reader;
 use runnel_model::summary::Summary;
 use xxhash_rust::xxh3::xxh3_128;
@@ -40,6 +41,7 @@ pub struct Comparison<'a> {
 struct Probe {
     place: usize,
     message: MessageRange,
+    time: u64,
     hash: u128,
 }
 
@@ -90,13 +92,15 @@ impl<'a> Comparison<'a> {
             }
             if let Some((seq, messages)) = last.filter(|_| now.record != then.record) {
                 let message = MessageRange { first: seq, last: seq, ..now.retained.clone() };
-                probes.push(Probe { place, message, hash: xxh3_128(last_message(&messages)) });
+                let last = last_message(&messages);
+                let time = Messages::take(&mut Reader(last)).map_or(0, |(time, _)| time);
+                probes.push(Probe { place, message, time, hash: xxh3_128(last) });
             }
             shared.push(intact);
         }
         for (probe, found) in probes.iter().zip(hashes_at_source(&probes, source)?) {
             if found == Some(probe.hash) {
-                self.kinship.shown_life = self.kinship.shown_life.max(probe.message.life);
+                self.kinship.show(probe.message.life, probe.time);
             } else {
                 self.kinship.has_diverged |= found.is_some();
                 shared[probe.place].clear();
@@ -117,7 +121,7 @@ impl<'a> Comparison<'a> {
             return Ok(Channel::default());
         };
         if earlier.record == record {
-            self.kinship.shown_life = self.kinship.shown_life.max(retained.life);
+            self.kinship.show(retained.life, Record::decode(record).map_or(0, |it| it.active_at));
         }
         let is_beyond_end = |it: &Extent| it.first + it.count > retained.last + 1;
         self.kinship.has_diverged |= earlier.extents.iter().any(is_beyond_end);

@@ -79,6 +79,21 @@ async fn an_erasure_covers_a_backup_that_a_restore_has_passed_over_or_names_it()
     assert_eq!(history.channels().await, ["bob/1"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_death_of_a_channel_s_earlier_state_says_nothing_of_its_later_messages() {
+    let mut history = History::begin();
+    history.send(&["chat"], "earlier").await;
+    let monday = history.back_up().await;
+    history.send(&["chat"], "later").await;
+    let tuesday = history.back_up().await;
+    history.restore(&format!("--backup {monday}")).await;
+    // The archive can't tell this from an expiry.
+    history.run("channel delete chat --force").await.ok();
+    history.run("cluster erase --archive archive").await.failed(1, &tuesday);
+    history.restore(&format!("--backup {tuesday}")).await;
+    assert_eq!(history.bodies("chat").await, ["earlier", "later"]);
+}
+
 /// Two of three nodes lose their disks.
 async fn salvage_from_the_first(history: &mut History) {
     history.cluster.kill_all();
