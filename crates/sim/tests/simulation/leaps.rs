@@ -407,11 +407,17 @@ fn suspended_machines_learn_the_time_at_once_from_one_that_kept_running() {
 
 #[test]
 fn a_suspension_until_a_time_does_not_end_early_after_clocks_have_been_set_right() {
-    for (corrected, wait) in [(&ALL[..], 2), (&ALL[1..], 2), (&ALL[..], 620)] {
+    for (corrected, wait, reboots) in
+        [(&ALL[..], 2, false), (&ALL[1..], 2, false), (&ALL[..], 620, false), (&ALL[..], 5, true)]
+    {
         unjudged(3, |world, client| {
             let message = world.sent(client);
             // Nodes cannot tell this from a correction, so the client goes by the new time.
             step_clocks(world, corrected, -20_000);
+            if reboots {
+                ALL.into_iter().for_each(|node| world.cut_power(node));
+                ALL.into_iter().for_each(|node| world.start(node));
+            }
             world.run_for(seconds(wait));
 
             let ends = world.now() + seconds(25);
