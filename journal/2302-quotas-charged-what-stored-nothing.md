@@ -20,7 +20,7 @@ gives the call its true verdict, or refuses it if it would store anything. A wro
 | Judge by the applied record alone | Each pipelined append would look early, so a producer would be held to one for each round trip. |
 
 **Cost.** The command is part of format 7. A conditional append with a token decodes its record once more. Some refusals now write a few dozen bytes to the log.
-A repeat that is the first call to a channel which is not in memory is still charged if it fits, though never refused.
+A repeat to a channel that is not in memory yet is still charged if it fits, though never refused.
 
 The HTTP server now waits by the one list of transient refusals, and for as long as each says, where it used to ask every 100 ms. So it no longer waits for a topic's limit on unread messages.
 

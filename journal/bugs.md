@@ -606,3 +606,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2441](2441-a-reply-waited-behind-a-rate-limited-message.md) A reply waited behind a rate-limited message.
 - [2442](2442-two-inspects-differed.md) Two inspects differed.
 - [2038](2038-three-promises-that-stay-broken.md) Earlier clients, rolling restarts of workers and splits on slow disks are still open.
+- [2320](2320-a-quota-refused-pipelined-repeats.md) A quota refused pipelined repeats after a restart.

@@ -277,3 +277,28 @@ async fn the_rest_of_an_array_does_not_enter_its_stream_s_successor() {
     assert_eq!(stored().await, 1);
     poster.join().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_repeat_of_a_pipeline_is_refused_while_its_record_is_being_loaded() {
+    let mut guarded = Guarded::start(1, &[]);
+    let appends = [(0, 1), (1, 3_000), (2, 1)].map(|(seq, bytes)| Append {
+        messages: vec![wire::Send { body: vec![b'x'; bytes].into(), headers: Vec::new() }],
+        producer: Some(Producer { id: "writer".into(), epoch: 0, seq }),
+        ..Append::default()
+    });
+    let operator = guarded.cluster.client().await;
+    for append in appends.clone() {
+        operator.append(("streams", "log"), append).await.unwrap();
+    }
+    guarded.cluster.kill_all();
+    let archive = tempfile::tempdir().unwrap();
+    back_up(archive.path(), &guarded.cluster.folders()).await.ok();
+    guarded.cluster.restore(archive.path(), "").await;
+    guarded.cluster.start_all();
+
+    let alice =
+        guarded.client(&browser(&guarded, "alice", Quota { stored_bytes: 1_000, ..Quota::default() })).await;
+    for call in appends.map(|append| alice.append(("streams", "log"), append)) {
+        assert_eq!(call.await.unwrap().verdict(), Verdict::Repeated);
+    }
+}

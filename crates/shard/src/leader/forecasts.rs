@@ -62,14 +62,12 @@ impl Forecasts {
         if producer.is_none() && mode != Mode::New && append.order.is_empty() && expected_last.is_none() {
             return Forecast::New;
         }
-        if let Some((id, producer)) = producer
-            && let Some(&last) = self.last_of_producer.get(&id)
-        {
-            return if producer.judge_after(Some(last)).is_some() {
-                Forecast::NoEffect
-            } else {
-                new_if_sure(cx)
-            };
+        // The last one in the log may itself be a repeat, so to follow it does not prove an append new.
+        let follows_logged = producer.and_then(|(id, producer)| {
+            self.last_of_producer.get(&id).map(|&last| producer.judge_after(Some(last)).is_none())
+        });
+        if follows_logged == Some(false) {
+            return Forecast::NoEffect;
         }
         let table = &cx.state.table;
         let Some(slot) = table.peek(key).filter(|&slot| table.is_loaded(slot)) else {
@@ -86,6 +84,8 @@ impl Forecasts {
             ..Terms::default()
         };
         match record.judge(&terms) {
+            Ok(Verdict::Repeated | Verdict::StaleEpoch) => Forecast::NoEffect,
+            _ if follows_logged.is_some() => new_if_sure(cx),
             // The calls ahead of this one may yet bring the channel there.
             Ok(Verdict::WrongPosition)
                 if !record.exists() || expected_last > Some(record.position(record.last)) =>
