@@ -72,7 +72,9 @@ pub fn review(before: &Cluster, news: &News) -> Option<Cluster> {
     }
     change_witnesses(&mut cluster, before.last_node, news);
     cluster.stamp_placement(before);
-    ((&cluster.members, &cluster.shards) != (&before.members, &before.shards)).then_some(cluster)
+    ((&cluster.members, &cluster.shards, cluster.founders)
+        != (&before.members, &before.shards, before.founders))
+        .then_some(cluster)
 }
 
 /// Whether a member has been drained of its replicas, and has a witness that is being drained too. While it is silent,
