@@ -20,7 +20,7 @@ shard and becomes the descendant's. A new entry, `Narrow`, drops the lower hashe
 
 My first version took every founding shard for a child of the control group, since both have parent 0. The existing tests of salvages showed that.
 
-**Not covered.** A replica that has the split in its log, and crashed before it had started the child, is not taken over. The simulator draws no salvages, so only the keeping is crossed with its seeds.
+**Not covered.** The simulator draws no salvages, so only the keeping is crossed with its seeds.
 
 **Cost.** The replica's room is freed later. The protocol between nodes has one more entry.
 

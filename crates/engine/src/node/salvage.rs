@@ -155,7 +155,7 @@ impl Node {
             self.view.cluster.lineage(placed).filter_map(|it| self.workers.shard(ShardId(it.id)));
         replicas
             .find(|it| it.has_channels_of(placed))
-            .filter(|it| it.shard != shard && !it.is_splitting())
+            .filter(|it| it.shard != shard && it.state.offspring.is_empty())
             .map(|it| it.shard)
     }
 
@@ -170,13 +170,22 @@ impl Node {
     pub(super) fn heir_with(&self, child: &wire::Shard) -> Option<&Shard> {
         let cluster = Some(&self.view.cluster).filter(|it| it.salvaged_version() != 0)?;
         let below = cluster.shards.iter().take_while(|it| it.first_hash < child.first_hash);
-        let heirs = below.filter(|it| it.id > child.id && self.is_salvaged_here(it));
+        let heirs = below.filter(|it| {
+            it.id > child.id
+                && self.is_salvaged_here(it)
+                && cluster.lineage(it).any(|it| it.id == child.parent)
+        });
         heirs.filter_map(|it| self.workers.shard(ShardId(it.id))).find(|it| it.has_data_of(child))
     }
 
     /// The descendant that must go on from the offspring of a repeated split, if its own shard does not.
     pub(super) fn heir_of_offspring(&self, child: &Shard) -> Option<ShardId> {
-        let sources = self.view.cluster.shards_on(self.view.node).filter(|it| self.is_salvaged_here(it));
+        let descends = |it| self.view.cluster.lineage(it).any(|it| it.id == child.shard.0);
+        let sources = self
+            .view
+            .cluster
+            .shards_on(self.view.node)
+            .filter(|it| self.is_salvaged_here(it) && descends(it));
         let mut covered =
             sources.filter(|it| !child.has_voters() && child.has_channels_of(it)).map(|it| ShardId(it.id));
         covered.find(|&it| self.workers.shard(it).is_none()).filter(|&it| it != child.shard)

@@ -58,6 +58,7 @@ impl Node {
             let stays = |parent: &Shard| {
                 self.view.cluster.shard(parent.shard).is_some_and(|it| it.is_on(self.view.node))
                     || self.keeps_last_copies_in(parent.shard)
+                    || parent.will_split_unaided()
             };
             // The control group may be down, and unable to end the pending state.
             (!child.is_pending || self.is_split_off(child))

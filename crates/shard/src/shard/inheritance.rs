@@ -20,14 +20,22 @@ impl Shard {
             && self.state.summary.covers(shard.first_hash)
     }
 
-    /// Whether it has a split in its log, or a child that has not been started.
-    pub fn is_splitting(&self) -> bool {
-        !self.state.offspring.is_empty() || self.state.has_pending_split()
+    /// Whether it will apply a split without hearing from any other replica.
+    pub fn will_split_unaided(&self) -> bool {
+        self.can_apply() && self.state.has_pending_split(self.consensus.committed())
+    }
+
+    /// Call whenever the replica has got another state or another shard.
+    pub(super) fn note_own_hashes(&mut self, cluster: &Cluster) {
+        // A founding shard's summary has no lower bound, and no upper one until it has split.
+        self.state.shard_begins_at =
+            cluster.shard(self.shard).filter(|own| own.parent != 0).map_or(0, |own| own.first_hash);
     }
 
     /// The replica must be salvaged next.
     pub fn into_replica_of(mut self, descendant: ShardId, cx: &mut Context) -> Shard {
         self.shard = descendant;
+        self.note_own_hashes(&cx.view.cluster);
         (self.splits, self.followers) = Default::default();
         self.lose_leader(cx.read());
         self
@@ -35,7 +43,7 @@ impl Shard {
 
     /// The entry that takes an ancestor's lower hashes from this replica, if it has those.
     pub(super) fn narrowing(&self, cluster: &Cluster) -> Option<Membership> {
-        let own = cluster.shard(self.shard)?;
+        let own = cluster.shard(self.shard).filter(|own| own.parent != 0)?;
         (self.has_channels_of(own) && self.state.summary.first_hash != own.first_hash)
             .then_some(Membership::Narrow { shard: self.shard, first_hash: own.first_hash })
     }

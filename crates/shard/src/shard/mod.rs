@@ -155,6 +155,7 @@ impl Shard {
             progress: Progress::default(),
         };
         replica.is_rebuilt = replica.is_voter();
+        replica.note_own_hashes(&cx.view.cluster);
         replica.lose_leader(cx.read());
         replica
     }

@@ -370,6 +370,7 @@ impl Shard {
             self.splits.copied_first_from = 0;
             self.message_repair = MessageRepair::new(missing_messages);
             (self.state, self.discarded, self.demand.underestimate) = (state, None, 0);
+            self.note_own_hashes(&cx.view.cluster);
             if let Some(leader) = leader.filter(|_| same_term) {
                 self.consensus.follow(leader, vote.term, 0);
             }

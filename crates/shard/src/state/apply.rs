@@ -154,7 +154,9 @@ impl State {
         let has_messages = self.placed.len() != placed;
         self.summary.advance_to(entry.header.index, entry.header.term);
         match membership {
-            Some(Membership::Split(split)) => self.split(split),
+            Some(Membership::Split(split)) if self.summary.first_hash >= self.shard_begins_at => {
+                self.split(split)
+            }
             Some(Membership::Narrow { shard, first_hash }) => self.narrow(shard, first_hash),
             _ => {}
         }

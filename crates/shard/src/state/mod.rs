@@ -62,6 +62,8 @@ pub struct State {
     pub recent: Recent,
     /// In the order of their splits.
     pub offspring: Vec<Offspring>,
+    /// Where the shard's hashes begin. While the summary's begin lower, the log is an ancestor's, whose splits don't count.
+    pub shard_begins_at: u32,
     /// Since this state was made or restored.
     pub calls_applied: u64,
     /// An entry that only another release can have made. Nothing more is applied, and the node must stop.
@@ -101,6 +103,7 @@ impl State {
             sessions: Sessions::default(),
             recent: Recent::default(),
             offspring: Vec::new(),
+            shard_begins_at: 0,
             calls_applied: 0,
             unreadable: None,
             latest: 0,

@@ -77,9 +77,9 @@ impl State {
         });
     }
 
-    /// Whether a split is among the entries that have not been applied.
-    pub fn has_pending_split(&self) -> bool {
-        let mut changes = self.pending.iter().filter(|it| it.header.membership);
+    /// Whether a split is among the entries up to `index` that have not been applied.
+    pub fn has_pending_split(&self, index: u64) -> bool {
+        let mut changes = self.pending.iter().filter(|it| it.header.membership && it.header.index <= index);
         changes.any(|it| matches!(Membership::decode(&it.data), Ok(Membership::Split(_))))
     }
 
