@@ -32,6 +32,8 @@ struct Model {
     live: Channels,
     /// What the copy of the folders has.
     copied: Option<Channels>,
+    /// The folders have been put back, and have had no call since.
+    is_as_copied: bool,
     backups: BTreeMap<String, Backup>,
     deleted: BTreeSet<String>,
     /// The lives that had been deleted at the last erasure. No others may be missing from a restore with `--undelete`.
@@ -59,6 +61,7 @@ impl Model {
     }
 
     async fn call(&mut self) {
+        self.is_as_copied = false;
         let name = *NAMES.choose(&mut self.random).unwrap();
         if self.random.random_bool(0.3)
             && let Some(bodies) = self.live.remove(name)
@@ -124,14 +127,17 @@ impl Model {
                 self.history.cluster.kill_all();
                 let words =
                     format!("backup --to archive {}", self.history.cluster.folder(NodeId(1)).display());
-                self.back_up(&words, self.live.clone()).await.ok();
+                let ended = self.back_up(&words, self.live.clone()).await;
+                if !(self.is_as_copied && ended.stderr.contains("an older state")) {
+                    ended.ok();
+                }
                 self.history.cluster.start_all();
             }
             (7, Some(copied)) => _ = self.back_up("backup --to archive copy-1", copied).await,
             (8 | 9, Some(copied)) => {
                 println!("put the folders back");
                 self.history.put_folders_back("copy");
-                self.live = copied;
+                (self.live, self.is_as_copied) = (copied, true);
                 return false;
             }
             (10, _) => {
@@ -202,6 +208,7 @@ async fn every_complete_backup_restores_exactly_whatever_the_operator_has_done()
             random: StdRng::seed_from_u64(seed),
             live: Channels::new(),
             copied: None,
+            is_as_copied: false,
             backups: BTreeMap::new(),
             deleted: BTreeSet::new(),
             erasable: BTreeSet::new(),
