@@ -270,7 +270,7 @@ pub struct Plan {
 /// What tells an archive from its copies.
 #[derive(Clone, PartialEq, Message)]
 pub struct Home {
-    /// Its address, if it is in a bucket.
+    /// Its address and its endpoint, if it is in a bucket.
     #[prost(string, tag = "1")]
     pub url: String,
     /// Otherwise the inode of its folder `backups`, which is the same wherever its volume is mounted.

@@ -19,6 +19,7 @@ use crate::selection::{Selection, backups_to_go_by};
 use crate::{Archive, Error};
 
 const PLANS: &str = "plans";
+const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
 
 /// What is restored of a backup, and as what.
 #[derive(Clone, Debug, Default)]
@@ -146,10 +147,12 @@ impl Archive {
 
     fn home(&self) -> Result<Home, Error> {
         if !self.location.is_folder() {
-            return Ok(Home {
-                url: self.path().to_string_lossy().trim_end_matches('/').into(),
-                ..Home::default()
-            });
+            let endpoint =
+                ENDPOINT_VARIABLES.iter().find_map(|name| std::env::var(name).ok()).unwrap_or_default();
+            let url = [&*self.path().to_string_lossy(), endpoint.as_str()]
+                .map(|it| it.trim_end_matches('/'))
+                .join(" ");
+            return Ok(Home { url, ..Home::default() });
         }
         let folder = self.objects.path(BACKUPS).metadata().map_err(Error::io(self.path()))?;
         let age = folder.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::archive::{BACKUPS, backup_folder, backup_number, backup_of, damage_mark, manifest_file};
 use crate::catalog::{Catalog, Listed, State};
+use crate::selection::follows_erasure;
 use crate::verify::verify_listed;
 use crate::{Archive, Error};
 
@@ -37,7 +38,7 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
         0 => 0,
         first => first.min(newest_that_restores(archive, &catalog)?),
     };
-    let (removed, kept) = catalog.backups.split_at(first);
+    let (removed, kept) = catalog.backups.split_at(keep_needed_erasures(&catalog.backups, first));
     let mut used = BTreeSet::new();
     for Listed { name, outline, .. } in kept {
         match outline {
@@ -95,6 +96,12 @@ fn first_to_retain(backups: &[Listed], retention: Retention, now: u64) -> usize 
     first
 }
 
+/// An outdated backup may have what was erased before it was written, so the records of those erasures stay as long as it does.
+fn keep_needed_erasures(backups: &[Listed], first: usize) -> usize {
+    let keeps_outdated = backups[first..].iter().any(|it| it.state == State::Outdated);
+    backups[..first].iter().position(|it| keeps_outdated && follows_erasure(it)).unwrap_or(first)
+}
+
 /// It trusts no earlier check, since damage may have come or gone since.
 fn newest_that_restores(archive: &Archive, catalog: &Catalog) -> Result<usize, Error> {
     let mut known_damaged = BTreeSet::new();
@@ -125,6 +132,18 @@ mod tests {
             Listed { name: String::new(), state: State::Complete, outline }
         };
         first_to_retain(&Vec::from_iter(times.iter().map(listed)), Retention { last: 0, since: 90 }, 100)
+    }
+
+    #[test]
+    fn an_erasure_s_record_stays_as_long_as_a_later_outdated_backup() {
+        let listed = |(state, follows_erasure)| Listed {
+            name: String::new(),
+            state,
+            outline: Some(Manifest { follows_erasure, ..Default::default() }),
+        };
+        let plain = (State::Complete, false);
+        let backups = [plain, (State::Complete, true), plain, (State::Outdated, false), plain].map(listed);
+        assert_eq!([2, 4].map(|first| keep_needed_erasures(&backups, first)), [1, 4]);
     }
 
     #[test]

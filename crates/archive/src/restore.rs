@@ -115,7 +115,8 @@ fn check_plan(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<(), E
     if !archive.is_home_of(plan)? {
         return refused(
             "was made in another copy of this archive, and only that one knows which nodes it has restored. Restore every \
-             node from the archive in which you plan. If the machines share none, restore all folders on one, and move each to \
+             node from the archive in which you plan, with the same endpoint if it has one. If the machines share none, \
+             restore all folders on one, and move each to \
              its machine"
                 .into(),
         );

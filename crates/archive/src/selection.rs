@@ -104,7 +104,9 @@ pub struct Selection<'a> {
 impl<'a> Selection<'a> {
     pub fn of(archive: &'a Archive, catalog: &Catalog, plan: &'a Plan) -> Result<Selection<'a>, Error> {
         // All nodes must select alike, so this depends on no earlier backup, which a prune may remove meanwhile.
-        let traced = lineage::traced(catalog.since(&plan.backup)?, &archive.plans()?.intact);
+        let (backups, plans) = (catalog.since(&plan.backup)?, archive.plans()?.intact);
+        refuse_untraceable_erasure(backups, &plans)?;
+        let traced = lineage::traced(backups, &plans);
         let read = |name: &String| {
             let mut manifest = archive.manifest(name)?;
             let outline = traced.iter().find(|it| it.name == *name).and_then(|it| it.outline.as_ref());
@@ -197,6 +199,26 @@ impl<'a> Selection<'a> {
     }
 }
 
+/// Only the plans say how an erasure's record of format 6 descends from the first of these backups.
+fn refuse_untraceable_erasure(backups: &[Listed], plans: &[Plan]) -> Result<(), Error> {
+    let (Some(first), mut unplanned) = (&backups[0].outline, None) else { return Ok(()) };
+    for (name, later) in backups.iter().filter_map(|it| Some((&it.name, it.current()?))) {
+        let id = later.cluster.id;
+        if later.cluster.replaced_ids.contains(&first.cluster.id)
+            && plans.iter().all(|it| it.cluster.id != id)
+        {
+            unplanned = Some(id);
+        }
+        if let Some(id) = unplanned.filter(|_| later.follows_erasure && !later.has_lineage()) {
+            return Err(Error::Refused(format!(
+                "the plan of cluster {id:016x} is damaged or missing, so this restore could bring back what was erased \
+                 before backup {name}. Copy plans/{id:016x} from an archive that has it intact, or restore a later backup"
+            )));
+        }
+    }
+    Ok(())
+}
+
 fn in_later_backup(error: Error) -> Error {
     let Error::Damaged { path, why } = error else { return error };
     without_later_backup(&format_args!("{} {why}", path.display()))
@@ -240,5 +262,28 @@ impl Filter<'_> {
             }
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_proto::wire::Cluster;
+
+    use super::*;
+
+    #[test]
+    fn an_erasure_of_format_6_is_not_passed_over_for_lack_of_its_cluster_s_plan() {
+        let restored = Cluster { id: 2, replaced_ids: vec![1], ..Cluster::default() };
+        let listed = |cluster, follows_erasure| {
+            let backup =
+                Manifest { cluster, follows_erasure, shards: vec![Default::default()], ..Default::default() };
+            Listed { name: String::new(), state: State::Complete, outline: Some(backup) }
+        };
+        let backups =
+            [listed(Cluster { id: 1, ..Cluster::default() }, false), listed(restored.clone(), true)];
+        assert!(refuse_untraceable_erasure(&backups, &[]).is_err());
+        assert!(
+            refuse_untraceable_erasure(&backups, &[Plan { cluster: restored, ..Plan::default() }]).is_ok()
+        );
     }
 }

@@ -111,7 +111,7 @@ fn verify(archive: &Archive, backup: Option<String>, output: &Connection) -> Res
     if let Some((id, path)) = archive.plans()?.damaged.first() {
         bail!(
             "backup {name} is intact and can be restored, but the plan {} is damaged. Remove that file once cluster {id:016x} \
-             is gone, or has a backup in this archive",
+             is gone, or the backups from before it have been pruned",
             path.display()
         );
     }
