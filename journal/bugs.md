@@ -612,3 +612,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2038](2038-three-promises-that-stay-broken.md) Earlier clients, rolling restarts of workers and splits on slow disks are still open.
 - [2320](2320-a-quota-refused-pipelined-repeats.md) A quota refused pipelined repeats after a restart.
 - [2009](2009-a-crash-in-a-split-lost-the-last-copy-of-a-half.md) The same loss as in 2003, for a node that died in the middle of the split.
+- [2216](2216-a-dead-first-pack-hung-an-erase.md) A dead first pack hung an erase.
+- [2217](2217-a-slow-link-stopped-resealing.md) A slow link stopped resealing.
+- [2218](2218-a-renewed-copy-pruned-its-original.md) A renewed copy pruned its original.
+- [2219](2219-a-salvages-survivor-kept-its-data.md) A salvage's survivor kept its data when it was removed.

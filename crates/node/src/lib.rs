@@ -279,7 +279,6 @@ impl Process<'_> {
             );
         }
         let (listener, folder) = (self.listener.try_clone()?, &self.folder);
-        let epoch = latest.epoch;
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
@@ -294,7 +293,7 @@ impl Process<'_> {
                 }
             }
         };
-        let (ended, superseded, has_replicas, has_served) = std::thread::scope(|scope| {
+        let (ended, superseded, has_replicas, served_epoch) = std::thread::scope(|scope| {
             std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
             let (config, cluster) = (self.config, cluster.clone());
             let ended =
@@ -303,14 +302,14 @@ impl Process<'_> {
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
             (self.proven_mark, self.has_run) = (membership.proven_mark, membership.has_run);
             let outcome =
-                (ended, membership.superseded.take(), membership.has_replicas, membership.has_served);
+                (ended, membership.superseded.take(), membership.has_replicas, membership.served_epoch);
             self.known = Some(membership.end());
             io::Result::Ok(outcome)
         })?;
         // No erasure reaches this folder any more. But one that has not served may be a copy that somebody keeps, and a salvage
         // removes nodes whose data no other has.
-        let is_same_epoch = self.known.as_ref().is_some_and(|known| known.epoch == epoch);
-        if matches!(ended, Err(Error::Removed(_))) && has_served && is_same_epoch {
+        let has_served_in_epoch = self.known.as_ref().is_some_and(|known| Some(known.epoch) == served_epoch);
+        if matches!(ended, Err(Error::Removed(_))) && has_served_in_epoch {
             folder.delete_data()?;
         }
         match superseded {

@@ -33,6 +33,8 @@ pub struct Membership<'a> {
     pub has_served: bool,
     /// A broker has run on the disk, so that was fit to be opened.
     pub has_run: bool,
+    /// The last epoch in which it has served as a member.
+    pub served_epoch: Option<u64>,
     /// If the disk knows of no other member, it serves only once an operator has vouched for it.
     pub waits_when_alone: bool,
     /// The [`Node::proven_mark`] of the broker that ended last, for the one that starts next.
@@ -65,6 +67,7 @@ impl<'a> Membership<'a> {
             to_remember,
             has_served,
             has_run: false,
+            served_epoch: None,
             waits_when_alone: true,
             proven_mark: None,
             superseded: None,
@@ -86,6 +89,9 @@ impl<'a> Membership<'a> {
         self.remember(broker);
         if broker.is_removed() {
             return Err(Error::Removed(self.node));
+        }
+        if broker.serves() {
+            self.served_epoch = Some(broker.cluster().epoch);
         }
         let zone = &self.config.zone;
         let has_other_zone = broker.cluster().member(self.node).is_some_and(|member| member.zone != *zone);

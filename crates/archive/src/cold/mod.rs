@@ -28,6 +28,7 @@ pub use self::fetching::open_extent;
 pub(crate) use self::folder::read_extent;
 pub use self::folder::{ColdFolder, try_bucket};
 pub use self::pruning::{PackCensus, PruneBucketOptions, PrunedPacks, prune_bucket};
+pub use self::referrers::claim_bucket;
 use crate::Error;
 
 /// One cluster's packs, as its nodes use them. The server has a [`ColdFolder`], and the simulator a bucket of its own.

@@ -50,7 +50,7 @@ pub fn pack(
     // The bucket may hang, and the checkpoint keeps old tables of the index.
     let Packer { reader, mut writer, cut, .. } = packer;
     drop(reader);
-    writer.reseal(cut, order.now, passed_over);
+    writer.reseal(cut, order, passed_over);
     writer.upload(order.pack)
 }
 
@@ -102,12 +102,18 @@ impl PackWriter<'_> {
         extent
     }
 
-    fn reseal(&mut self, mut cut: Vec<CutExtent>, now: LogTime, passed_over: &mut Vec<Error>) {
+    fn reseal(&mut self, mut cut: Vec<CutExtent>, order: &PackOrder, passed_over: &mut Vec<Error>) {
         while !cut.is_empty() {
-            let batch = Vec::from_iter(cut.drain(..cut.len().min(fetching::CONCURRENT_EXTENTS)));
+            // They share the link and one limit of time, so together they are no larger than one whole extent.
+            let mut bytes = 0;
+            let fitting = cut.iter().take(fetching::CONCURRENT_EXTENTS).take_while(|it| {
+                bytes += it.extent.length as usize;
+                bytes <= order.extent_bytes
+            });
+            let batch = Vec::from_iter(cut.drain(..fitting.count().max(1)));
             let fetched = self.bucket.get(&Vec::from_iter(batch.iter().map(|it| it.extent)));
             for (old, messages) in batch.iter().zip(fetched) {
-                match messages.and_then(|messages| old.living_part(&messages, now)) {
+                match messages.and_then(|messages| old.living_part(&messages, order.now)) {
                     Ok(draft) => _ = self.add(&old.channel, old.first_alive.life, draft),
                     Err(error) => {
                         // Each further request to a pack that hangs would take its whole time.

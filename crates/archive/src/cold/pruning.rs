@@ -4,6 +4,7 @@
 //! its extents that it ever will, and no record of any shard names it, [on any replica](super::referrers). No clock takes part.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use runnel_model::backup::{MessageRange, Wanted};
@@ -13,7 +14,7 @@ use runnel_model::summary::Summary;
 use runnel_proto::ShardId;
 
 use super::folder::open_objects;
-use super::referrers::{abandon_other_copies, await_replicas, refuse_copies};
+use super::referrers::{await_replicas, claim_folders, refuse_copies};
 use crate::cut::ClusterCut;
 use crate::online::MAX_CUTS;
 use crate::shard_writer::ShardSource;
@@ -94,12 +95,20 @@ pub fn prune_bucket(mut source: RunningCluster, options: PruneBucketOptions) -> 
             None => {}
         }
     }
-    if !options.is_dry_run && (options.abandons_other_copies || !garbage.is_empty()) {
-        let nodes = await_replicas(&source, &census)?;
-        match options.abandons_other_copies {
-            true => abandon_other_copies(&nodes, &files, &objects)?,
-            false => refuse_copies(&nodes, &files)?,
-        }
+    if options.is_dry_run {
+        return Ok(pruned);
+    }
+    // With nothing to delete, it only keeps the claims up to date if it can.
+    let is_idle = garbage.is_empty() && !options.abandons_other_copies;
+    if is_idle {
+        source.patience = Duration::ZERO;
+    }
+    let nodes = await_replicas(&source, &census).and_then(|nodes| match options.abandons_other_copies {
+        true => Ok(nodes),
+        false => refuse_copies(&nodes, &files).map(|()| nodes),
+    });
+    if !is_idle || nodes.is_ok() {
+        claim_folders(&nodes?, &files, &objects)?;
         objects.remove(garbage)?;
     }
     Ok(pruned)

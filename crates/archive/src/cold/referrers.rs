@@ -10,9 +10,11 @@ use runnel_proto::wire::NodeStatus;
 use runnel_proto::wire::node_status::State;
 
 use super::PackCensus;
+use super::folder::open_objects;
 use crate::objects::Objects;
 use crate::{Error, RUNTIME, RunningCluster};
 
+const CLAIMS: &str = "folders/";
 const POLL_GAP: Duration = Duration::from_millis(250);
 
 /// Waits until every replica of every member durably has all that the census has seen, and gives the members' statuses. A salvage
@@ -49,46 +51,69 @@ fn why_behind(report: &Report, census: &PackCensus) -> Option<String> {
     }
 }
 
-/// A folder that is the cluster's own, although it has been copied or moved, has an object with this prefix and its present place.
+/// A data folder that is known to be the cluster's own has a **claim**: an object with this prefix and its present place.
 fn claim_prefix(node: &NodeStatus) -> String {
-    format!("folders/{:016x}-", node.first_place)
+    format!("{CLAIMS}{:016x}-", node.first_place)
 }
 
 fn claim(node: &NodeStatus) -> String {
     format!("{}{:016x}", claim_prefix(node), node.place)
 }
 
-/// The claims of other copies of a node's folder.
-fn rival_claims(node: &NodeStatus, files: &BTreeMap<String, u64>) -> Vec<String> {
-    let (prefix, own) = (claim_prefix(node), claim(node));
-    let claims =
-        files.range(prefix.clone()..).map(|(name, _)| name).take_while(|name| name.starts_with(&prefix));
-    claims.filter(|&name| *name != own).cloned().collect()
+fn claims(files: &BTreeMap<String, u64>) -> Vec<&String> {
+    files.keys().filter(|name| name.starts_with(CLAIMS)).collect()
 }
 
-/// Refuses a cluster that runs on a copy of some folder. `files` are those in its folder of the bucket.
+/// Refuses a cluster that may be a copy. `files` are those in its folder of the bucket.
 pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Result<(), Error> {
-    let is_own = |node: &NodeStatus| {
-        (node.place == node.first_place || files.contains_key(&claim(node)))
-            && rival_claims(node, files).is_empty()
+    let (claims, is_claimed) = (claims(files), |node: &NodeStatus| files.contains_key(&claim(node)));
+    let has_rival = |node: &NodeStatus| claims.iter().any(|name| name.starts_with(&claim_prefix(node)));
+    let is_copy =
+        |node: &&NodeStatus| !is_claimed(node) && (node.place != node.first_place || has_rival(node));
+    let why = match nodes.iter().find(is_copy) {
+        Some(copy) => format!("node {}'s data folder has been copied or moved", copy.node),
+        // A copy whose folders have all been rebuilt shows in no other way.
+        None if !claims.is_empty() && !nodes.iter().any(is_claimed) => {
+            "every data folder has been replaced since the last prune".into()
+        }
+        None => return Ok(()),
     };
-    nodes.iter().find(|node| !is_own(node)).map_or(Ok(()), |copy| {
-        Err(Error::Refused(format!(
-            "nothing has been deleted, since node {}'s data folder has been copied or moved, and its other copy may need \
-             those packs. If no other copy of these nodes' folders will ever run again, prune once with --abandon-other-copies",
-            copy.node
-        )))
-    })
+    Err(Error::Refused(format!(
+        "nothing has been deleted, since {why}, and another copy of the cluster may need those packs. If no other copy \
+         will ever run again, prune once with --abandon-other-copies"
+    )))
 }
 
-/// Notes that the cluster's present folders are its own. Any other copy of them is refused from then on, the original too.
-pub fn abandon_other_copies(
+/// Notes that these nodes' folders are the cluster's own, and no others.
+pub fn claim_folders(
     nodes: &[NodeStatus],
     files: &BTreeMap<String, u64>,
     objects: &Objects,
 ) -> Result<(), Error> {
-    nodes.iter().try_for_each(|node| {
-        objects.put(&claim(node), Vec::new())?;
-        objects.remove(rival_claims(node, files))
-    })
+    let own = Vec::from_iter(nodes.iter().filter(|node| node.place != 0).map(claim));
+    own.iter()
+        .filter(|&name| !files.contains_key(name))
+        .try_for_each(|name| objects.put(name, Vec::new()))?;
+    objects.remove(claims(files).into_iter().filter(|&name| !own.contains(name)).cloned().collect())
+}
+
+/// Notes a cluster's first data folders in its new folder of a bucket.
+pub fn claim_bucket(address: &str, nodes: &[NodeStatus]) -> Result<(), Error> {
+    claim_folders(nodes, &BTreeMap::new(), &open_objects(address)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_may_prune_only_while_it_has_a_claimed_folder_and_no_copied_one() {
+        let node = |first_place, place| NodeStatus { first_place, place, ..NodeStatus::default() };
+        let files = BTreeMap::from([node(1, 1), node(2, 20)].map(|node| (claim(&node), 0)));
+        let may_prune = |nodes: &[NodeStatus]| refuse_copies(nodes, &files).is_ok();
+        assert!(may_prune(&[node(1, 1), node(2, 20), node(3, 3)]));
+        assert!(!may_prune(&[node(1, 1), node(3, 30)]));
+        assert!(!may_prune(&[node(1, 1), node(2, 2)]));
+        assert!(!may_prune(&[node(3, 3), node(4, 4)]));
+    }
 }

@@ -40,8 +40,13 @@ pub async fn set(bucket: String, connection: &Connection) -> Result<()> {
         if present.bucket.is_empty() {
             let folder =
                 Cluster { id: present.id, bucket: bucket.clone(), ..Cluster::default() }.cold_folder();
-            let tried =
-                spawn_blocking(move || runnel_archive::try_bucket(&folder.unwrap_or_default())).await?;
+            let nodes = Vec::from_iter(connection.builder()?.survey(present).await.statuses().cloned());
+            let folder = folder.unwrap_or_default();
+            let try_and_claim = move || {
+                runnel_archive::try_bucket(&folder)
+                    .and_then(|()| runnel_archive::claim_bucket(&folder, &nodes))
+            };
+            let tried = spawn_blocking(try_and_claim).await?;
             tried.context("the bucket can't be used from here, so it has not been set")?;
         }
         client.set_bucket(&bucket).await?;

@@ -46,6 +46,8 @@ pub struct Bucket {
     has_lost_packs: bool,
     /// Every request for one of these fails.
     unreadable: Vec<PackId>,
+    /// Reads that together have more bytes than this all run out of time.
+    bytes_in_time: u32,
     next_delay: Option<Duration>,
     chance: RefCell<Chance>,
     packs: RefCell<BTreeMap<PackId, Bytes>>,
@@ -63,6 +65,7 @@ impl Bucket {
             is_stormy: false,
             has_lost_packs: false,
             unreadable: Vec::new(),
+            bytes_in_time: u32::MAX,
             next_delay: None,
             chance: Chance::new(seed.rotate_left(1)).into(),
             packs,
@@ -94,9 +97,10 @@ impl runnel_archive::Bucket for Bucket {
     }
 
     fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>> {
+        let is_late = extents.iter().map(|it| it.length).sum::<u32>() > self.bytes_in_time;
         let get = |extent: &ColdExtent| {
             self.answer()?;
-            if self.unreadable.contains(&extent.pack) {
+            if is_late || self.unreadable.contains(&extent.pack) {
                 return Err(Error::Unavailable("the pack can't be read".into()));
             }
             let bytes = self.packs.borrow().get(&extent.pack).cloned();
@@ -134,6 +138,11 @@ impl World {
         self.fault(FaultKind::DiskDamaged, "the bucket".into());
         self.bucket.has_lost_packs = true;
         self.bucket.packs.take()
+    }
+
+    /// Narrows the link to the bucket, so that it carries only so many bytes before a read gives up.
+    pub fn limit_bucket_reads(&mut self, bytes: u32) {
+        self.bucket.bytes_in_time = bytes;
     }
 
     /// Copies packs back, as from a backup.

@@ -547,3 +547,42 @@ fn trimmed_messages_count_towards_no_quota() {
         });
     }
 }
+
+#[test]
+fn a_first_pack_whose_channels_have_gone_holds_up_no_erasure() {
+    for delay in (1_000..2_400).step_by(100) {
+        play_so_often(1, with_bucket, |world, client| {
+            world.delay_bucket_once(Duration::from_millis(delay));
+            converse(world, client, &chat(), 1);
+            world.run_until("the pack is there", seconds(20), |world| world.packs() == 1);
+            delete(world, client, &chat());
+            world.erase(client);
+        });
+    }
+}
+
+#[test]
+fn a_link_that_carries_one_extent_in_time_is_enough_to_reseal_many() {
+    const EXTENT_BYTES: usize = 200;
+    let setup = |seed| {
+        let mut setup = with_bucket(seed);
+        setup.config.extent_bytes = EXTENT_BYTES;
+        setup
+    };
+    play_so_often(2, setup, |world, client| {
+        let topic = TopicChange { add_groups: vec![GROUP.into()], ..feeds() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+        let firsts = Vec::from_iter((0..16).map(|number| {
+            let subject = feed(&format!("c{number}"));
+            let first = world.send(client, &subject, 30);
+            let Ok(Reply::Sent(first)) = world.outcome(first) else { panic!("a send has failed") };
+            converse(world, client, &subject, 1);
+            (subject, first)
+        }));
+        await_cold(world, 32);
+        set_cold_after(world, client, A_YEAR);
+        firsts.iter().for_each(|(subject, first)| trim(world, client, subject, *first));
+        world.limit_bucket_reads(EXTENT_BYTES as u32);
+        world.erase(client);
+    });
+}

@@ -72,8 +72,8 @@ impl Losses {
         if let Some(eras) = view.catalog.summaries.get(&space).and_then(|summary| summary.eras(topic)) {
             let (mut found, last_life) = (self.found[&topic], self.start.summaries[&space].lives);
             // The log may have the key of a cut extent that a later pack has replaced.
-            let mut is_cut =
-                view.catalog.summaries[&space].last_pack != self.start.summaries[&space].last_pack;
+            let summary = &view.catalog.summaries[&space];
+            let mut is_cut = summary.has_cold && summary.last_pack != self.start.summaries[&space].last_pack;
             let mut records = 0;
             let retained = Retained::scan(view, space, topic, |record| {
                 records += 1;
