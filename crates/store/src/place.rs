@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use crate::disk::{private_file, sync_directory};
 
-/// The file that has the folder's first place.
+/// The file that has the folder's first place, in hexadecimal.
 pub const FIRST_PLACE: &str = "first-place";
 
 /// See the module. The two differ in a folder that has been copied or moved.
@@ -37,14 +37,15 @@ impl Places {
             &born.as_nanos().to_le_bytes(),
         ];
         let present = xxhash_rust::xxh3::xxh3_64(&parts.concat());
-        let mut first = present.to_le_bytes();
-        if metadata.len() < first.len() as u64 {
-            file.write_all(&first)?;
+        let mut text = Vec::new();
+        if file.read_to_end(&mut text)? == 0 {
+            text = format!("{present:016x}").into();
+            file.write_all(&text)?;
             file.sync_all()?;
             sync_directory(folder)?;
-        } else {
-            file.read_exact(&mut first)?;
         }
-        Ok(Places { present, first: u64::from_le_bytes(first) })
+        // A folder whose file is damaged passes for a copy, which is the safe mistake.
+        let first = u64::from_str_radix(&String::from_utf8_lossy(&text), 16).unwrap_or(!present);
+        Ok(Places { present, first })
     }
 }
