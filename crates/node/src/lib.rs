@@ -308,9 +308,16 @@ impl Process<'_> {
         })?;
         // No erasure reaches this folder any more. But one that has not served may be a copy that somebody keeps, and a salvage
         // removes nodes whose data no other has.
-        let has_served_in_epoch = self.known.as_ref().is_some_and(|known| Some(known.epoch) == served_epoch);
-        if matches!(ended, Err(Error::Removed(_))) && has_served_in_epoch {
+        if matches!(ended, Err(Error::Removed(_)))
+            && let Some(known) = self.known.as_ref().filter(|known| Some(known.epoch) == served_epoch)
+        {
             folder.delete_data()?;
+            for place in folder.discard_set_aside(known)? {
+                tracing::warn!(
+                    "{} may have the only copy of something, so it has not been deleted",
+                    place.display()
+                );
+            }
         }
         match superseded {
             Some(Superseded::Contradicted) if self.is_replaced(&cluster, node)? => {

@@ -74,6 +74,9 @@ impl Record {
 
     /// About how much of [`Record::retained_bytes`] is on the nodes' disks.
     pub fn local_bytes(&self) -> u64 {
+        if self.first_local() > self.last {
+            return 0;
+        }
         let cold: u64 = self.cold_extents().map(|extent| u64::from(extent.stored_bytes)).sum();
         self.retained_bytes().saturating_sub(cold).max(self.backlog.bytes())
     }

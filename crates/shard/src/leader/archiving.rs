@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use runnel_model::channel::Record;
 use runnel_model::cold::{ColdWork, NewExtent, OwnedKey, PackId, PackKind, PackOrder, Packed, turns_cold};
 use runnel_model::command::Command;
 use runnel_model::ids::LogTime;
@@ -238,8 +239,9 @@ impl Logging {
             // The channel may have been deleted and erased meanwhile. Its name and the key must not come back to the disks.
             // Nor must a key to some of its messages, unless it replaces a key to them, which has kept erasure from ending.
             let needed = if self.kind == PackKind::Move { new.extent.first } else { new.extent.last() };
-            if cx.state.record(slot).retains(Position::new(new.life, needed)) {
-                log_extent(&new, cx);
+            let record = cx.state.record(slot);
+            if record.retains(Position::new(new.life, needed)) {
+                log_extent(&new, &record, cx);
             }
             cx.state.table.unpin(slot);
         }
@@ -259,11 +261,19 @@ impl Logging {
     }
 }
 
-fn log_extent(NewExtent { channel, life, extent }: &NewExtent, cx: &mut LeaderContext) {
+fn log_extent(NewExtent { channel, life, extent }: &NewExtent, record: &Record, cx: &mut LeaderContext) {
     let mut encoded = Vec::new();
     extent.encode(&mut encoded);
     cx.charge_upkeep(cx.upkeep_bytes(channel.key()) + encoded.len() as u64);
     cx.proposals.push(Command::Archive(channel.key(), *life, &encoded), cx.now);
+    // A trimmed stamp counts its cut extent whole, and must shrink with it, or the dead part would count as on the disks.
+    let is_trimmed =
+        cx.state.summary.eras(channel.topic).is_some_and(|it| record.is_trimmed(it.topic().history));
+    if let Some(old) = record.cut_extent().filter(|old| is_trimmed && old.last() == extent.last()) {
+        let dead_bytes = old.stored_bytes.saturating_sub(extent.stored_bytes).into();
+        cx.proposals
+            .push(Command::Discount(channel.key(), record.position(extent.last()), dead_bytes), cx.now);
+    }
     cx.local.counters.cold_messages += u64::from(extent.count);
     cx.local.counters.cold_bytes += u64::from(extent.length);
 }

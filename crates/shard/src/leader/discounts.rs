@@ -22,9 +22,9 @@ use crate::state::SlotId;
 use crate::timer::Due;
 
 /// So many channels wait at most. Any others are found again by the count of stored bytes.
-const MAX_WAITING: usize = 4_096;
-/// So many records are loaded ahead of their turns.
-const MAX_PINNED: usize = 32;
+const MAX_WAITING: usize = 16_384;
+/// So many records are loaded ahead of their turns, and as many discounts may be on their way through the log.
+const MAX_PINNED: usize = 256;
 
 type Name = (TopicId, Box<[u8]>);
 
@@ -36,6 +36,8 @@ pub struct Discounts {
     /// The next channels. The first is being worked on.
     pinned: VecDeque<SlotId>,
     stage: Stage,
+    /// The channels whose discounts have yet to be applied. Measuring one again would take the same bytes off twice.
+    logged: VecDeque<(SlotId, u64)>,
     search: Search,
 }
 
@@ -44,8 +46,6 @@ enum Stage {
     #[default]
     Idle,
     Measuring(JobId, Measurement),
-    /// Measuring the channel again before its discount has been applied would take the same bytes off twice.
-    Logged,
 }
 
 struct Measurement {
@@ -100,7 +100,10 @@ impl Discounts {
 
     /// Call when the leadership ends.
     pub fn release_channels(&mut self, cx: &mut LeaderContext) {
-        std::mem::take(self).pinned.into_iter().for_each(|slot| cx.state.table.unpin(slot));
+        let Discounts { pinned, logged, .. } = std::mem::take(self);
+        for slot in pinned.into_iter().chain(logged.into_iter().map(|(slot, _)| slot)) {
+            cx.state.table.unpin(slot);
+        }
     }
 
     pub fn tick(&mut self, cx: &mut LeaderContext) {
@@ -109,6 +112,9 @@ impl Discounts {
             let Some(&slot) = self.pinned.front().filter(|&&slot| cx.state.table.is_loaded(slot)) else {
                 return;
             };
+            if self.logged.len() >= MAX_PINNED || self.logged.iter().any(|&(logged, _)| logged == slot) {
+                return;
+            }
             let record = cx.state.record(slot);
             match record.oldest_stamp() {
                 Some((unmeasured, excess)) => {
@@ -158,7 +164,9 @@ impl Discounts {
             let command =
                 Command::Discount(cx.state.table.key(slot), record.position(last), measurement.excess);
             cx.proposals.push(command, cx.now);
-            self.stage = Stage::Logged;
+            self.pinned.pop_front();
+            self.logged.push_back((slot, measurement.excess));
+            self.stage = Stage::Idle;
         } else {
             let job = cx.local.jobs.expect(cx.shard, Purpose::Sweep);
             let limit = (last + 1 - next).min(MEASURED_AT_ONCE.into()) as u32;
@@ -184,10 +192,10 @@ impl Discounts {
         self.tick(cx);
     }
 
-    /// Call when a discount has been applied.
-    pub fn discounted(&mut self, slot: SlotId, cx: &mut LeaderContext) {
-        if matches!(self.stage, Stage::Logged) && self.pinned[0] == slot {
-            self.end_channel(cx);
+    /// Call when a discount has been applied, which may have come with a resealed extent instead.
+    pub fn discounted(&mut self, slot: SlotId, bytes: u64, cx: &mut LeaderContext) {
+        if self.logged.pop_front_if(|oldest| *oldest == (slot, bytes)).is_some() {
+            cx.state.table.unpin(slot);
         }
     }
 }

@@ -60,11 +60,11 @@ impl Observer for Watch<'_> {
         self.recalled(state, subject);
     }
 
-    fn discounted(&mut self, state: &mut State, subject: Subject) {
+    fn discounted(&mut self, state: &mut State, subject: Subject, bytes: u64) {
         self.recalled(state, subject);
         if let Some(leader) = self.leader.as_deref_mut() {
             let Leading { parts, mut cx } = leader.at_work(state, &mut self.cx);
-            parts.discounts.discounted(subject.slot, &mut cx);
+            parts.discounts.discounted(subject.slot, bytes, &mut cx);
         }
     }
 

@@ -91,7 +91,7 @@ pub trait Observer {
     fn call_applied(&mut self, state: &mut State, applied: Applied);
     fn recalled(&mut self, _: &mut State, _: Subject) {}
     fn archived(&mut self, _: &mut State, _: Subject) {}
-    fn discounted(&mut self, _: &mut State, _: Subject) {}
+    fn discounted(&mut self, _: &mut State, _: Subject, _bytes: u64) {}
     fn abandoned(&mut self, _: &mut State, _: Subject) {}
     fn acquitted(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
@@ -373,7 +373,7 @@ impl State {
                 Command::Discount(_, message, bytes) => {
                     let (_, slot) = slots.next().expect(CHECKED);
                     let record = self.amend(slot, |record, _| record.discount(message, bytes));
-                    observer.discounted(self, Subject { slot, record: &record });
+                    observer.discounted(self, Subject { slot, record: &record }, bytes);
                 }
                 Command::Packed { number, cold_after } => {
                     let EntryHeader { term, index, .. } = entry.header;

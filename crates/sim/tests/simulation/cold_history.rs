@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use runnel_client::protocol::Operation;
 use runnel_client::{Append, Code, Message, Position, Reply, ShardId, Start, TopicChange};
-use runnel_proto::wire::Effects;
+use runnel_proto::wire::effects::Group;
 use runnel_proto::wire::erasure_status::Obstacle;
+use runnel_proto::wire::{Effects, Empty};
 use runnel_sim::{BucketHealth, ClientId, Setup, Subject, Ticket, World};
 
 use crate::cast::*;
@@ -585,4 +586,34 @@ fn a_link_that_carries_one_extent_in_time_is_enough_to_reseal_many() {
         world.limit_bucket_reads(EXTENT_BYTES as u32);
         world.erase(client);
     });
+}
+
+#[test]
+fn many_trims_free_their_bytes_at_once() {
+    play_so_often(
+        1,
+        |seed| Setup::plain(3, seed),
+        |world, client| {
+            let topic = TopicChange { add_groups: vec![GROUP.into()], ..feeds() };
+            assert_eq!(world.ask(client, Operation::CreateTopic(topic)), Ok(()));
+            let subjects = Vec::from_iter((0..400).map(|number| feed(&format!("c{number}"))));
+            let firsts = Vec::from_iter(subjects.iter().map(|subject| {
+                let [first, _] = [10_000, 10].map(|bytes| send_as(world, client, 1, subject, bytes));
+                let Ok(Reply::Sent(first)) = world.outcome(first) else { panic!("a send has failed") };
+                first
+            }));
+            for (subject, first) in subjects.iter().zip(firsts) {
+                let effects =
+                    Some(Effects { group: Some(Group::Commit(Empty {})), trim_through: Some(first) });
+                let append = Box::new(Append { effects, ..Append::default() });
+                world.call(client, subject, Some(&GROUP.into()), |it| Operation::Append(it, append));
+            }
+            world.run_for(seconds(2));
+            let change = TopicChange { quota_stored_bytes: Some(1_000_000), ..feeds() };
+            assert_eq!(world.ask(client, Operation::SetTopic(change)), Ok(()));
+            world.run_for(seconds(3));
+            let send = send_as(world, client, 1, &subjects[0], 10);
+            world.outcome(send).unwrap();
+        },
+    );
 }
