@@ -100,9 +100,9 @@ impl Recounts {
             return Some(*topic);
         }
         let next = |is_urgent: bool| {
-            // A limit is passed unseen for as long as a topic that is in use is counted short.
+            // A limit is passed unseen for as long as a topic that is in use is counted short, and a full one stays full.
             let is_at_risk = |eras: &Eras| {
-                eras.stats.channels(summary.time) != 0
+                (eras.stats.channels(summary.time) != 0 || eras.stats.full != Default::default())
                     && cx.view.cluster.topic_with_id(eras.topic().id).is_some_and(|it| it.has_total_limit())
             };
             let due = summary

@@ -256,3 +256,26 @@ fn a_split_lifts_no_limit_of_a_topic() {
     }
     assert!(taken <= 21, "{taken} channels are more than two seconds' traffic");
 }
+
+#[test]
+fn a_full_topic_that_is_emptied_after_a_split_does_not_wait_for_the_recounts_of_idle_ones() {
+    let mut world = World::ready(Setup::plain(3, 0));
+    let client = world.add_client();
+    let takes = |world: &mut World, topic: &str, name| {
+        let send = world.send(client, &Subject::new(topic, name), 100);
+        world.outcome(send).is_ok()
+    };
+    for (name, most) in (0..600).map(|number| (format!("idle-{number}"), 9)).chain([("full".into(), 1)]) {
+        let change =
+            runnel_client::TopicChange { name: name.clone(), max_channels: Some(most), ..Default::default() };
+        world.ask(client, Operation::CreateTopic(change)).unwrap();
+        assert!(takes(&mut world, &name, "first"));
+    }
+    world.run_for(seconds(3));
+    world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+    let delete = |channel| Operation::Delete { channel, force: true };
+    let delete = world.call(client, &Subject::new("full", "first"), None, delete);
+    world.outcome(delete).unwrap();
+    world.run_for(seconds(5));
+    assert!(takes(&mut world, "full", "second"));
+}
