@@ -7,6 +7,8 @@
 **Fix.** A node whose disk had opened asks the members which shards they have. Unless each of its own is named within 3 s, it opens its folder again, which also ends damage that was only in memory.
 While it asks, it tells others that it has nothing, so two damaged nodes cannot count on each other. A folder that does not open at all is still set aside, and kept, since a salvage needs the node to run.
 
+**Still open.** A node that has opened its folder again has forgotten the damage, and calls its copies sound until it meets that again. A second damaged node that asks just then sets its data aside.
+
 **Tests.** `damage::a_node_that_finds_damage_keeps_the_only_copies_within_reach`. `what_was_set_aside_can_be_backed_up_and_restored` follows the documented way back.
 
 **Cost.** A node with lasting damage and no other copy drops its connections each time that it meets the damage.
