@@ -22,7 +22,7 @@ gives the call its true verdict, or refuses it if it would store anything. A wro
 **Cost.** The command is part of format 7. A conditional append with a token decodes its record once more. Some refusals now write a few dozen bytes to the log.
 A repeat to a channel that is not in memory yet is still charged if it fits, though never refused.
 
-The HTTP server now waits by the one list of transient refusals, and for as long as each says, where it used to ask every 100 ms. So it no longer waits for a topic's limit on unread messages.
+The HTTP server now waits by the one list of transient refusals, and for as long as each says, where it used to ask every 100 ms. That caused [2321](2321-a-producer-no-longer-waited-for-readers.md).
 
 **Tests.** In `quotas::`, `a_rate_neither_charges_nor_refuses_what_stores_nothing`, `a_full_quota_refuses_only_new_data_when_no_record_is_in_memory` and
 `a_native_pipeline_goes_on_behind_repeats_that_its_quota_has_no_room_for`.

@@ -617,3 +617,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2218](2218-a-renewed-copy-pruned-its-original.md) A renewed copy pruned its original.
 - [2219](2219-a-salvages-survivor-kept-its-data.md) A salvage's survivor kept its data when it was removed.
 - [2220](2220-many-trims-filled-a-quota.md) Many trims filled a quota.
+- [2321](2321-a-producer-no-longer-waited-for-readers.md) A fix kept an HTTP producer from waiting for its readers.

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use runnel_client::{Appended, Channel, Client, Failure, Outcome, wire};
+use runnel_client::{Appended, Channel, Client, Code, Failure, Outcome, wire};
 use tokio::time::Instant;
 
 use super::Streams;
@@ -31,10 +31,14 @@ pub async fn append(
         (Instant::now() + PATIENCE, channel.clone(), asked.caller.payer());
     loop {
         let error = match append.clone().make(client, &channel).await {
-            Err(Failure::Refused(error)) if error.is_transient() => error,
+            Err(Failure::Refused(error)) if error.is_transient() || error.code() == Code::LimitReached => {
+                error
+            }
             outcome => return outcome,
         };
-        let retry_at = Instant::now() + error.retry_delay().unwrap_or(USUAL_PAUSE).max(STEP);
+        // A limit on what is unread passes with the next commit, though nobody can say when that comes.
+        let pause = if error.code() == Code::LimitReached { STEP } else { USUAL_PAUSE };
+        let retry_at = Instant::now() + error.retry_delay().unwrap_or(pause).max(STEP);
         if retry_at >= deadline {
             return Err(Failure::Refused(error));
         }

@@ -302,3 +302,21 @@ async fn no_repeat_of_a_pipeline_is_refused_while_its_record_is_being_loaded() {
         assert_eq!(call.await.unwrap().verdict(), Verdict::Repeated);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_producer_s_array_waits_for_its_readers_to_make_room() {
+    let (guarded, http) = with_http(1);
+    let operator = guarded.cluster.client().await;
+    operator.create_topic(TopicChange { max_unread_messages: Some(2), ..topic("tight") }).await.unwrap();
+    operator.send(("tight", "chat"), "0").await.unwrap();
+    let mut hold = operator.attach(("tight", "chat")).await.unwrap();
+    let unread = next(&mut hold).await.position;
+    let post = format!(
+        "POST /v1/topics/tight/chat?access_token={}",
+        guarded.token("alice", &[on_prefix(Action::Send, "tight", "")])
+    );
+    let poster = std::thread::spawn(move || expect(200, http[0], &post, &producer("0"), &array(2)));
+    throughout(QUIET, async || assert!(!poster.is_finished())).await;
+    hold.commit(unread).await.unwrap();
+    poster.join().unwrap();
+}
