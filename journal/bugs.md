@@ -618,3 +618,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2219](2219-a-salvages-survivor-kept-its-data.md) A salvage's survivor kept its data when it was removed.
 - [2220](2220-many-trims-filled-a-quota.md) Many trims filled a quota.
 - [2321](2321-a-producer-no-longer-waited-for-readers.md) A fix kept an HTTP producer from waiting for its readers.
+- [2443](2443-an-unlisted-answer-outlasted-its-trim.md) An unlisted answer outlasted its trim.
+- [2444](2444-a-late-entry-kept-a-deleted-name.md) A late entry kept a deleted name.
+- [2445](2445-an-outage-left-a-queued-message-unlisted.md) An outage left a queued message unlisted.
+- [2446](2446-deletions-wrote-names-back-for-each-other.md) Deletions wrote names back for each other.

@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from cluster import PROGRAM, Cluster, until
 from fastapi import FastAPI
-from turns_kit import Device, Spawn, echo, serving
+from turns_kit import Device, Gate, Spawn, echo, serving
 
 import runnel
 from runnel._connection import Connection
@@ -362,3 +362,28 @@ async def test_a_server_s_wrong_clock_trims_nothing_and_ends_no_wait(
     await turns.reply("c", "a", True)
     await device.sees("a", status="completed", text="True")
     assert await turns.trim("c", 86_400) == 0
+
+
+@pytest.mark.parametrize("call", ["send", "rename"])
+async def test_an_entry_that_a_deletion_has_overtaken_is_taken_out(
+    call: str, client: runnel.Client, topic: str, turns: Turns, gate: Gate
+) -> None:
+    async def is_clean() -> bool:
+        return b"gone" not in await stored(client, topic, "ada/.conversations")
+
+    await store_turns(client, topic, range(1), "ada/gone")
+    await turns.reindex()
+    gate.before(rb"listed", lambda: turns.delete("ada/gone"))
+    await getattr(gate.turns, call)("ada/gone", "more")
+    await until(lambda: gate.passed)
+    await until(is_clean)
+
+
+async def test_many_deletions_at_once_come_to_an_end(client: runnel.Client, topic: str, turns: Turns) -> None:
+    for folder in map(str, range(10)):
+        names = [f"{folder}/{number}" for number in range(4)]
+        await asyncio.gather(*(store_turns(client, topic, range(1), name) for name in names))
+        await turns.reindex(f"{folder}/")
+        await asyncio.wait_for(asyncio.gather(*map(turns.delete, names)), 60)
+        # Each deletion writes at most once for each name.
+        assert (await client.read(f"{folder}/.conversations", topic=topic)).end.seq <= 4 + 4 * 4

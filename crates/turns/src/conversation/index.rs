@@ -7,12 +7,13 @@
 //! An entry has no title, only the position of the record that has it. Reading that record also shows whether the
 //! conversation still exists, and no user's words outlast it in the index.
 //!
-//! Nor do names. A worker or a compaction looks for each conversation after it has written its name, and a deletion
+//! Nor do names. Whoever writes a name looks for its conversation afterwards, and a deletion
 //! reads the index after its conversation has gone. So whichever comes second takes the name out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_channel::oneshot;
 use futures_util::future::{ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use runnel_client_core::Outcome;
@@ -106,18 +107,60 @@ impl Listing {
     /// Safe to repeat, at any time.
     pub async fn write(self, topic: &Topic, name: &str) -> Outcome<()> {
         add(topic, name, self.title, Some(self.time)).await?;
-        if exists(topic, name).await? { Ok(()) } else { unlist(topic, name).await }
+        unlist_if_gone(topic, name).await
+    }
+
+    /// Writes it in the background, however long the index is out of reach. Gives what tells of the end.
+    pub fn keep_writing(self, topic: &Topic, name: &str) -> oneshot::Receiver<()> {
+        let (own, name, (done, listed)) = (in_background(topic), name.to_owned(), oneshot::channel());
+        topic.io.spawn(async move {
+            while let Err(failure) = self.write(&own, &name).await {
+                tracing::warn!("could not list the conversation {name:?}: {failure}");
+                if !failure.error().is_transient() {
+                    break;
+                }
+                own.io.sleep(PATIENCE).await;
+                if matches!(exists(&own, &name).await, Ok(false)) {
+                    break;
+                }
+            }
+            _ = done.send(());
+        });
+        listed
     }
 }
 
-/// Lists a message for its sender, by default with the present time. If that fails, its worker does it.
-pub async fn touch(topic: &Topic, name: &str, title: Position, time: Option<u64>) {
-    // An entry that came much later would give the message a wrong time.
-    let io = topic.io.ending_by(topic.io.deadline().min(topic.io.now() + PATIENCE));
-    _ = add(&Topic { io, ..topic.clone() }, name, title, time).await;
+/// A handle for work that outlasts its call.
+fn in_background(topic: &Topic) -> Topic {
+    let mut own = topic.clone();
+    own.io.shared_deadline = None;
+    own
 }
 
-pub async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) -> Outcome<()> {
+async fn unlist_if_gone(topic: &Topic, name: &str) -> Outcome<()> {
+    if !name.contains('/') || exists(topic, name).await? { Ok(()) } else { unlist(topic, name).await }
+}
+
+/// Lists a message for its sender, by default with the present time. `before` is what the sender had read.
+pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
+    let Conversation { topic, name, transcript, .. } = before;
+    let late = Listing { title, time: time.unwrap_or_else(|| topic.io.time()) };
+    // An entry that came much later would give the message a wrong time.
+    let io = topic.io.ending_by(topic.io.deadline().min(topic.io.now() + PATIENCE));
+    match add(&Topic { io, ..topic.clone() }, name, title, time).await {
+        Ok(()) => {
+            let (own, name) = (in_background(topic), name.clone());
+            topic.io.spawn(async move { _ = unlist_if_gone(&own, &name).await });
+        }
+        // Its worker lists it too, but behind an unfinished turn that may take days.
+        Err(failure) if failure.error().is_transient() && transcript.current().is_some() => {
+            drop(late.keep_writing(topic, name))
+        }
+        Err(_) => {}
+    }
+}
+
+async fn add(topic: &Topic, name: &str, title: Position, time: Option<u64>) -> Outcome<()> {
     let Some((folder, leaf)) = name.rsplit_once('/') else { return Ok(()) };
     let entry: Stored = (leaf.into(), title.life, title.seq, time.map(|time| (time, 0)));
     let appended =
@@ -162,7 +205,7 @@ async fn read(topic: &Topic, folder: &str) -> Outcome<(Vec<(String, Entry)>, Opt
     Ok((entries, after))
 }
 
-pub async fn exists(topic: &Topic, name: &str) -> Outcome<bool> {
+async fn exists(topic: &Topic, name: &str) -> Outcome<bool> {
     let io = topic.io.ending_by(topic.io.deadline());
     let info = Patience::new(&io).repeat(|| io.inspect(topic.channel(name))).await;
     Ok(unless(&[Code::BadName], info)?.is_some_and(|info| info.exists))
@@ -186,33 +229,32 @@ pub async fn unlist(topic: &Topic, name: &str) -> Outcome<()> {
 
 /// The next compaction makes up for one that fails.
 fn compact_later(topic: &Topic, folder: &str, gone: BTreeSet<String>) {
-    let (mut own, folder) = (topic.clone(), folder.to_owned());
-    own.io.shared_deadline = None;
+    let (own, folder) = (in_background(topic), folder.to_owned());
     topic.io.spawn(async move { _ = compact(&own, &folder, gone).await });
 }
 
 /// Rewrites the index without the names that have no conversation. If some are given, it does so only if it has any of them.
-async fn compact(topic: &Topic, folder: &str, mut gone: BTreeSet<String>) -> Outcome<()> {
+async fn compact(topic: &Topic, folder: &str, mut found_gone: BTreeSet<String>) -> Outcome<()> {
     loop {
         let (mut entries, end) = read(topic, folder).await?;
-        if !gone.is_empty() {
-            // One of them may have begun again.
-            let listed =
-                entries.iter().map(|(leaf, _)| leaf.clone()).filter(|leaf| gone.contains(leaf)).collect();
-            gone = absent(topic, folder, listed).await?;
-            if gone.is_empty() {
-                return Ok(());
-            }
+        // One of them may have begun again.
+        let listed =
+            entries.iter().map(|(leaf, _)| leaf).filter(|&leaf| found_gone.contains(leaf)).cloned().collect();
+        let gone = absent(topic, folder, listed).await?;
+        if gone.is_empty() && !found_gone.is_empty() {
+            return Ok(());
         }
         entries.retain(|(leaf, _)| !gone.contains(leaf));
         entries.truncate(MAX_LISTED);
         if unless(GONE, replace(topic, folder, &entries, end).await)?.is_none() {
             return Ok(());
         }
-        gone = absent(topic, folder, entries.into_iter().map(|(leaf, _)| leaf).collect()).await?;
-        if gone.is_empty() {
+        let more = absent(topic, folder, entries.into_iter().map(|(leaf, _)| leaf).collect()).await?;
+        if more.is_empty() {
             return Ok(());
         }
+        // Rivals that forgot a name could write it back for each other without end.
+        found_gone.extend(more);
     }
 }
 

@@ -219,7 +219,7 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         }
     };
     drop(ticket);
-    index::touch(&topic, &conversation.name, conversation.title_position().unwrap_or(stored), time).await;
+    index::touch(&conversation, conversation.title_position().unwrap_or(stored), time).await;
     Ok(())
 }
 
@@ -314,7 +314,7 @@ pub async fn rename(topic: Topic, name: String, title: String) -> Outcome<()> {
     let append = Append { mode: Mode::Existing.into(), messages, ..Append::default() };
     let stored = topic.io.append(topic.channel(&name), append).await?.end.unwrap_or_default();
     // The earliest time leaves the conversation where it is in the list. A token without `consume` leaves this to a worker.
-    unless(&[Code::Forbidden], index::add(&topic, &name, stored, Some(0)).await)
+    unless(&[Code::Forbidden], index::Listing { title: stored, time: 0 }.write(&topic, &name).await)
         .map(drop)
         .map_err(|failure| Failure::Unknown(failure.error().clone()))
 }

@@ -4,7 +4,7 @@
 //! never reclaims what is unread, so nobody commits an output before then, however long its turn stays open.
 //! Afterwards it expires within seconds, so that deleting the conversation leaves no copy of the answer.
 //!
-//! It also stays unread until the conversation is listed. If its worker dies before that, a sweep finds it and does so.
+//! Until the conversation is listed, one of its outputs stays unread. If its worker dies, a sweep finds that and lists it.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use runnel_proto::wire::{Append, ChannelInfo, Form};
 use runnel_proto::{Position, Token};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::conversation::{Conversation, Want};
+use crate::conversation::{Conversation, Want, index};
 use crate::io::{Io, outgoing};
 use crate::json::Object;
 use crate::topic::Topic;
@@ -30,6 +30,7 @@ const SWEEP_EVERY: u64 = 3_600_000;
 const SWEEP_AGAIN: Duration = Duration::from_secs(5);
 /// A sweep passes over open outputs that were written to in the last so many milliseconds, since they have a worker.
 const QUIET: u32 = 1_200_000;
+const REMINDER_NAMES: u64 = 8;
 
 pub fn renewal() -> u32 {
     QUIET / 2
@@ -44,6 +45,22 @@ pub async fn create(topic: &Topic, output: Channel) -> Outcome<Position> {
     let append =
         Append { messages: vec![outgoing(Object::default().with_answer(&[]))], form, ..Append::default() };
     Ok(topic.io.append(output, append).await?.end.unwrap_or_default())
+}
+
+/// Makes an empty, closed output, which tells sweeps of an unlisted conversation and keeps no answer meanwhile.
+pub async fn create_reminder(topic: &Topic, name: &str, token: u64) -> Option<(Channel, Position)> {
+    // Some shards are out of reach, so it tries several names. Their numbers lie above every fencing token.
+    for number in 1..=REMINDER_NAMES {
+        let hasty = Topic { io: topic.io.ending_by(topic.io.now() + index::PATIENCE), ..topic.clone() };
+        let reminder = topic
+            .output(name, u64::MAX - token.wrapping_mul(REMINDER_NAMES).wrapping_add(number) % (1 << 48));
+        if create(&hasty, reminder.clone()).await.is_ok()
+            && let Ok(last) = close(&topic.io, reminder.clone(), Mode::Existing).await
+        {
+            return Some((reminder, last));
+        }
+    }
+    None
 }
 
 /// Gives the output's last position, after which nothing can be added.

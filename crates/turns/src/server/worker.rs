@@ -211,17 +211,21 @@ impl Worker<'_> {
             self.outputs.iter().filter(|&(&epoch, _)| self.has_recorded_answer || epoch == self.token());
         let unneeded: Vec<_> =
             unneeded.map(|(&epoch, &last)| (topic.output(&self.loan.name, epoch), last)).collect();
-        if io.within(index::PATIENCE, OptionFuture::from(listed.as_mut())).await.is_some() {
-            listed = None;
-        }
-        let is_listed = listed.is_none();
+        let is_listed = io.within(index::PATIENCE, OptionFuture::from(listed.as_mut())).await.is_some();
         let release = async move {
-            OptionFuture::from(listed).await;
             for (output, last) in unneeded {
                 outputs::release(&io, output, last).await;
             }
         };
-        if is_listed { release.await } else { topic.io.spawn(release) }
+        let Some(listed) = listed.filter(|_| !is_listed) else { return release.await };
+        // A server that is draining waits for its workers, and for nothing in the background.
+        let Some((reminder, last)) = outputs::create_reminder(topic, &self.loan.name, self.token()).await
+        else {
+            return topic.io.spawn(listed.then(|_| release));
+        };
+        release.await;
+        let io = topic.io.clone();
+        topic.io.spawn(listed.then(move |_| async move { outputs::release(&io, reminder, last).await }));
     }
 
     async fn wind_up(&mut self) {
@@ -230,25 +234,8 @@ impl Worker<'_> {
         }
     }
 
-    /// Lists the conversation in the background, however long its index is out of reach. Gives what tells of the end.
     fn list(&self) -> Option<oneshot::Receiver<()>> {
-        let (topic, name, listing) =
-            (self.server.topic.clone(), self.loan.name.clone(), self.conversation.listing()?);
-        let (done, listed) = oneshot::channel();
-        self.loan.io.spawn(async move {
-            while let Err(failure) = listing.write(&topic, &name).await {
-                tracing::warn!("could not list the conversation {name:?}: {failure}");
-                if !failure.error().is_transient() {
-                    break;
-                }
-                topic.io.sleep(SETBACK).await;
-                if matches!(index::exists(&topic, &name).await, Ok(false)) {
-                    break;
-                }
-            }
-            _ = done.send(());
-        });
-        Some(listed)
+        Some(self.conversation.listing()?.keep_writing(&self.server.topic, &self.loan.name))
     }
 
     /// How many attempts at the current turn the broker has counted as failed.
