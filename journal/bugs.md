@@ -622,3 +622,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2444](2444-a-late-entry-kept-a-deleted-name.md) A late entry kept a deleted name.
 - [2445](2445-an-outage-left-a-queued-message-unlisted.md) An outage left a queued message unlisted.
 - [2446](2446-deletions-wrote-names-back-for-each-other.md) Deletions wrote names back for each other.
+- [2322](2322-a-token-function-under-gevent-got-no-thread.md) A token function under gevent got no real thread.
+- [2323](2323-a-forked-child-refused-what-its-parent-did.md) A forked child called refused what its parent did.

@@ -60,10 +60,12 @@ class Node:
     async def running(self, *flags: str) -> AsyncIterator[Node]:
         words = f"serve --data data --listen 127.0.0.1:{self.port} --http 127.0.0.1:{self.http} --shards 2"
         words += " --tls certs/127.0.0.1 --token-keys token-keys.json --log-format json"
+        is_new = not (self.folder / "data").exists()
         with open(self.folder / "log", "ab") as log:
             process = subprocess.Popen([PROGRAM, *words.split(), *flags], cwd=self.folder, stderr=log)
         try:
-            self.call("cluster init")
+            if is_new:
+                self.call("cluster init")
             self.position = self.call(f"send alice/chat {BODY}")
             await until(lambda: self.ask("GET /readyz", None)[0] == 200)
             yield self

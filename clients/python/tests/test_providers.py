@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+import subprocess
+import sys
 import threading
 
 import pytest
-from cluster import PATIENCE, until
+from cluster import PATIENCE, Cluster, until
 from stage import Stage
 
 import runnel
@@ -60,3 +62,26 @@ async def test_a_function_that_was_cancelled_is_asked_again(stage: Stage) -> Non
     stage.a.refusals = 1
     await stage.client(token=provide).ready()
     assert stage.a.hellos[0].access_token == "second"
+
+
+# Only the client's own thread can end the send while the function blocks unknown to gevent.
+GEVENT_SCRIPT = """
+import _thread
+lock = _thread.allocate_lock()
+import gevent.monkey; gevent.monkey.patch_all()
+import runnel.blocking
+
+lock.acquire()
+client = runnel.blocking.Client(token=lambda: str(lock.acquire(timeout=20) or print("stuck")))
+try:
+    client.send("chat", "a", timeout=0.1)
+except runnel.Refused:
+    print("refused")
+client.abort()
+"""
+
+
+def test_a_plain_function_has_a_real_thread_under_gevent(cluster: Cluster) -> None:
+    command = [sys.executable, "-c", GEVENT_SCRIPT]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "refused\n"), ran.stderr

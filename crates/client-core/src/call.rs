@@ -123,7 +123,11 @@ impl Call {
     }
 
     pub fn may_have_taken_effect(&self) -> bool {
-        let only_looks = matches!(
+        self.is_sent && !self.only_looks()
+    }
+
+    pub fn only_looks(&self) -> bool {
+        matches!(
             self.wire.kind,
             Some(
                 Kind::Read(_)
@@ -134,8 +138,7 @@ impl Call {
                     | Kind::Reattach(_)
                     | Kind::Join(_)
             )
-        );
-        self.is_sent && !only_looks
+        )
     }
 
     /// The outcome of giving up on it, provided that it is never sent again.

@@ -7,11 +7,10 @@ import contextvars
 import functools
 import inspect
 import os
-import threading
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from ._spawning import reporting_to_loop
+from ._spawning import reporting_to_loop, start_daemon
 
 Provider = Callable[[], str | Awaitable[str]]
 # The token, the path of a file that something else keeps fresh, or a function that gives one.
@@ -62,7 +61,7 @@ class Bearer:
             run, outcome = reporting_to_loop(functools.partial(contextvars.copy_context().run, source), "it")
             # The error of a call that has been given up is of no interest.
             outcome.add_done_callback(asyncio.Future.exception)
-            threading.Thread(target=run, name="runnel-token", daemon=True).start()
+            start_daemon(run, "runnel-token")
             self._calls.append(outcome)
         first = await _first_of(self._calls)
         self._calls.clear()

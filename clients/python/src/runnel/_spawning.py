@@ -51,6 +51,14 @@ def sender_to_hub(gevent: Any) -> Callable[[Callable[[], object]], None]:
     return _senders[hub]
 
 
+def start_daemon(run: Callable[[], None], name: str) -> None:
+    """Runs a function on a real daemon thread, which nobody joins."""
+    if patching_gevent():
+        sys.modules["gevent.monkey"].get_original("_thread", "start_new_thread")(run, ())
+    else:
+        threading.Thread(target=run, name=name, daemon=True).start()
+
+
 def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
     """Runs a function on a real daemon thread. Returns a function that joins it."""
     if patching_gevent():

@@ -306,8 +306,8 @@ impl Machine {
     }
 
     pub(super) fn give_up(&mut self, call: &Call, cause: Error) {
-        // In a forked child, the parent still has the send.
-        if call.is_pipelined && self.closed_by.code() == Code::ClientCopied {
+        // In a forked child, the parent still has the call.
+        if self.closed_by.code() == Code::ClientCopied && call.wire.kind.is_some() && !call.only_looks() {
             return self.fail(call, Failure::Unknown(self.closed_by.clone()));
         }
         self.fail(call, call.given_up(cause));

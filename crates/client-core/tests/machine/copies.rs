@@ -65,3 +65,13 @@ fn a_forked_child_does_not_call_refused_what_its_parent_will_send() {
         ["unknown CLIENT_COPIED", "refused CLIENT_COPIED"]
     );
 }
+
+#[test]
+fn a_forked_child_refuses_only_the_unanswered_calls_that_change_nothing() {
+    use runnel_client_core::Operation::{Attach, Inspect};
+    let mut stage = Stage::new(config());
+    let calls = [Attach("chat".into()), Inspect("chat".into())].map(|operation| stage.call(operation));
+    stage.machine.abort_after_fork();
+    stage.settle();
+    assert_eq!(calls.map(|call| stage.outcome(call)), ["unknown CLIENT_COPIED", "refused CLIENT_COPIED"]);
+}
