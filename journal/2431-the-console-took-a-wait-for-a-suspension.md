@@ -7,3 +7,5 @@
 **Fix.** A conversation's page goes by the turns that it shows, also in what it says after Resume. Lists do not read turns, so they say "Waiting or suspended".
 
 **Test.** `test_a_folder_s_index_is_no_conversation_and_a_wait_is_no_suspension`, in Chromium.
+
+**Still open** is a wait behind ten messages, which is not among the turns on show. `test_a_wait_behind_ten_messages_is_no_suspension` is expected to fail.

@@ -192,3 +192,23 @@ async def test_counts_that_leave_something_out_say_so(nodes: LocalCluster, page:
     await page.route(f"{url}?*", lambda route: route.fulfill(json=picture))
     await page.goto(nodes.urls[0])
     await expect(page.locator(".figure", has_text="Live channels")).to_contain_text("incomplete")
+
+
+@pytest.mark.xfail(strict=True, reason="the page looks for a wait only among the ten turns that it shows")
+async def test_a_wait_behind_ten_messages_is_no_suspension(
+    nodes: LocalCluster, client: runnel.Client, page: Page
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield await turn.wait("approval")
+
+    turns = await Turns.open(client)
+    for _ in range(11):
+        await turns.send("c", "?")
+    async with background() as spawn:
+        spawn(turns.serve(answer))
+        await page.goto(f"{nodes.urls[0]}/#channel?topic=turns&name=c")
+        await expect(card(page, "Turns")).to_contain_text("queued")
+        await expect(card(page, "Readers")).to_contain_text("Waiting")
+        await page.get_by_role("button", name="Resume").click()
+        await expect(page.get_by_role("status")).to_contain_text(".")
+        assert "still waiting for a reply" in await page.get_by_role("status").inner_text()
