@@ -67,6 +67,12 @@ run("topic", "create", "chat", "--history", "90d", "--idle", "90d")
 run("cluster", "set", "--bucket", "s3://bucket/history")
 run("cluster", "set", "--cold-after", "100ms")
 converse("old")
+# SeaweedFS can take 10 s over an early upload.
+end = time.time() + 60
+while "keeps 1," not in cluster.cli("cluster", "prune-bucket", "--dry-run").stdout:
+    require(time.time() < end, "No pack was written.")
+    time.sleep(0.5)
+run("cluster", "erase")
 damaged = []
 for number, rule in enumerate(FAILURES):
     nginx = gateway(rule, nginx)
