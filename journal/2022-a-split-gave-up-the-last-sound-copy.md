@@ -13,6 +13,9 @@ and had nothing. The sender's disk was lost before the upper half had been copie
   keeps its old data until the child has been copied, and then pulls the lower half again. Meanwhile the old data answers requests for missing messages.
 - A move keeps the old copies until every voter has just reported that it needs nothing from them, and is receiving no transfer.
 
+An independent test of the first version saw such a replica discard its whole copy for lack of room, just after it had put the lower half off. It now keeps the copy until a child has been copied,
+or the shard has a majority without it. If the upper half does not fit, both halves wait for room or for the absent node.
+
 **Rejected.** To remember which followers had reported tombstones fails at a restart. To wait for the absent node would stop both halves, though a majority is up.
 
 **Tests.** `splits::a_replica_that_has_missed_a_split_keeps_the_upper_half_while_an_absent_one_may_lack_messages` and `message_repair::a_move_keeps_the_old_copy_while_an_absent_follower_lacks_a_message`.

@@ -146,7 +146,7 @@ impl Node {
         let copied = BTreeSet::from_iter(copied.filter(|&it| self.waiting_ancestor(it).is_some()));
         let new = copied.difference(&self.view.copied_children);
         for ancestor in Vec::from_iter(new.filter_map(|&it| self.waiting_ancestor(it))) {
-            self.with_shard(ancestor, |it, cx| it.hasten_transfer(cx.now));
+            self.with_shard(ancestor, |it, cx| it.child_copied(cx.now));
         }
         self.view.copied_children = copied;
     }

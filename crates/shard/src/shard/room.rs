@@ -324,6 +324,10 @@ impl Shard {
 
     /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
     pub(super) fn redundant_through(&self) -> Option<LogEnd> {
+        // While the shard lacks a replica, this copy may be one of just two that have the upper half.
+        if self.splits.has_uncopied_child && self.awaits_copied_children() && self.demand.catch_up.is_needed {
+            return None;
+        }
         let is_following = self.election_timer.has_leader() && !self.leads();
         // The child of a missed split has a vote, and has confirmed nothing.
         let least = u64::from(self.has_copy());

@@ -57,6 +57,8 @@ pub struct Splits {
     is_outgrown: bool,
     /// The children from this hash on get their copies by transfers, while this replica still has their data. 0 means none.
     pub(super) copied_first_from: u32,
+    /// No child has got its copy since a transfer was last put off for one.
+    pub(super) has_uncopied_child: bool,
 }
 
 impl Splits {
@@ -216,7 +218,7 @@ impl Shard {
         let must_wait =
             self.has_messages_to_keep() && given_up.any(is_at_risk) && !self.must_split_before(received);
         if must_wait {
-            self.splits.copied_first_from = received.end_hash;
+            (self.splits.copied_first_from, self.splits.has_uncopied_child) = (received.end_hash, true);
         }
         must_wait
     }

@@ -482,3 +482,31 @@ fn both_halves_of_a_split_that_the_full_node_has_missed_go_on_and_no_further_spl
         }
     });
 }
+
+#[test]
+fn a_copy_that_is_kept_for_its_upper_half_is_not_discarded_before_that_has_been_copied() {
+    play(|world, crowd| {
+        crowd.send(world, DISK / 4);
+        world.kill(C);
+        crowd.send(world, DISK / 20);
+        let client = world.add_client();
+        world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+        world.run_for(seconds(30));
+        for node in [A, B] {
+            world.kill(node);
+            world.start(node);
+            world.run_for(seconds(5));
+        }
+        [A, B].into_iter().for_each(|node| world.slow_link(node, C, seconds(1) / 20));
+        world.start(C);
+        world.run_until("C serves", seconds(20), |world| !world.is_waiting(C));
+        world.run_for(seconds(1) / 2);
+        world.kill(B);
+        let has_child = |world: &mut World| world.status(C).is_some_and(|it| it.replicas.len() == 3);
+        world.run_until("C has put the lower half off", seconds(60), has_child);
+        world.leave_free(C, RESERVE);
+        world.run_for(seconds(30));
+        assert_eq!(world.counter(C, "copies_discarded"), 0);
+        world.start(B);
+    });
+}
