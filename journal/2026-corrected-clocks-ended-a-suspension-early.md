@@ -13,4 +13,4 @@ A second clock for suspensions would have to be part of every record's settling.
 
 **Tests.** `leaps::a_suspension_until_a_time_does_not_end_early_after_clocks_have_been_set_right` and `leader_lease::a_leader_whose_monotonic_clock_has_stood_still_does_not_use_the_rest_of_its_lease`.
 
-**Cost.** A suspension until a time that is made during a false leap back ends late by that leap. A jump ahead delays deliveries for a round trip.
+**Cost.** A suspension until a time that is made during a false leap back ends late by that leap. So does a long one after a true correction, once the log has fallen back: `corrected-clocks-end-a-long-suspension-late`. A jump ahead delays deliveries for a round trip.
