@@ -624,3 +624,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2446](2446-deletions-wrote-names-back-for-each-other.md) Deletions wrote names back for each other.
 - [2322](2322-a-token-function-under-gevent-got-no-thread.md) A token function under gevent got no real thread.
 - [2323](2323-a-forked-child-refused-what-its-parent-did.md) A forked child called refused what its parent did.
+- [2447](2447-a-reply-waited-behind-another-turns-stop.md) A reply waited behind another turn's stop.

@@ -1231,5 +1231,9 @@ test("a reply does not wait for a message that is held up", async (t) => {
     yield (await turn.wait<string>("approval"))!;
   });
   const waiting = await sees(await turns.send("c", "?"), { status: "waiting" });
-  await Promise.all([page.send("more"), page.reply(waiting, "yes").then(() => (isLimited = false))]);
+  await Promise.all([
+    page.send("more", "next"),
+    page.stop("next"),
+    page.reply(waiting, "yes").then(() => (isLimited = false)),
+  ]);
 });

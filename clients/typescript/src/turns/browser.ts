@@ -209,7 +209,8 @@ export class Conversation<Content = unknown> {
   #stream: AbortController | undefined;
   /** Requests are made one after another, so that they keep their order through retries. */
   #lastRequest: Promise<unknown> = Promise.resolve();
-  #lastStop: Promise<unknown> = Promise.resolve();
+  /** The end of this page's latest stop of each turn, by the turn's id. */
+  readonly #stops = new Map<string | undefined, Promise<void>>();
   /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
   readonly #inDoubt = new Set<string>();
   /** The id of the latest message, unless that was refused. */
@@ -287,8 +288,8 @@ export class Conversation<Content = unknown> {
     const post = () => this.#post("reply", id, body, (status) => status === 204);
     const earlier = this.#replies.get(key)?.made;
     if (earlier) return earlier.then(post, () => this.reply(turn, value));
-    // A message that is held up must not let the wait time out, but an earlier stop comes first.
-    const stop = this.#lastStop;
+    // A message that is held up must not let the wait time out, but an earlier stop of its turn comes first.
+    const stop = this.#stops.get(id) ?? Promise.resolve();
     const made = this.#inOrder(0, () => stop.then(post)).catch((error: unknown) => {
       this.#replies.delete(key);
       this.#tellStatus();
@@ -354,7 +355,10 @@ export class Conversation<Content = unknown> {
       const body = JSON.stringify(named === undefined ? { key } : { id: named });
       return this.#post("stop", key, body, (status) => status === 204);
     });
-    this.#lastStop = made.catch(() => {});
+    this.#stops.set(
+      id ?? seen,
+      made.catch(() => {}),
+    );
     await made;
   }
 

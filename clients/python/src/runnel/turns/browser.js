@@ -99,7 +99,8 @@ export class Conversation {
     #stream;
     /** Requests are made one after another, so that they keep their order through retries. */
     #lastRequest = Promise.resolve();
-    #lastStop = Promise.resolve();
+    /** The end of this page's latest stop of each turn, by the turn's id. */
+    #stops = new Map();
     /** The routes and ids of the requests that have had an attempt with an unknown outcome, and no success. */
     #inDoubt = new Set();
     /** The id of the latest message, unless that was refused. */
@@ -172,8 +173,8 @@ export class Conversation {
         const earlier = this.#replies.get(key)?.made;
         if (earlier)
             return earlier.then(post, () => this.reply(turn, value));
-        // A message that is held up must not let the wait time out, but an earlier stop comes first.
-        const stop = this.#lastStop;
+        // A message that is held up must not let the wait time out, but an earlier stop of its turn comes first.
+        const stop = this.#stops.get(id) ?? Promise.resolve();
         const made = this.#inOrder(0, () => stop.then(post)).catch((error) => {
             this.#replies.delete(key);
             this.#tellStatus();
@@ -238,7 +239,7 @@ export class Conversation {
             const body = JSON.stringify(named === undefined ? { key } : { id: named });
             return this.#post("stop", key, body, (status) => status === 204);
         });
-        this.#lastStop = made.catch(() => { });
+        this.#stops.set(id ?? seen, made.catch(() => { }));
         await made;
     }
     /** Stops watching. The answers go on without this reader. */
