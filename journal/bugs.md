@@ -625,3 +625,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2322](2322-a-token-function-under-gevent-got-no-thread.md) A token function under gevent got no real thread.
 - [2323](2323-a-forked-child-refused-what-its-parent-did.md) A forked child called refused what its parent did.
 - [2447](2447-a-reply-waited-behind-another-turns-stop.md) A reply waited behind another turn's stop.
+- [2319](2319-two-views-of-a-conversation-shared-an-etag.md) A redacted and a full read shared an ETag.

@@ -87,6 +87,11 @@ impl Asked {
         })
     }
 
+    /// Whether its reads lack what in a conversation is for the handlers.
+    pub fn is_redacted(&self) -> bool {
+        !self.caller.consumes_in_any_group(Scope::Channel(&self.topic, &self.name))
+    }
+
     /// The hash by which the channel belongs to a shard.
     pub fn channel_hash(&self) -> u32 {
         name::hash(&self.topic, &self.name)

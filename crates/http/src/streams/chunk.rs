@@ -5,6 +5,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use runnel_client::{Bytes, Followed, Form, Position, wire};
 
+use super::asked::Asked;
 use super::offset::Bookmark;
 use super::{headers, json};
 
@@ -94,11 +95,14 @@ impl Chunk {
     }
 
     /// A 200 with an ETag, or a 304 if the request names that.
-    pub fn tagged_response(&self, request: &HeaderMap, body: Bytes) -> Response {
+    pub fn tagged_response(&self, asked: &Asked, body: Bytes) -> Response {
         // A cache keeps the headers that a 304 leaves out, so the tag covers those that can come and go.
         let state = u8::from(self.is_up_to_date()) + u8::from(self.is_last());
-        let tag = format!("\"{}:{}:{state}\"", self.after, self.next_bookmark());
-        let lists = request.get_all(header::IF_NONE_MATCH).into_iter().filter_map(|list| list.to_str().ok());
+        // A browser's cache may have the answer to a token that was shown more of a conversation, or less.
+        let view = if asked.is_redacted() { "r" } else { "" };
+        let tag = format!("\"{}:{}:{state}{view}\"", self.after, self.next_bookmark());
+        let lists =
+            asked.headers.get_all(header::IF_NONE_MATCH).into_iter().filter_map(|list| list.to_str().ok());
         let mut known = lists.flat_map(|list| list.split(',')).map(|tag| tag.trim().trim_start_matches("W/"));
         let response = match known.any(|known| known == tag || known == "*") {
             true => (StatusCode::NOT_MODIFIED, self.progress()).into_response(),

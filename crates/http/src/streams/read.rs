@@ -25,7 +25,7 @@ pub async fn catch_up(streams: &Streams, asked: &Asked) -> Result<Response, Prob
     let client = &streams.client(asked)?;
     let read = gather(client, &channel, offset.follow());
     let (chunk, body) = streams.reads.in_turn(asked, client, &channel, offset.position(), read).await?;
-    Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(&asked.headers, body) })
+    Ok(if offset == Offset::Now { chunk.response() } else { chunk.tagged_response(asked, body) })
 }
 
 /// Reads page after page, since the stock clients' catch-up mode takes one answer for the whole stream.

@@ -276,3 +276,29 @@ async fn the_libraries_for_http_log_nothing_of_a_request() {
     let log = node.end().await.stderr;
     assert!(log.contains("runnel") && !log.contains("h2::"), "{log}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_cannot_give_a_consumer_s_answer_to_a_token_that_may_only_read() {
+    use crate::harness::web::expect;
+    use runnel_auth::Action::{Consume, Read};
+    let guarded = Guarded::start_with(1, |options| {
+        options.http = runnel_bench::cluster::http_addresses(&options.addresses).unwrap()
+    });
+    guarded.cluster.client().await.send("chat", "x").await.unwrap();
+    let get = |status, action, known: &str| {
+        let bearer = format!(
+            "Bearer {}",
+            guarded.token("ada", &[crate::harness::guarded::on_prefix(action, "default", "")])
+        );
+        let headers = [("Authorization", &bearer[..]), ("If-None-Match", known)];
+        let answer = expect(
+            status,
+            guarded.cluster.http(NodeId(1)).unwrap(),
+            "GET /v1/topics/default/chat",
+            &headers,
+            "",
+        );
+        answer.header("etag").unwrap().to_owned()
+    };
+    get(304, Read, &get(200, Read, &get(200, Consume, "\"none\"")));
+}
