@@ -178,7 +178,7 @@ impl Node {
         heirs.filter_map(|it| self.workers.shard(ShardId(it.id))).find(|it| it.has_data_of(child))
     }
 
-    /// The descendant that must go on from the offspring of a repeated split, if its own shard does not.
+    /// The descendant that must go on from an offspring, if its own shard does not.
     pub(super) fn heir_of_offspring(&self, child: &Shard) -> Option<ShardId> {
         let descends = |it| self.view.cluster.lineage(it).any(|it| it.id == child.shard.0);
         let sources = self
@@ -186,8 +186,7 @@ impl Node {
             .cluster
             .shards_on(self.view.node)
             .filter(|it| self.is_salvaged_here(it) && descends(it));
-        let mut covered =
-            sources.filter(|it| !child.has_voters() && child.has_channels_of(it)).map(|it| ShardId(it.id));
+        let mut covered = sources.filter(|it| child.has_channels_of(it)).map(|it| ShardId(it.id));
         covered.find(|&it| self.workers.shard(it).is_none()).filter(|&it| it != child.shard)
     }
 
