@@ -51,7 +51,9 @@ impl<'a> Pause<'a> {
         let Operation::Suspend { end, outcome, .. } = step.operation() else { return None };
         let asked = match *end {
             SuspendEnd::UntilMs(until) => {
-                Span::new(millis(until), (millis(until) + run.leap_back).min(FOREVER).max(millis(until)))
+                let earlier = run.leaps_back.iter().filter(|(at, _)| *at <= step.span.end);
+                let leap = earlier.map(|&(_, leap)| leap).max().unwrap_or(0);
+                Span::new(millis(until), millis(until).saturating_add(leap).min(FOREVER).max(millis(until)))
             }
             SuspendEnd::ForMs(duration) => Span::new(
                 (step.span.start + millis(duration) - run.cluster_tolerance).min(FOREVER),

@@ -17,8 +17,8 @@ pub struct Run {
     /// How far a time on the cluster's clock may be from the same time on a client's. A duration that the
     /// cluster measures may be out by twice this.
     pub cluster_tolerance: Micros,
-    /// See [`Header::leap_back_us`].
-    pub leap_back: Micros,
+    /// Each [`Header::leap_at`] with its [`Header::leap_back_us`].
+    pub leaps_back: Vec<(Micros, Micros)>,
     pub patience: Micros,
     /// Until when progress is required, if it is.
     pub end: Option<Micros>,
@@ -103,7 +103,10 @@ impl Run {
         Ok(Run {
             clock_tolerance,
             cluster_tolerance: largest(|header| header.cluster_tolerance_us) + CLUSTER_TICK,
-            leap_back: largest(|header| header.leap_back_us.unwrap_or(0)),
+            leaps_back: headers
+                .iter()
+                .filter_map(|it| Some((moment(it.leap_at?), micros(it.leap_back_us?))))
+                .collect(),
             patience: largest(|header| header.patience_us),
             end: ends.into_iter().min(),
             first_fault: first(|_| true),

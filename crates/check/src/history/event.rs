@@ -91,6 +91,9 @@ pub struct Header {
     /// How far most of the nodes' clocks have leapt back. A suspension until a time may be answered with one so much later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_back_us: Option<u64>,
+    /// When they did so. It excuses no call that had ended by then, and none at all if this is absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap_at: Option<Time>,
 }
 
 impl Header {
@@ -102,6 +105,7 @@ impl Header {
             cluster_tolerance_us: cluster_tolerance.as_micros() as u64,
             patience_us: patience.as_micros() as u64,
             leap_back_us: None,
+            leap_at: None,
         }
     }
 }
