@@ -12,4 +12,4 @@ Looking ahead for the entry `Narrow` would not have, and cutting the log would h
 
 A founding shard's summary has no bounds until it splits. My first version forgot that, and the existing tests of splits failed. That also showed that 2003 could take an unrelated shard for an heir, so both searches now check the lineage.
 
-**Not covered.** A salvage that arrives between a split's application and its checkpoint, and takes the lower half from another node.
+[2010](2010-a-logged-split-dropped-a-grandchild.md) and [2011](2011-a-salvage-before-a-splits-checkpoint.md) have what this left open.

@@ -628,3 +628,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2319](2319-two-views-of-a-conversation-shared-an-etag.md) A redacted and a full read shared an ETag.
 - [2010](2010-a-logged-split-dropped-a-grandchild.md) A salvage dropped the last copy of a shard that was two splits away.
 - [2012](2012-the-judge-excused-suspensions-before-a-leap.md) The judge of histories had become too lenient about suspensions.
+- [2011](2011-a-salvage-before-a-splits-checkpoint.md) A salvage in the middle of a split's checkpoint emptied the upper half.

@@ -22,6 +22,13 @@ const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(10);
 
 impl Node {
     pub(super) fn salvage(&mut self, order: &Salvage) -> Result<(), Error> {
+        // The salvage may delete the parent, and an unstarted child would go with it.
+        if self.workers.shards().any(|replica| !replica.state.offspring.is_empty()) {
+            return Err(Error::new(
+                Code::Overloaded,
+                "nothing has been salvaged: this node is still storing a split",
+            ));
+        }
         match &order.salvaged {
             Some(salvaged) => self.take_epoch(salvaged),
             None => self.begin_epoch(order),

@@ -72,7 +72,15 @@ pub async fn salvage(args: Args, connection: &Connection) -> Result<()> {
         salvaged: None,
     };
     let address = &cluster.member(NodeId(seat.node)).expect("it has survived").address;
-    connection.builder()?.salvage(address, order).await?;
+    let limit = Instant::now() + RECOVERY_PATIENCE;
+    loop {
+        match connection.builder()?.salvage(address, order.clone()).await {
+            Err(Failure::Refused(why)) if why.code() == Code::Overloaded && Instant::now() < limit => {
+                tokio::time::sleep(POLL).await
+            }
+            ordered => break ordered.map(drop)?,
+        }
+    }
     let salvaged = describe(connection, address).await.ok().filter(|it| it.epoch != cluster.epoch);
     let Some(salvaged) = salvaged else {
         bail!(
