@@ -307,7 +307,7 @@ async fn what_was_set_aside_can_be_backed_up_and_restored() {
     let (archive, data) = (cluster.root().join("archive"), cluster.root().join("restored"));
     program::run(program::runnel("backup --to").arg(&archive).args(places)).await.ok();
     let address = cluster.address(GOOD);
-    let mut restore = program::runnel(&format!("restore --address {address} --from"));
+    let mut restore = program::runnel(&format!("restore --replace --address {address} --from"));
     program::run(restore.arg(archive).arg("--data").arg(&data)).await.ok();
     let _node =
         program::Running::start(program::runnel(&format!("serve --listen {address} --data")).arg(data));
