@@ -15,6 +15,7 @@ import struct
 import time
 
 from cluster import Cluster, Knob, addr, sh, shim
+from checkpoints import ask_for_checkpoints
 from verdict import SCRATCH, judge, require, say
 
 import runnel
@@ -105,7 +106,8 @@ async def main():
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
 
     async def checkpoint():
-        """An order to erase brings one. So does traffic, every 10 s or 128 MiB."""
+        """An order to erase brings one, unless a node is still at an earlier order."""
+        await asyncio.to_thread(ask_for_checkpoints, cluster)
         await asyncio.to_thread(cluster.cli, "cluster", "erase", "--timeout", "1ms")
         await asyncio.sleep(1.25)
 

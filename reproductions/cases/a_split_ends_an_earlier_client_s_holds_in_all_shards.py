@@ -1,16 +1,18 @@
 """After an upgrade, one split ends the holds that a client of 4c8de10f has in other shards too, with CLIENT_COPIED.
 
-OLD_PYTHON_CLIENT names that commit's clients/python/src. With CONTROL=1 nothing is split.
+The harness has that commit's Python client. With CONTROL=1 nothing is split.
 The promise (CHANGELOG.md): earlier clients lose their holds in the upper half.
 """
 
 import os
+import subprocess
 import sys
 
-from verdict import judge, require
+from verdict import judge
 
-require("OLD_PYTHON_CLIENT" in os.environ, "Set OLD_PYTHON_CLIENT.")
-sys.path.insert(0, os.environ["OLD_PYTHON_CLIENT"])
+archive = os.path.dirname(__file__) + "/../harness/python-client-4c8de10f.tar.gz"
+subprocess.run(["tar", "--no-same-owner", "-xzf", archive], check=True)
+sys.path.insert(0, os.getcwd())
 import asyncio
 import collections
 import contextlib

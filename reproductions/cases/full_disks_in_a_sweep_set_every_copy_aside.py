@@ -19,6 +19,7 @@ import time
 from cluster import Cluster, Knob, addr, sh, shim
 from links import Links, host, one_way
 from operator_steps import empty
+from checkpoints import ask_for_checkpoints
 from verdict import SCRATCH, judge, require, say
 
 import runnel
@@ -104,7 +105,8 @@ async def main():
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
 
     async def checkpoint():
-        """An order to erase brings one. So does traffic, every 10 s or 128 MiB."""
+        """An order to erase brings one, unless a node is still at an earlier order."""
+        await asyncio.to_thread(ask_for_checkpoints, cluster)
         await asyncio.to_thread(cluster.cli, "cluster", "erase", "--timeout", "1ms")
         await asyncio.sleep(1.25)
 
