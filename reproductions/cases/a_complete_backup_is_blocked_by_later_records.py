@@ -45,6 +45,6 @@ for name in names[:2]:
     say(result.stderr)
     statuses.append(result.returncode)
 judge(
-    not any(state == "complete" and status for state, status in zip(states, statuses)),
+    not any(state == "complete" and status for state, status in zip(states, statuses, strict=False)),
     f"`list` says {states}. Restores of the first two end with {statuses}.",
 )

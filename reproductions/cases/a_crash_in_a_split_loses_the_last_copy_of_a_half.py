@@ -18,7 +18,9 @@ CONTROL, NAMES = os.environ.get("CONTROL") == "1", [f"c{number}" for number in r
 LARGE = next(f"large{it}" for it in range(99) if zlib.crc32(b"default\0large%d" % it) * 0x9E3779B1 & 1 << 31)
 syncs = {node: Knob() for node in range(1, 5)}
 # The low rate stands in for a large shard.
-cluster = founded_by_init(4, shards=1, env=lambda node: {"RUNNEL_MOVE_RATE": "64KiB"} | shim(SHIM_SYNC=syncs[node]))
+cluster = founded_by_init(
+    4, shards=1, env=lambda node: {"RUNNEL_MOVE_RATE": "64KiB"} | shim(SHIM_SYNC=syncs[node])
+)
 
 
 async def main():
@@ -34,7 +36,9 @@ async def main():
         syncs[absent].set(100)
         if CONTROL:
             cluster.kill(absent)
-        split = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True))
+        split = asyncio.create_task(
+            asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True)
+        )
         while "splitting" not in cluster.log(shard["leader"], 20):
             await asyncio.sleep(0.002)
         await asyncio.sleep(0.25)
@@ -56,7 +60,10 @@ async def main():
     async with runnel.Client(cluster.servers) as client:
         pages = await asyncio.gather(*(client.read(name) for name in NAMES), return_exceptions=True)
     errors = [page.code.name for page in pages if isinstance(page, Exception)]
-    judge(not errors, f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.")
+    judge(
+        not errors,
+        f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.",
+    )
 
 
 asyncio.run(main())

@@ -57,9 +57,9 @@ async def main():
         if os.environ.get("CONTROL"):
             fleet = Fleet(cluster, PAIRS)
             require(await fleet.ready(), "The servers did not start.")
-            supervisors = [asyncio.create_task(fleet.supervise())]
+            _supervisors = [asyncio.create_task(fleet.supervise())]
         else:
-            supervisors = [asyncio.create_task(supervise(8080 + pair)) for pair in range(PAIRS)]
+            _supervisors = [asyncio.create_task(supervise(8080 + pair)) for pair in range(PAIRS)]
             for pair in range(PAIRS):
                 flags = [
                     "--handler",

@@ -14,8 +14,8 @@ import shutil
 import struct
 import time
 
-from cluster import Cluster, Knob, addr, sh, shim
 from checkpoints import ask_for_checkpoints
+from cluster import Cluster, Knob, addr, sh, shim
 from verdict import SCRATCH, judge, require, say
 
 import runnel

@@ -67,7 +67,7 @@ async def main():
         require(get("new")[0] == 200, "The new stream cannot be read even before the outage.")
 
         bucket.interfere = lambda request: request.command in ("GET", "HEAD") and time.sleep(300)
-        readers = [asyncio.create_task(keep_reading(client, name)) for name in OLD if CONTROL]
+        _readers = [asyncio.create_task(keep_reading(client, name)) for name in OLD if CONTROL]
         for name in [] if CONTROL else OLD:
             threading.Thread(target=keep_getting, args=[name], daemon=True).start()
         await asyncio.sleep(3)

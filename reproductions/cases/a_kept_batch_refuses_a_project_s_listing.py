@@ -33,7 +33,7 @@ async def main():
     async with runnel.Client(cluster.servers, token=token) as client:
         store = RunnelSessionStore(client)
         try:
-            for stored in range(40):
+            for stored in range(40):  # noqa: B007
                 key = {"project_key": project_key_for_directory("."), "session_id": str(uuid.uuid4())}
                 message = {"role": "user", "content": "x" * 100_000}
                 await store.append(

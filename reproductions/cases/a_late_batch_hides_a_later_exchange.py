@@ -132,7 +132,7 @@ async def main():
         require(await shown() == "1", "Exchange 2 was not refused.")
         # A's tries are refused 5 s and 2 s apart in turn. The bug needs the 5 s, so wait for a refusal that ends the 2 s.
         last, times = refusals(), []
-        while len(times) < 2 or times[-1] - times[-2] > 3.5 and len(times) < 4:
+        while len(times) < 2 or (times[-1] - times[-2] > 3.5 and len(times) < 4):
             began = asyncio.get_running_loop().time()
             while asyncio.get_running_loop().time() < began + 7:
                 await asyncio.sleep(0.1)

@@ -81,14 +81,14 @@ async def main():
 
     async with runnel.Client(cluster.servers) as client, serving(app) as url:
         turns = await Turns.open(client)
-        server = asyncio.create_task(turns.serve(answer))
+        _server = asyncio.create_task(turns.serve(answer))
         for thread in ("during the tool", "at the next question"):
             _, last = await asyncio.to_thread(run, url, thread)
             interrupt = {"interruptId": last["outcome"]["interrupts"][0]["id"]}
             approval = asyncio.create_task(
                 asyncio.to_thread(run, url, thread, interrupt | {"status": "resolved", "payload": True})
             )
-            require(await until(lambda: thread in tools, 20), "The approved tool did not start.")
+            require(await until(lambda: thread in tools, 20), "The approved tool did not start.")  # noqa: B023
             if thread == "at the next question":
                 await approval
             status, _ = await asyncio.to_thread(run, url, thread, interrupt | LATE)

@@ -37,7 +37,7 @@ async def main():
     cluster = Cluster(3, shards=3)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        serving = asyncio.create_task(turns.serve(answer))
+        _serving = asyncio.create_task(turns.serve(answer))
         names = {f"user{number}/divorce-{number:03}": ("send", "rename")[number % 2] for number in range(200)}
 
         async def write(name):

@@ -29,7 +29,7 @@ async def main():
     cluster, wrong = Cluster(3, shards=1), []
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        serving = asyncio.create_task(turns.serve(answer, concurrency=8 if IS_CONTROL else 1))
+        _serving = asyncio.create_task(turns.serve(answer, concurrency=8 if IS_CONTROL else 1))
         for case in ("repeated", "late"):
             await turns.send(f"{case}/newer", 0)
             require(await comes_to(turns, f"{case}/newer", ["completed"], 20), "A turn did not end.")

@@ -18,11 +18,17 @@ import runnel
 CONTROL, NAMES = os.environ.get("CONTROL") == "1", [f"c{number}" for number in range(200)]
 syncs = {node: Knob() for node in range(1, 5)}
 # The low rate stands in for large shards.
-cluster = founded_by_init(3, shards=1, env=lambda node: {"RUNNEL_MOVE_RATE": "64KiB"} | shim(SHIM_SYNC=syncs[node]))
+cluster = founded_by_init(
+    3, shards=1, env=lambda node: {"RUNNEL_MOVE_RATE": "64KiB"} | shim(SHIM_SYNC=syncs[node])
+)
 
 
 def name_in(eighth):
-    return next(f"large{it}" for it in range(999) if zlib.crc32(b"default\0large%d" % it) * 0x9E3779B1 >> 29 & 7 == eighth)
+    return next(
+        f"large{it}"
+        for it in range(999)
+        if zlib.crc32(b"default\0large%d" % it) * 0x9E3779B1 >> 29 & 7 == eighth
+    )
 
 
 async def unreadable():
@@ -44,7 +50,9 @@ async def main():
         syncs[absent].set(100)
         if CONTROL:
             cluster.kill(absent)
-        split = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True))
+        split = asyncio.create_task(
+            asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True)
+        )
         while "splitting" not in cluster.log(shard["leader"], 20):
             await asyncio.sleep(0.002)
         await asyncio.sleep(0.25)
@@ -74,7 +82,10 @@ async def main():
         cluster.start(absent)
         time.sleep(8)
         errors = await unreadable()
-    judge(not errors, f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.")
+    judge(
+        not errors,
+        f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.",
+    )
 
 
 asyncio.run(main())

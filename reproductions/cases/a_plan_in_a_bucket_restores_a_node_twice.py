@@ -39,7 +39,7 @@ for folder in folders:
     )
     if CONTROL:
         restores[-1].wait()
-restored = [folder for folder, restore in zip(folders, restores) if restore.wait() == 0]
+restored = [folder for folder, restore in zip(folders, restores, strict=False) if restore.wait() == 0]
 require(restored, "Neither restore has succeeded.")
 
 os.rename(cluster.data(1), f"{cluster.root}/original")

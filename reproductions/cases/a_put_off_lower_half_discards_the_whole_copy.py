@@ -7,6 +7,7 @@ its whole copy to become log-only. Only the bad disk then has the message. With 
 """
 
 import asyncio
+import contextlib
 import glob
 import os
 import shutil
@@ -34,10 +35,8 @@ def files_with(cluster, node, text):
     for path in glob.glob(f"{cluster.data(node)}/**/*.log", recursive=True) + glob.glob(
         f"{cluster.data(node)}/**/*.kept", recursive=True
     ):
-        try:
+        with contextlib.suppress(FileNotFoundError):
             found += [path] * (text in open(path, "rb").read())
-        except FileNotFoundError:
-            pass
     return found
 
 

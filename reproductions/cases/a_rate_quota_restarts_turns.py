@@ -45,7 +45,7 @@ async def main():
     os.environ.update(cluster.access)
     async with runnel.Client(cluster.servers) as user, runnel.Client(cluster.servers, token=token) as server:
         turns = await Turns.open(user)
-        serving = asyncio.create_task((await Turns.open(server)).serve(answer))
+        _serving = asyncio.create_task((await Turns.open(server)).serve(answer))
         for name in NAMES:
             await turns.send(name, "refund my order")
 
@@ -58,7 +58,7 @@ async def main():
         await until(have_ended, 45)
         seen = [
             f"{turn['status']} after {turn['attempt']} attempts, with {runs[name]} runs of its tool"
-            for name, turn in zip(NAMES, await states())
+            for name, turn in zip(NAMES, await states(), strict=False)
         ]
         judge(await have_ended() and set(runs.values()) == {1}, f"The turns are: {'; '.join(seen)}.")
 

@@ -34,6 +34,6 @@ cluster.access = {}
 cluster.found()
 after = asyncio.run(numbers())
 judge(
-    all(new > old for old, new in zip(before, after)),
+    all(new > old for old, new in zip(before, after, strict=False)),
     f"The life and the token were {before} before the restore, and {after} after it.",
 )

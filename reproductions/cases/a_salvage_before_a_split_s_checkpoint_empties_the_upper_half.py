@@ -27,7 +27,9 @@ async def main():
         await asyncio.gather(*(client.send(name, name) for name in NAMES))
         require(cluster.comes_to_rest(), "The replicas did not catch up.")
         syncs[slow].set(100)
-        split = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True))
+        split = asyncio.create_task(
+            asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True)
+        )
         while "splitting" not in cluster.log(shard["leader"], 20):
             await asyncio.sleep(0.002)
         await asyncio.sleep(0.3)
@@ -37,7 +39,10 @@ async def main():
         await asyncio.sleep(1)
         shards = (await client.admin.describe()).shards
         cluster.kill(*lost)
-        require({slow, 4} <= set(shards[1].nodes) and 4 not in shards[2].nodes, "The halves were placed in another way.")
+        require(
+            {slow, 4} <= set(shards[1].nodes) and 4 not in shards[2].nodes,
+            "The halves were placed in another way.",
+        )
     time.sleep(25 if CONTROL else 3.2)
     require(("split off" in cluster.log(slow, 20)) == CONTROL, "The child started at the wrong moment.")
     result = salvage(cluster, *lost)
@@ -47,7 +52,10 @@ async def main():
     async with runnel.Client(cluster.servers) as client:
         pages = await asyncio.gather(*(client.read(name) for name in NAMES), return_exceptions=True)
     errors = [page.code.name for page in pages if isinstance(page, Exception)]
-    judge(not errors, f"Of {len(NAMES)} channels that node {slow} had on its disk, {len(errors)} can't be read: {set(errors)}.")
+    judge(
+        not errors,
+        f"Of {len(NAMES)} channels that node {slow} had on its disk, {len(errors)} can't be read: {set(errors)}.",
+    )
 
 
 asyncio.run(main())

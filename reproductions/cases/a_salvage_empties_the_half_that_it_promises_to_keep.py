@@ -28,7 +28,9 @@ async def main():
         require(cluster.comes_to_rest(), "The replicas did not catch up.")
         # Slow syncs only widen the time between the split's entry and the child's start.
         syncs[absent].set(0 if CONTROL else 100)
-        split = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True))
+        split = asyncio.create_task(
+            asyncio.to_thread(cluster.cli, "cluster", "split", 1, "--deadline", "60s", check=True)
+        )
         while "splitting" not in cluster.log(shard["leader"], 20):
             await asyncio.sleep(0.002)
         await asyncio.sleep(0.25)
@@ -40,7 +42,10 @@ async def main():
         shards = (await client.admin.describe()).shards
         cluster.kill(*lost)
         say([(it.id, list(it.nodes), "leaving", list(it.leaving)) for it in shards])
-        require({absent, 4} <= set(shards[1].nodes) and 4 not in shards[2].nodes, "The halves were placed in another way.")
+        require(
+            {absent, 4} <= set(shards[1].nodes) and 4 not in shards[2].nodes,
+            "The halves were placed in another way.",
+        )
     cluster.start(absent)
     time.sleep(5)
     result = salvage(cluster, *lost)
@@ -49,7 +54,10 @@ async def main():
     async with runnel.Client(cluster.servers) as client:
         pages = await asyncio.gather(*(client.read(name) for name in NAMES), return_exceptions=True)
     errors = [page.code.name for page in pages if isinstance(page, Exception)]
-    judge(not errors, f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.")
+    judge(
+        not errors,
+        f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.",
+    )
 
 
 asyncio.run(main())

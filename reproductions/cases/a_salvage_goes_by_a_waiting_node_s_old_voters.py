@@ -32,4 +32,7 @@ result = salvage(cluster, 2, 4)
 say(result.stdout, result.stderr)
 read = cluster.cli("read", "chat", "--raw")
 cluster.show_status()
-judge(not result.returncode and read.stdout == "hello\n", f"The salvage ended with {result.returncode}. A read gave: {read.stdout}{read.stderr}")
+judge(
+    not result.returncode and read.stdout == "hello\n",
+    f"The salvage ended with {result.returncode}. A read gave: {read.stdout}{read.stderr}",
+)

@@ -24,7 +24,9 @@ async def outcomes(client: runnel.Client) -> dict[str, int]:
 
     calls = [client.send(f"chat-{n}", "hello") for n in range(40)]
     answers = await asyncio.gather(*calls, listing(), return_exceptions=True)
-    return dict(collections.Counter(repr(it)[:60] if isinstance(it, BaseException) else "ok" for it in answers))
+    return dict(
+        collections.Counter(repr(it)[:60] if isinstance(it, BaseException) else "ok" for it in answers)
+    )
 
 
 async def main() -> None:

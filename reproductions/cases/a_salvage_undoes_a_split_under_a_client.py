@@ -25,7 +25,9 @@ async def main():
     async with runnel.Client(cluster.servers) as client:
 
         async def send_all(text):
-            results = await asyncio.gather(*(client.send(name, text) for name in NAMES), return_exceptions=True)
+            results = await asyncio.gather(
+                *(client.send(name, text) for name in NAMES), return_exceptions=True
+            )
             errors = [it for it in results if isinstance(it, Exception)]
             try:
                 listed = len([it async for it in client.channels()])
@@ -33,7 +35,9 @@ async def main():
                 listed = error
             say(text, len(errors), "sends failed", {str(it) for it in errors}, "listed:", listed)
             if errors or listed != len(NAMES):
-                problems.append(f"{text}, {len(errors)} sends failed {set(it.code.name for it in errors)}, and a list gave {listed}.")
+                problems.append(
+                    f"{text}, {len(errors)} sends failed { {it.code.name for it in errors} }, and a list gave {listed}."
+                )
 
         await send_all("At first")
         if CONTROL:
@@ -52,13 +56,19 @@ async def main():
         readers = [asyncio.create_task(drain(hold)) for hold in holds]
         cluster.kill(1, 2)
         cluster.start(3)
-        flying = asyncio.gather(*(client.send(name, "x", timeout=25) for name in NAMES), return_exceptions=True)
+        flying = asyncio.gather(
+            *(client.send(name, "x", timeout=25) for name in NAMES), return_exceptions=True
+        )
         await asyncio.sleep(4)
         require((await asyncio.to_thread(salvage, cluster, 1, 2)).returncode == 0, "The salvage failed.")
         began = time.time()
         say("In flight:", {str(it) for it in await flying if isinstance(it, Exception)}, time.time() - began)
         await send_all("After the salvage")
-        say("Holds that have not ended:", sum(not it.done() for it in readers), {str(it.exception()) for it in readers if it.done()})
+        say(
+            "Holds that have not ended:",
+            sum(not it.done() for it in readers),
+            {str(it.exception()) for it in readers if it.done()},
+        )
         await run("cluster", "split", 2)
         await send_all("After another split")
         say("Holds that have not ended:", sum(not it.done() for it in readers))

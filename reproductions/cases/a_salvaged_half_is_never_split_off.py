@@ -28,7 +28,9 @@ async def fill():
 async def unreadable():
     async with runnel.Client(cluster.servers) as client:
         pages = await asyncio.gather(*(client.read(name) for name in NAMES), return_exceptions=True)
-        failed = [(name, page) for name, page in zip(NAMES, pages) if isinstance(page, Exception)]
+        failed = [
+            (name, page) for name, page in zip(NAMES, pages, strict=False) if isinstance(page, Exception)
+        ]
         # Another shard may have been on all three lost nodes.
         failed = [it for it in failed if client.locate(it[0]).shard in (parent, child)]
         return len(failed), sorted({(client.locate(name).shard, error.code.name) for name, error in failed})
@@ -50,13 +52,21 @@ if not CONTROL:
 cluster.cli("node", "drain", addr(DRAINED), "--no-wait", check=True)
 time.sleep(12)
 placed = {shard["shard"]: set(shard["nodes"]) for shard in cluster.status()["shards"]}
-parted = [it for it in range(1, SHARDS + 1) if placed[it] != placed[it + SHARDS] and ABSENT in placed[it] & placed[it + SHARDS] and DRAINED not in placed[it]]
+parted = [
+    it
+    for it in range(1, SHARDS + 1)
+    if placed[it] != placed[it + SHARDS]
+    and ABSENT in placed[it] & placed[it + SHARDS]
+    and DRAINED not in placed[it]
+]
 # The control's shards may have been evened out in another way. It then loses the same nodes.
 parted = parted or [it for it in range(1, SHARDS + 1) if CONTROL and placed[it + SHARDS] == {1, 2, ABSENT}]
 require(parted, "The drain has parted no two halves.")
 parent, child = parted[0], parted[0] + SHARDS
 lost = sorted(placed[child] - {ABSENT} | {DRAINED})
-say(f"Shard {parent} is on {placed[parent]}, and its upper half {child} on {placed[child]}. Nodes {lost} are lost.")
+say(
+    f"Shard {parent} is on {placed[parent]}, and its upper half {child} on {placed[child]}. Nodes {lost} are lost."
+)
 cluster.kill(*lost)
 cluster.start(ABSENT)
 time.sleep(5)

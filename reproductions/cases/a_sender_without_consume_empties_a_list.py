@@ -31,7 +31,7 @@ async def main():
     ).strip()
     async with runnel.Client(cluster.servers) as worker, runnel.Client(cluster.servers, token=token) as web:
         turns = await Turns.open(worker, idle=IDLE)
-        serving, sender = asyncio.create_task(turns.serve(answer)), await Turns.open(web)
+        _serving, sender = asyncio.create_task(turns.serve(answer)), await Turns.open(web)
         for count in range(1, MESSAGES + 1):
             await sender.send("ada/42", "hello")
             require(await comes_to(turns, "ada/42", count * ["completed"], 5), "A turn did not end.")

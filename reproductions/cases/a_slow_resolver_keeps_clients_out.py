@@ -85,7 +85,7 @@ require(
 say(f"A lookup takes {time.monotonic() - began:.1f} s.")
 
 with ThreadPoolExecutor(len(clients)) as threads:
-    outcomes = dict(zip(clients, threads.map(lambda send: send(), clients.values())))
+    outcomes = dict(zip(clients, threads.map(lambda send: send(), clients.values()), strict=False))
 for client, outcome in outcomes.items():
     say(f"{client}: {outcome}")
 failed = [client for client, outcome in outcomes.items() if outcome != "stored"]

@@ -45,7 +45,9 @@ async def main() -> None:
         ("read", lambda it: client.read(it, limit=1)),
         ("delete", lambda it: client.delete(it, force=True)),
     ):
-        for name, answer in zip(names, await asyncio.gather(*map(call, names), return_exceptions=True)):
+        for name, answer in zip(
+            names, await asyncio.gather(*map(call, names), return_exceptions=True), strict=False
+        ):
             if isinstance(answer, runnel.Error):
                 failed[f"{kind} in shard {client.locate(name).shard}: {answer.code.name}"] += 1
     judge(not failed, f"Of 60 reads and 60 deletes, these failed: {dict(failed)}.")

@@ -59,7 +59,7 @@ async def main():
     cluster, app = Cluster(3, shards=1), FastAPI()
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        answering = asyncio.create_task(turns.serve(answer))
+        _answering = asyncio.create_task(turns.serve(answer))
 
         @app.post("/")
         async def run(input: RunAgentInput):

@@ -44,7 +44,7 @@ async def send(client, name):
 async def main():
     async with runnel.Client(cluster.servers) as client:
         others = [name for name in names if client.locate(name).shard != 1]
-        holds = [asyncio.create_task(hold(client, name)) for name in names]
+        _holds = [asyncio.create_task(hold(client, name)) for name in names]
         sends = asyncio.gather(*[send(client, name) for name in names])
         await asyncio.sleep(1)
         if not os.environ.get("CONTROL"):

@@ -9,6 +9,7 @@ With CONTROL=1 the shard is not split.
 """
 
 import asyncio
+import contextlib
 import glob
 import os
 import time
@@ -34,10 +35,8 @@ def files_with(cluster, node, text):
     for path in glob.glob(f"{cluster.data(node)}/**/*.log", recursive=True) + glob.glob(
         f"{cluster.data(node)}/**/*.kept", recursive=True
     ):
-        try:
+        with contextlib.suppress(FileNotFoundError):
             found += [path] * (text in open(path, "rb").read())
-        except FileNotFoundError:
-            pass
     return found
 
 

@@ -46,7 +46,10 @@ async def main() -> None:
     await ghosts
     if not CONTROL:
         await asyncio.to_thread(cluster.cli, "cluster", "split", shard["shard"], check=True)
-        require("splitting" in cluster.log(leader, 100), "The old leader had resigned before it heard of the split.")
+        require(
+            "splitting" in cluster.log(leader, 100),
+            "The old leader had resigned before it heard of the split.",
+        )
     await asyncio.sleep(3)
     await asyncio.gather(*[client.send(name, "lost") for name in names])
     got: dict[str, list[str]] = {name: [] for name in names}
@@ -67,7 +70,9 @@ async def main() -> None:
         outcomes[f"shard {client.locate(name).shard} has {stored}, and its reader got {got[name]}"] += 1
     say(*(f"\n{count}x {it}" for it, count in outcomes.items()))
     untold = [name for name in names if got[name][-1] != "NOT_HELD"]
-    judge(not untold, f"{len(untold)} of {len(names)} readers were not told that what they had read was undone.")
+    judge(
+        not untold, f"{len(untold)} of {len(names)} readers were not told that what they had read was undone."
+    )
 
 
 logging.disable(logging.ERROR)

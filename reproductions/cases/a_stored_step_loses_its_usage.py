@@ -54,7 +54,7 @@ async def main():
         server = subprocess.Popen([sys.executable, __file__, cluster.servers])
         for name in map(str, range(ROUNDS)):
             await turns.send(name, "hello")
-            require(await until(lambda: server.poll() is not None, 20), "The server did not die.")
+            require(await until(lambda: server.poll() is not None, 20), "The server did not die.")  # noqa: B023
             server = subprocess.Popen([sys.executable, __file__, cluster.servers])
             require(await comes_to(turns, name, ["completed"], 20), "The turn was not taken over.")
             usages.append((await turns.read(name))[0]["usage"])

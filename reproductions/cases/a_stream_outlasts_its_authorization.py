@@ -49,7 +49,7 @@ def ask(user, route, body=None):
 
 
 def watch():
-    threading.Thread(target=lambda stream=ask("bob", "events"): seen.extend(stream), daemon=True).start()
+    threading.Thread(target=lambda stream=ask("bob", "events"): seen.extend(stream), daemon=True).start()  # noqa: B008
 
 
 cluster = Cluster(3, shards=1)

@@ -54,7 +54,10 @@ async def main():
     async with runnel.Client(cluster.servers) as client:
         pages = await asyncio.gather(*(client.read(name) for name in NAMES), return_exceptions=True)
     errors = [page.code.name for page in pages if isinstance(page, Exception)]
-    judge(not errors, f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.")
+    judge(
+        not errors,
+        f"Of {len(NAMES)} channels that node {absent} had on its disk, {len(errors)} can't be read: {set(errors)}.",
+    )
 
 
 asyncio.run(main())

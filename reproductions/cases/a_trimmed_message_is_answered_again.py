@@ -26,7 +26,7 @@ async def answer(turn):
 async def send_all(turns, ids):
     for id in ids:
         await turns.send("42", "refund it", id=id)
-        require(await until(lambda: runs[id], 10), "A turn did not start.")
+        require(await until(lambda: runs[id], 10), "A turn did not start.")  # noqa: B023
     await asyncio.sleep(2)
 
 
@@ -34,7 +34,7 @@ async def main():
     cluster = Cluster(3, shards=1)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        serving = asyncio.create_task(turns.serve(answer, history=0))
+        _serving = asyncio.create_task(turns.serve(answer, history=0))
         await send_all(turns, IDS)
         require(
             os.environ.get("CONTROL") or await turns.trim("42", 0) == len(IDS),

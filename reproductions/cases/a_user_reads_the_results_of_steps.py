@@ -50,7 +50,7 @@ async def main():
     ).strip()
     async with runnel.Client(cluster.servers) as server, runnel.Client(cluster.servers, token=token) as user:
         turns = await Turns.open(server)
-        serving = asyncio.create_task(turns.serve(answer))
+        _serving = asyncio.create_task(turns.serve(answer))
         for name in ("ada/42", "bob/42"):
             await turns.send(
                 name, "Refund order 7.", headers={"upstream-key": SECRETS["the message's header"]}

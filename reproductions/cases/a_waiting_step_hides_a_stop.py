@@ -45,7 +45,7 @@ async def main():
     os.environ.update(cluster.access)
     async with runnel.Client(cluster.servers) as user, runnel.Client(cluster.servers, token=token) as server:
         turns = await Turns.open(user)
-        serving = asyncio.create_task((await Turns.open(server)).serve(answer))
+        _serving = asyncio.create_task((await Turns.open(server)).serve(answer))
         await turns.send("c", "mail the report")
         await asyncio.sleep(2)
         require("began" in seen, "The tool did not begin.")

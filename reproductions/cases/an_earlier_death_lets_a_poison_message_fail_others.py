@@ -72,7 +72,7 @@ async def main():
 
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        supervisor = asyncio.create_task(supervise())
+        _supervisor = asyncio.create_task(supervise())
         if not IS_LIBRARY:
             subprocess.Popen(
                 [BIN, "turns", "serve", "--handler", "http://127.0.0.1:8080", "--authorize", "everybody"],

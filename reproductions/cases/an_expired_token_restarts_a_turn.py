@@ -60,7 +60,7 @@ async def main():
 
     async with runnel.Client(cluster.servers) as user, runnel.Client(cluster.servers, token=token) as server:
         turns = await Turns.open(user)
-        serving = asyncio.create_task(serve(await Turns.open(server)))
+        _serving = asyncio.create_task(serve(await Turns.open(server)))
         await turns.send("c", "go")
         ended = await comes_to(turns, "c", ["completed"], 40)
         say([(it["status"], it["attempt"]) for it in await turns.read("c")])

@@ -54,7 +54,7 @@ async def main():
         ask = Agent("risk", model=own).as_tool("ask", "Asks about the risk", on_stream=lambda _: None)
         agent = Agent("support", model=own, tools=[ask, refund])
         turns = await Turns.open(client)
-        server = asyncio.create_task(
+        _server = asyncio.create_task(
             turns.serve(lambda turn: openai_agents.run(agent, turn, run_config=config))
         )
         await turns.send("c", "Refund order 7", id="a")

@@ -25,7 +25,7 @@ async def main():
     cluster = Cluster(5, shards=10)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        serving = asyncio.create_task(turns.serve(answer))
+        _serving = asyncio.create_task(turns.serve(answer))
         await turns.send("ada/earlier", "hello")
         require(await comes_to(turns, "ada/earlier", ["completed"], 20), "The first turn did not end.")
         described = await client.admin.describe()

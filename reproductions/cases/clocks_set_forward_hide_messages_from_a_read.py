@@ -7,7 +7,7 @@ CONTROL=1: the clocks are always right. OFF=20000 starts them ahead instead. NOD
 import asyncio
 import os
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 from cluster import Cluster
 from machine import Machine
@@ -16,7 +16,7 @@ from verdict import judge
 
 
 def at(seconds: float) -> datetime:
-    return datetime.fromtimestamp(seconds, timezone.utc)
+    return datetime.fromtimestamp(seconds, UTC)
 
 
 async def main() -> None:

@@ -7,7 +7,7 @@ It needs LIMIT=800.
 import asyncio
 import os
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 from cluster import Cluster
 from machine import Machine
@@ -23,7 +23,7 @@ async def main() -> None:
     correct()
     await asyncio.sleep(5)
     resume_at = time.time() + 660
-    await client.suspend("chat", datetime.fromtimestamp(resume_at, timezone.utc))
+    await client.suspend("chat", datetime.fromtimestamp(resume_at, UTC))
     await client.send("chat", b"not yet")
     hold = await client.attach("chat")
     await asyncio.wait_for(hold.next(), 700)

@@ -7,7 +7,7 @@ from 5 s before the call. But the cluster takes the correction for a leap, and s
 import asyncio
 import os
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 from cluster import Cluster
 from machine import Machine
@@ -25,7 +25,7 @@ async def main():
     correct()
     await asyncio.sleep(5)
     resume_at = time.time() + SECONDS
-    await client.suspend("chat", datetime.fromtimestamp(resume_at, timezone.utc))
+    await client.suspend("chat", datetime.fromtimestamp(resume_at, UTC))
     await client.send("chat", b"not yet")
     hold = await client.attach("chat")
     await asyncio.wait_for(hold.next(), SECONDS + 20)

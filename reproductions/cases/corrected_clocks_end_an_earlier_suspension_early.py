@@ -7,7 +7,7 @@ With CONTROL=1 the clocks are always right.
 import asyncio
 import os
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 from cluster import Cluster
 from machine import Machine
@@ -23,7 +23,7 @@ async def main() -> None:
     cluster = Cluster(3, shards=3, env=lambda node: machine.env)
     client, _ = await connect(cluster)
     resume_at = time.time() + SECONDS
-    await client.suspend("chat", datetime.fromtimestamp(resume_at, timezone.utc))
+    await client.suspend("chat", datetime.fromtimestamp(resume_at, UTC))
     correct()
     await client.send("chat", b"not yet")
     hold = await client.attach("chat")

@@ -9,7 +9,9 @@ Promise 14: "channels' names that were deleted or have expired are gone from the
 
 # CONTROL=1 deletes every one of them with `turns.delete`, one after the other.
 import asyncio
+import functools
 import glob
+import operator
 import os
 
 from cluster import Cluster
@@ -35,8 +37,8 @@ async def main():
     cluster = Cluster(3, shards=3)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client, idle=IDLE)
-        serving = asyncio.create_task(turns.serve(answer))
-        everything = sum(NAMES.values(), [])
+        _serving = asyncio.create_task(turns.serve(answer))
+        everything = functools.reduce(operator.iadd, NAMES.values(), [])
         for name in everything:
             await turns.send(name, "hello")
         for name in everything:

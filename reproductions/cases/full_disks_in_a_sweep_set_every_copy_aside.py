@@ -16,10 +16,10 @@ import shutil
 import struct
 import time
 
+from checkpoints import ask_for_checkpoints
 from cluster import Cluster, Knob, addr, sh, shim
 from links import Links, host, one_way
 from operator_steps import empty
-from checkpoints import ask_for_checkpoints
 from verdict import SCRATCH, judge, require, say
 
 import runnel

@@ -3,7 +3,10 @@
 a6452b6b refuses the command with status 3 and changes nothing. With CONTROL=1 node 1 has --join too.
 """
 
-import os, subprocess, time
+import os
+import subprocess
+import time
+
 from cluster import BIN, addr
 from verdict import judge, say
 

@@ -7,7 +7,6 @@ subject's small sends must go on.
 # CONTROL=1 trims nothing.
 import asyncio
 import os
-import time
 
 import wire
 from cluster import BIN, sh
@@ -83,7 +82,7 @@ async def main() -> None:
         require((await sends(10)).endswith("+++++"), "The subject is over its quota before the trims.")
         if not CONTROL:
             commit_and_trim(firsts)
-        erasing = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "erase"))
+        _erasing = asyncio.create_task(asyncio.to_thread(cluster.cli, "cluster", "erase"))
         seen = await sends(130)
     say(seen)
     judge(

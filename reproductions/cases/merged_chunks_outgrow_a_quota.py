@@ -32,7 +32,7 @@ async def main():
     os.environ.update(cluster.access)
     async with runnel.Client(cluster.servers) as user, runnel.Client(cluster.servers, token=token) as server:
         turns = await Turns.open(user)
-        serving = asyncio.create_task((await Turns.open(server)).serve(answer))
+        _serving = asyncio.create_task((await Turns.open(server)).serve(answer))
         await turns.send("c", "report")
         await asyncio.sleep(30)
         status = (await turns.read("c"))[0]["status"]

@@ -9,7 +9,7 @@ import os
 import signal
 import time
 import uuid
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 from cluster import Cluster, sh
 from machine import Machine
@@ -32,7 +32,7 @@ async def main():
         cluster.start(node)
     await require_service(client, channels, "after the reboot")
     await asyncio.sleep(6)
-    since, sent = datetime.fromtimestamp(time.time() - 0.4, timezone.utc), []
+    since, sent = datetime.fromtimestamp(time.time() - 0.4, UTC), []
     for n in range(8):
         sent.append(await client.send("chat", f"message {n}"))
         await asyncio.sleep(1)

@@ -63,7 +63,7 @@ async def main():
     reads = [asyncio.create_task(read(name)) for name in readers]
     await asyncio.sleep(0.2)
     if not os.environ.get("CONTROL"):
-        await asyncio.gather(*[hold.commit(ends[name]) for hold, name in zip(holds, names)])
+        await asyncio.gather(*[hold.commit(ends[name]) for hold, name in zip(holds, names, strict=False)])
     # Other traffic brings the next checkpoint.
     await bulk(130)
     await asyncio.gather(*reads)

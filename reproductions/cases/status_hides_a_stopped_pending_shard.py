@@ -29,7 +29,11 @@ async def main() -> None:
 
     async def stopped_shards() -> set[int]:
         answers = await asyncio.gather(*[client.send(it, "hello") for it in names], return_exceptions=True)
-        return {client.locate(name).shard for name, it in zip(names, answers) if isinstance(it, runnel.Error)}
+        return {
+            client.locate(name).shard
+            for name, it in zip(names, answers, strict=False)
+            if isinstance(it, runnel.Error)
+        }
 
     await stopped_shards()
     cluster.kill(third)

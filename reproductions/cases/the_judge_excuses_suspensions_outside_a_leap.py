@@ -9,7 +9,11 @@ from verdict import judge
 
 S = 1_000_000
 header = {"format": 1, "clock_tolerance_us": 0, "cluster_tolerance_us": 400_000, "patience_us": 10 * S}
-suspend = {"by": {"group": "default"}, "end": {"until_ms": 12_000}, "outcome": {"ok": {"suspended_until_ms": 72_000}}}
+suspend = {
+    "by": {"group": "default"},
+    "end": {"until_ms": 12_000},
+    "outcome": {"ok": {"suspended_until_ms": 72_000}},
+}
 never = dict.fromkeys(["idle_ms", "history_ms"]) | {"max_attempts": 5}
 call = {"client": "a", "topic": "t", "channel": "c", "start": 10 * S, "end": 10 * S + 1000}
 lines = [
@@ -19,7 +23,10 @@ lines = [
     {"call": {**call, "operation": {"suspend": suspend}}},
 ]
 if not os.environ.get("CONTROL"):
-    lines += [{"fault": {"at": 910 * S, "kind": "clock_step"}}, {"header": {**header, "leap_back_us": 3600 * S, "leap_at": 910 * S}}]
+    lines += [
+        {"fault": {"at": 910 * S, "kind": "clock_step"}},
+        {"header": {**header, "leap_back_us": 3600 * S, "leap_at": 910 * S}},
+    ]
 with tempfile.NamedTemporaryFile("w") as file:
     print(*map(json.dumps, lines), sep="\n", file=file, flush=True)
     result = subprocess.run([os.environ["RUNNEL"], "check", file.name], capture_output=True, text=True)

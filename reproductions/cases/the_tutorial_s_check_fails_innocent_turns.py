@@ -46,7 +46,7 @@ async def main():
     cluster = Cluster(3, shards=3)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        supervisors = [asyncio.create_task(supervise(cluster.servers)) for _ in range(2)]
+        _supervisors = [asyncio.create_task(supervise(cluster.servers)) for _ in range(2)]
         await asyncio.sleep(3)
         for name in INNOCENT:
             await turns.send(name, "hello")

@@ -38,7 +38,7 @@ async def main():
         runnel.Client(cluster.servers, token=token) as user,
     ):
         turns = await Turns.open(operator)
-        serving, ada = asyncio.create_task(turns.serve(answer)), await Turns.open(user)
+        _serving, ada = asyncio.create_task(turns.serve(answer)), await Turns.open(user)
 
         async def is_accepted(content, seconds):
             end = time.time() + seconds

@@ -55,7 +55,7 @@ async def main():
     cluster = Cluster(3, shards=1)
     async with runnel.Client(cluster.servers) as client:
         turns = await Turns.open(client)
-        serving = asyncio.create_task(turns.serve(answer))
+        _serving = asyncio.create_task(turns.serve(answer))
         await asyncio.gather(*[converse(turns, case) for case in SECRETS])
         say("Titles:", {each["name"]: each["title"] for each in await turns.list("ada/")})
         # The copies of the answers expire meanwhile.
