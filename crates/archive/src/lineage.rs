@@ -8,6 +8,7 @@
 
 use std::ops::Range;
 
+use runnel_engine::offline::GENERATION_LEAP;
 use runnel_proto::ShardId;
 use runnel_proto::wire::Cluster;
 
@@ -180,10 +181,47 @@ pub fn why_outdated(backup: &Manifest, earlier: &[Listed]) -> Option<String> {
         return Some(format!("these nodes have missed a salvage, and backup {name} is from after it"));
     }
     // A cluster that serves has the present state, even if its folders were put back.
-    backup.shards.iter().filter(|shard| !backup.is_online && !shard.blocks.is_empty()).find_map(|shard| {
-        let parent = Parent::find(cluster, &shard.hashes(), earlier, &[])?;
-        (parent.is_of(cluster) && shard.time < parent.shard.time).then(|| {
+    let shards = backup.shards.iter().filter(|shard| !backup.is_online && !shard.blocks.is_empty());
+    let parent_of = |shard: &ShardManifest| {
+        Parent::find(cluster, &shard.hashes(), earlier, &[]).filter(|it| it.is_of(cluster))
+    };
+    let pairs = Vec::from_iter(shards.filter_map(|shard| Some((shard, parent_of(shard)?))));
+    let has_run_since = pairs.iter().any(|(shard, parent)| shard.time > parent.shard.time);
+    pairs.iter().find_map(|(shard, parent)| {
+        // A backup of folders gives its uncommitted entries a generation of their own. A cluster that goes on may drop those.
+        let may_have_dropped =
+            has_run_since && parent.shard.highest_number >= shard.highest_number + GENERATION_LEAP;
+        (shard.time < parent.shard.time && !may_have_dropped).then(|| {
             format!("these folders have an older state of shard {} than backup {}", shard.shard, parent.name)
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn folders_that_have_run_on_and_dropped_a_backup_s_uncommitted_entries_are_not_older() {
+        let backup = |shards: [(u64, u64); 2]| {
+            let shard = |(shard, (time, highest_number)): (u32, _)| ShardManifest {
+                shard,
+                time,
+                highest_number,
+                first_hash: u64::from(shard - 1) << 31,
+                end_hash: u64::from(shard) << 31,
+                blocks: vec![Default::default()],
+                ..Default::default()
+            };
+            Manifest { shards: (1..).zip(shards).map(shard).collect(), ..Default::default() }
+        };
+        let is_refused = |first, second| {
+            let (state, outline) = (crate::catalog::State::Complete, Some(backup(first)));
+            why_outdated(&backup(second), &[Listed { name: "first".into(), state, outline }]).is_some()
+        };
+        let with_doubt = [(50, 3), (50, 1 << 50)];
+        assert!(!is_refused(with_doubt, [(60, 4), (49, 4)]));
+        assert!(is_refused(with_doubt, [(50, 3), (49, 3)]));
+        assert!(is_refused([(50, 3), (50, 3)], [(60, 4), (49, 4)]));
+    }
 }
