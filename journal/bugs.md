@@ -629,3 +629,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2010](2010-a-logged-split-dropped-a-grandchild.md) A salvage dropped the last copy of a shard that was two splits away.
 - [2012](2012-the-judge-excused-suspensions-before-a-leap.md) The judge of histories had become too lenient about suspensions.
 - [2011](2011-a-salvage-before-a-splits-checkpoint.md) A salvage in the middle of a split's checkpoint emptied the upper half.
+- [2013](2013-current-folders-passed-for-older-ones.md) A backup of current folders was refused as older than the last.
+- [2014](2014-tests-that-could-not-be-trusted.md) Five tests that failed now and then, or could not be set up.
+- [2015](2015-what-the-first-fixes-cost.md) What the first fixes since `a6452b6b` cost.
