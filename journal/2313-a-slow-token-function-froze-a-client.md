@@ -6,7 +6,7 @@
 
 **Cause.** The function, or the read of a token's file, ran on the client's event loop.
 
-**Fix.** It runs in a thread. After 10 s it is asked again, but a late answer counts too, or a function that always takes longer would have stopped working. An async one runs in a task,
+**Fix.** It runs in a thread. A late answer counts too, or a function that always takes longer would have stopped working. An async one runs in a task,
 so that its `CancelledError` no longer ends all asking. In TypeScript, the wait for a token in a question to one node now heeds that question's signal and timeout.
 
 **Cost.** A plain function can no longer use the event loop.

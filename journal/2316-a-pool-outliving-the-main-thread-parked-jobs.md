@@ -9,4 +9,6 @@
 **Fix.** The pool has threads of its own, which end when nothing else keeps the process alive. If one cannot be started, the loan goes back at no attempt, the pool closes, and `run` raises.
 A new thread for each loan would have been simpler, but handlers keep their connections in thread-local storage.
 
+At first they were no daemons, which caused [2324](2324-a-handler-s-thread-kept-a-worker-alive.md).
+
 **Tests.** `test_a_pool_outlives_the_main_thread_and_lets_the_process_end` and `test_a_thread_that_cannot_start_costs_a_job_no_attempt`.

@@ -632,3 +632,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2013](2013-current-folders-passed-for-older-ones.md) A backup of current folders was refused as older than the last.
 - [2014](2014-tests-that-could-not-be-trusted.md) Five tests that failed now and then, or could not be set up.
 - [2015](2015-what-the-first-fixes-cost.md) What the first fixes since `a6452b6b` cost.
+- [2324](2324-a-handler-s-thread-kept-a-worker-alive.md) A fix let a handler's own thread keep its worker alive.
+- [2325](2325-a-token-function-ran-twice-at-once.md) A fix ran a token function twice at once.

@@ -40,15 +40,13 @@ async def test_a_plain_function_s_late_answer_counts(monkeypatch: pytest.MonkeyP
         return str(calls.index(may_answer))
 
     bearer = Bearer(provide)
-    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
-        patch.setattr("runnel._bearer.PATIENCE", 0.01)
-        await bearer.provide()
+    for _ in range(2):
+        with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+            patch.setattr("runnel._bearer.PATIENCE", 0.1)
+            await bearer.provide()
     await until(lambda: calls)
-    again = asyncio.create_task(bearer.provide())
-    await until(lambda: len(calls) == 2)
     calls[0].set()
-    assert await again == "0"
-    calls[1].set()
+    assert (await bearer.provide(), len(calls)) == ("0", 1)
 
 
 async def test_a_function_that_was_cancelled_is_asked_again(stage: Stage) -> None:

@@ -86,7 +86,7 @@ import sys, threading, runnel.blocking
 
 def handle(loan):
     loan.commit(loan.next())
-    print(loan.attempt)
+    print(loan.attempt, threading.Thread().daemon)
     done.set()
 
 def produce():
@@ -426,7 +426,7 @@ def test_greenlets_share_no_lock_with_the_client_s_thread_and_survive_timeouts(c
 def test_a_pool_outlives_the_main_thread_and_lets_the_process_end(cluster: Cluster, thread: str) -> None:
     command = [sys.executable, "-c", OUTLIVING_SCRIPT, thread]
     ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
-    assert (ran.returncode, ran.stdout) == (0, "1\n"), ran.stderr
+    assert (ran.returncode, ran.stdout) == (0, "1 True\n"), ran.stderr
 
 
 def test_a_thread_that_cannot_start_costs_a_job_no_attempt(

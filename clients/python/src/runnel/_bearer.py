@@ -18,8 +18,6 @@ TokenOption = str | os.PathLike[str] | Provider | None
 
 # A provider that takes longer has failed, and is asked again.
 PATIENCE = 10.0
-# A plain function that hangs gets at most so many threads.
-MAX_CALLS = 32
 
 
 def source_of(option: TokenOption) -> str | Provider:
@@ -36,8 +34,8 @@ class Bearer:
 
     def __init__(self, source: str | Provider) -> None:
         self._source = source
-        # The calls of a plain function since its last answer. They cannot be ended, so a late one counts too.
-        self._calls: list[asyncio.Future[object]] = []
+        # The call of a plain function whose answer has not been taken. No second one runs beside it.
+        self._call: asyncio.Future[object] | None = None
 
     async def provide(self) -> str:
         source = self._source
@@ -49,7 +47,7 @@ class Bearer:
         if inspect.isawaitable(token):
             asking = asyncio.ensure_future(token)
             try:
-                token = _result(await _first_of([asking]))
+                token = await _answer_of(asking)
             finally:
                 asking.cancel()
         if not isinstance(token, str):
@@ -57,25 +55,24 @@ class Bearer:
         return token.strip()
 
     async def _call_in_thread(self, source: Provider) -> object:
-        if len(self._calls) < MAX_CALLS and not any(call.done() for call in self._calls):
+        if self._call is None:
             run, outcome = reporting_to_loop(functools.partial(contextvars.copy_context().run, source), "it")
             # The error of a call that has been given up is of no interest.
             outcome.add_done_callback(asyncio.Future.exception)
             start_daemon(run, "runnel-token")
-            self._calls.append(outcome)
-        first = await _first_of(self._calls)
-        self._calls.clear()
-        return _result(first)
+            self._call = outcome
+        call = self._call
+        try:
+            return await _answer_of(call)
+        finally:
+            if call.done():
+                self._call = None
 
 
-async def _first_of(calls: list[asyncio.Future[object]]) -> asyncio.Future[object]:
-    done, _ = await asyncio.wait(calls, timeout=PATIENCE, return_when=asyncio.FIRST_COMPLETED)
-    if not done:
-        raise TimeoutError("it did not answer")
-    return done.pop()
-
-
-def _result(call: asyncio.Future[object]) -> object:
+async def _answer_of(call: asyncio.Future[object]) -> object:
+    await asyncio.wait([call], timeout=PATIENCE)
+    if not call.done():
+        raise TimeoutError("the function has not returned")
     if call.cancelled():
         raise RuntimeError("it was cancelled")
     return call.result()

@@ -7,6 +7,7 @@ with the application's greenlets, because gevent's sockets work only on the thre
 from __future__ import annotations
 
 import asyncio
+import atexit
 import contextlib
 import queue
 import sys
@@ -16,8 +17,6 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
-# How often an idle handler's thread checks whether the process is waiting for it, in seconds.
-_EXIT_CHECK_INTERVAL = 0.5
 _senders: weakref.WeakKeyDictionary[Any, Callable[[Callable[[], object]], None]] = weakref.WeakKeyDictionary()
 
 
@@ -98,47 +97,52 @@ def reporting_to_loop(
 
 
 def is_exiting() -> bool:
-    """Whether only handlers' threads keep the process from ending."""
-    return not threading.main_thread().is_alive() and not any(
-        thread.is_alive() and not thread.daemon and not isinstance(thread, _HandlerThread)
-        for thread in threading.enumerate()
-    )
-
-
-class _HandlerThread(threading.Thread):
-    pass
+    """Whether only handlers keep the process from ending."""
+    return _is_exiting
 
 
 class _HandlerThreads:
-    """Starts a thread only when none is idle. A `ThreadPoolExecutor` would end with the main thread."""
+    """Starts a thread only when none is idle. A `ThreadPoolExecutor` would end with the main thread.
+
+    They are daemons, since the threads that a handler starts inherit that. The process still joins them.
+    """
 
     def __init__(self) -> None:
         self._work: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._idle = threading.Semaphore(0)
-        self._is_closed = False
 
     def start(self, run: Callable[[], None]) -> None:
-        if is_exiting():
+        if _is_exiting:
             raise RuntimeError("the process is ending")
         if not self._idle.acquire(blocking=False):
-            _HandlerThread(target=self._serve, name="runnel-handler", daemon=False).start()
+            thread = threading.Thread(target=self._serve, name="runnel-handler", daemon=True)
+            thread.start()
+            _handler_threads[thread] = self
         self._work.put(run)
 
     def close(self) -> None:
-        self._is_closed = True
-        while self._idle.acquire(blocking=False):
-            self._work.put(None)
+        self._work.put(None)
 
     def _serve(self) -> None:
-        while True:
-            with contextlib.suppress(queue.Empty):
-                if (run := self._work.get(timeout=_EXIT_CHECK_INTERVAL)) is None:
-                    return
-                run()
-                del run
-                self._idle.release()
-            if (self._is_closed or is_exiting()) and self._idle.acquire(blocking=False):
-                return
+        while run := self._work.get():
+            run()
+            del run
+            self._idle.release()
+        self.close()
+
+
+_is_exiting = False
+_handler_threads: weakref.WeakKeyDictionary[threading.Thread, _HandlerThreads] = weakref.WeakKeyDictionary()
+
+
+@atexit.register
+def _wait_for_handlers() -> None:
+    global _is_exiting
+    _is_exiting = True
+    for reference in _handler_threads.keyrefs():
+        if thread := reference():
+            _handler_threads[thread].close()
+            thread.join()
 
 
 @contextlib.contextmanager
