@@ -3,7 +3,6 @@
 At a6452b6b it did, since such a thread inherited `daemon` from the handler's. CONTROL=1 starts no thread.
 """
 
-import os
 import signal
 import subprocess
 import sys

@@ -1,9 +1,16 @@
 """A token function hangs once, as when its service drops packets. It is never asked again. CONTROL=1 makes it async."""
 
-import asyncio, os, time, threading, logging
-import runnel, runnel.blocking
+import asyncio
+import logging
+import os
+import threading
+import time
+
 from cluster import Cluster
-from verdict import judge, say
+from verdict import judge
+
+import runnel
+import runnel.blocking
 
 logging.disable(logging.ERROR)
 cluster = Cluster(1, shards=1, secure=True)
