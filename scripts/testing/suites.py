@@ -69,7 +69,9 @@ SUITES = [
     computing("simulation", f"{CARGO_TEST} --test simulation", "build"),
     waiting(
         "reproductions",
-        f"LIMIT=900 reproductions/suite --jobs {MANY}" if IS_LINUX else "echo Skipped, since these need Linux.",
+        f"LIMIT=900 reproductions/suite --jobs {MANY}"
+        if IS_LINUX
+        else "echo Skipped, since these need Linux.",
         "typescript-build",
         "python-env",
         "adapters-env",
