@@ -78,3 +78,35 @@ impl Paused {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    /// Whether a pause that has no patience runs, if it is asked for while another thread is in a step.
+    fn waits_for_a_straggler(workers: usize) -> bool {
+        let all = super::pause::Pausable::new((), ());
+        all.pause(|paused| (1..workers).for_each(|_| paused.workers.push(())));
+        let ((enter, entered), (leave, left)) = (mpsc::channel(), mpsc::channel::<()>());
+        let stay = if workers == 1 { Duration::from_millis(200) } else { Duration::MAX };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                all.step(0, move |(), ()| {
+                    enter.send(()).unwrap();
+                    _ = left.recv_timeout(stay);
+                })
+            });
+            entered.recv().unwrap();
+            let has_run = all.try_pause(Duration::ZERO, |_| ()).is_some();
+            drop(leave);
+            has_run
+        })
+    }
+
+    #[test]
+    fn only_one_of_several_workers_puts_a_pause_off() {
+        assert!(waits_for_a_straggler(1));
+        assert!(!waits_for_a_straggler(2));
+    }
+}

@@ -39,12 +39,19 @@ impl<S, W> Pausable<S, W> {
     }
 
     /// The same, unless a step is still under way after `patience`. The other workers then go on.
+    ///
+    /// A lone worker does all its work in the pause, and would lose its sockets' events without it. So it waits, which
+    /// can only be for a thread that is finding its own worker removed.
     pub fn try_pause<R>(
         &self,
         patience: Duration,
         control: impl FnOnce(&mut Paused<S, W>) -> R,
     ) -> Option<R> {
-        self.0.try_write_for(patience).map(|mut paused| control(&mut paused))
+        let if_alone = || {
+            let is_alone = self.0.read().workers.len() == 1;
+            is_alone.then(|| self.0.write())
+        };
+        self.0.try_write_for(patience).or_else(if_alone).map(|mut paused| control(&mut paused))
     }
 }
 
