@@ -46,13 +46,15 @@ pub(super) struct Splitter {
     client: ClientId,
     /// One step in so many is followed by a blow.
     rarity: u64,
+    /// Their processes may be killed, but their machines must not reboot.
+    timekeepers: Vec<NodeId>,
 }
 
 impl World {
     /// Has shards split, with faults at their steps, until [`World::stop_splitting`].
-    pub(crate) fn keep_splitting(&mut self, mut chance: Chance) {
+    pub(crate) fn keep_splitting(&mut self, mut chance: Chance, timekeepers: Vec<NodeId>) {
         let (client, rarity) = (self.add_operator(), chance.pick(&[4, 10, 30, 1_000]));
-        self.splitter = Some(Splitter { chance, client, rarity });
+        self.splitter = Some(Splitter { chance, client, rarity, timekeepers });
         self.later(millis(300), Event::Split(SplitEvent::Order));
     }
 
@@ -89,10 +91,13 @@ impl World {
     }
 
     pub(super) fn split_step(&mut self, node: NodeId, step: SplitStep) {
-        if let Some(Splitter { chance, rarity, .. }) = &mut self.splitter
+        if let Some(Splitter { chance, rarity, timekeepers, .. }) = &mut self.splitter
             && chance.one_in(*rarity)
         {
-            let blow = chance.pick(&[Blow::Kill, Blow::CutPower, Blow::Isolate]);
+            let blow = match chance.pick(&[Blow::Kill, Blow::CutPower, Blow::Isolate]) {
+                Blow::CutPower if timekeepers.contains(&node) => Blow::Kill,
+                blow => blow,
+            };
             self.coverage.add("split", format_args!("{blow:?} when {step:?}"), 1);
             self.later(millis(0), Event::Split(SplitEvent::Strike(node, blow)));
         }
