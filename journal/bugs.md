@@ -635,3 +635,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2324](2324-a-handler-s-thread-kept-a-worker-alive.md) A fix let a handler's own thread keep its worker alive.
 - [2325](2325-a-token-function-ran-twice-at-once.md) A fix ran a token function twice at once.
 - [2016](2016-a-lone-worker-lost-its-sockets-events.md) A lone worker lost its sockets' events.
+- [2017](2017-seeds-that-were-not-crossed.md) Five families of seeds ignored splits and the bucket.

@@ -38,6 +38,10 @@ impl Subject {
         Subject { topic: topic.into(), channel: channel.into() }
     }
 
+    pub(crate) fn hash(&self) -> u32 {
+        runnel_proto::name::hash(self.topic.as_bytes(), self.channel.as_bytes())
+    }
+
     pub(crate) fn is_recorded(&self) -> bool {
         ![UNRECORDED_TOPIC, FEEDS, STREAMS].contains(&&*self.topic)
     }

@@ -53,7 +53,7 @@ enum Step {
 impl ServiceWatch {
     /// The cluster must be serving.
     pub fn new(world: &mut World) -> ServiceWatch {
-        let (client, subjects) = (world.add_client(), world.one_in_each_shard("probe"));
+        let (client, subjects) = (world.add_client(), world.channels_to_probe("probe"));
         let probe = |subject| Probe::new(world, client, subject);
         ServiceWatch { client, probes: subjects.into_iter().map(probe).collect() }
     }
@@ -63,7 +63,7 @@ impl ServiceWatch {
         self.probes.iter().map(|probe| probe.subject.clone())
     }
 
-    /// How many probes each shard has refused with `DISK_FULL`.
+    /// How many sends to each of those have been refused with `DISK_FULL`.
     pub fn refusals(&self) -> Vec<u64> {
         self.probes.iter().map(|probe| probe.refusals).collect()
     }
@@ -108,7 +108,9 @@ impl ServiceWatch {
         tracing::debug!(at = ?world.now(), "KiB free: {:?}", world.free_kib());
         let with_room: Vec<NodeId> =
             world.node_ids().into_iter().filter(|&node| world.has_room(node)).collect();
-        for (shard, (probe, replicas)) in (1..).zip(self.probes.iter_mut().zip(&replicas[1..])) {
+        for probe in &mut self.probes {
+            let shard = probe.owner(world);
+            let replicas = &replicas[shard as usize];
             probe.advance(self.client, world);
             if !probe.has_majority(replicas, &with_room) {
                 probe.excused_at = world.now();
@@ -151,6 +153,16 @@ impl Probe {
             refusals: 0,
             unexplained: Duration::ZERO,
         }
+    }
+
+    /// The shard that has its channel once every pending split has happened.
+    pub fn shard(&self, world: &World) -> u32 {
+        world.cluster().shard_at(self.subject.hash()).expect("every hash has a shard").id
+    }
+
+    /// The shard that status names for its channel.
+    pub fn owner(&self, world: &World) -> u32 {
+        world.cluster().owner_of(self.subject.hash()).expect("every hash has an owner").0
     }
 
     pub fn advance(&mut self, client: ClientId, world: &mut World) {

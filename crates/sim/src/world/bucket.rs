@@ -167,9 +167,9 @@ impl World {
         self.bucket.keys.borrow().clone()
     }
 
-    /// Until the world is healed, changes the bucket's health and prunes it at random moments.
+    /// Until the world is healed, changes the health of its bucket, if any, and prunes it at random moments.
     pub(crate) fn storm_bucket(&mut self) {
-        self.bucket.is_stormy = true;
+        self.bucket.is_stormy = self.setup.cold_after.is_some();
         self.bucket_event();
     }
 

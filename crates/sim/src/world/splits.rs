@@ -1,5 +1,7 @@
 //! Orders splits during a storm, and strikes a node at the very moment at which it has taken one of a split's steps.
 
+use std::time::Duration;
+
 use runnel_client::protocol::Operation;
 use runnel_model::command::Membership;
 use runnel_model::storage::Logged;
@@ -37,6 +39,7 @@ pub(super) enum Blow {
 
 pub(super) enum SplitEvent {
     Order,
+    OrderFor(ShardId),
     Strike(NodeId, Blow),
     Mend(NodeId),
 }
@@ -45,17 +48,32 @@ pub(super) struct Splitter {
     chance: Chance,
     client: ClientId,
     /// One step in so many is followed by a blow.
-    rarity: u64,
+    rarity: Option<u64>,
     /// Their processes may be killed, but their machines must not reboot.
     timekeepers: Vec<NodeId>,
 }
 
 impl World {
-    /// Has shards split, with faults at their steps, until [`World::stop_splitting`].
-    pub(crate) fn keep_splitting(&mut self, mut chance: Chance, timekeepers: Vec<NodeId>) {
-        let (client, rarity) = (self.add_operator(), chance.pick(&[4, 10, 30, 1_000]));
-        self.splitter = Some(Splitter { chance, client, rarity, timekeepers });
-        self.later(millis(300), Event::Split(SplitEvent::Order));
+    /// If the setup says so, has shards split, with faults at their steps, until [`World::stop_splitting`].
+    pub(crate) fn keep_splitting(&mut self, chance: &mut Chance, timekeepers: Vec<NodeId>) {
+        if self.setup.splits {
+            let mut chance = chance.fork();
+            let (client, rarity) = (self.add_operator(), chance.pick(&[4, 10, 30, 1_000]));
+            self.splitter = Some(Splitter { chance, client, rarity: Some(rarity), timekeepers });
+            self.later(millis(300), Event::Split(SplitEvent::Order));
+        }
+    }
+
+    /// If the setup says so, has each shard split once within `span`. That brings no faults of its own, and leaves
+    /// every shard with one of the [channels to probe](World::channels_to_probe).
+    pub(crate) fn split_each_once(&mut self, chance: &mut Chance, span: Duration) {
+        if self.setup.splits {
+            let (mut chance, client) = (chance.fork(), self.add_operator());
+            for shard in (1..=self.shard_count()).map(ShardId) {
+                self.later(chance.span(millis(1)..span), Event::Split(SplitEvent::OrderFor(shard)));
+            }
+            self.splitter = Some(Splitter { chance, client, rarity: None, timekeepers: Vec::new() });
+        }
     }
 
     pub(crate) fn stop_splitting(&mut self) {
@@ -71,6 +89,7 @@ impl World {
                 self.administer(client, Operation::SplitShard(shard));
                 self.later(pause, Event::Split(SplitEvent::Order));
             }
+            SplitEvent::OrderFor(shard) => _ = self.administer(client, Operation::SplitShard(shard)),
             SplitEvent::Strike(node, blow) if self.node_ids().contains(&node) => {
                 tracing::info!(node = node.0, at = ?self.now, ?blow, is_spared = self.must_keep_witnesses(), "strikes");
                 match blow {
@@ -91,7 +110,7 @@ impl World {
     }
 
     pub(super) fn split_step(&mut self, node: NodeId, step: SplitStep) {
-        if let Some(Splitter { chance, rarity, timekeepers, .. }) = &mut self.splitter
+        if let Some(Splitter { chance, rarity: Some(rarity), timekeepers, .. }) = &mut self.splitter
             && chance.one_in(*rarity)
         {
             let blow = match chance.pick(&[Blow::Kill, Blow::CutPower, Blow::Isolate]) {

@@ -114,6 +114,17 @@ fn seeds_with_a_bucket_that_fails_and_is_pruned_keep_every_promise() {
 }
 
 #[test]
+fn small_disks_lasting_faults_and_leaps_go_with_splits_and_a_bucket() {
+    for family in [CROWDED, SECOND_FAULTS, CROWDED_STORMS, LASTING, MORE_LASTING, LEAPS_AND_RESTARTS] {
+        let first = COLD + SPLITTING + family;
+        let campaign = simulate_all(std::slice::from_ref(&(first..first + 4)));
+        assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+        assert!(campaign.coverage.count("broker: splits") > 0, "{family}");
+        assert!(campaign.coverage.count("broker: cold_messages") > 0, "{family}");
+    }
+}
+
+#[test]
 fn seeds_with_slow_links_keep_every_promise() {
     let campaign = simulate_all(std::slice::from_ref(&(SLOW_LINKS..SLOW_LINKS + 200)));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
