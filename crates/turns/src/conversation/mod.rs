@@ -1,5 +1,6 @@
 //! One conversation as a task has read it, and what applications do with conversations.
 
+mod cold;
 pub mod index;
 mod load;
 pub mod removal;

@@ -11,7 +11,7 @@ use runnel_client_core::{Failure, Outcome};
 use runnel_proto::Code;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
-use runnel_proto::wire::{Append, Effects, Header, Producer, Send, Wake, effects};
+use runnel_proto::wire::{Append, ChannelInfo, Effects, Header, Producer, Send, Wake, effects};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -19,7 +19,7 @@ use super::{Conversation, GONE, Want, index};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
 use crate::topic::{Topic, check_conversation, check_label};
-use crate::transcript::{Status, size_of_message};
+use crate::transcript::{ARCHIVED_IDS, Status, size_of_message};
 use crate::watched::lock;
 
 /// After other records have got in first this often, a writer no longer requires the last position.
@@ -108,9 +108,10 @@ impl Drop for Ticket {
 }
 
 impl Conversation {
-    /// Says whether the token may read. One that may only send still gets its record in.
-    async fn load_if_allowed(&mut self) -> Outcome<bool> {
-        Ok(unless(&[Code::Forbidden], self.load(Want::Last(0)).await)?.is_some())
+    /// Says whether it has loaded. A token that may only send still gets its record in, as may any while the bucket fails.
+    async fn load_if_possible(&mut self, can_do_without: impl Fn(&ChannelInfo) -> bool) -> Outcome<bool> {
+        let loaded = self.load_unless_cold(Want::Last(0), can_do_without).await;
+        Ok(matches!(unless(&[Code::Forbidden], loaded)?, Some(None)))
     }
 
     /// A turn that readers show as skipped gets its `skip` first, so that the record passes over it.
@@ -137,6 +138,13 @@ impl Message {
             WhenBusy::Interrupt => conversation.waking(Some(message), WAKE_ANY),
             _ => Append { messages: vec![message], ..Append::default() },
         }
+    }
+
+    /// Whether readers make the right turn of it unchecked. They ignore a repeated id only until that is archived or trimmed.
+    fn needs_no_history(&self, info: &ChannelInfo) -> bool {
+        let are_ids_known = info.first.is_some_and(|first| first.seq == 1)
+            && info.last.is_some_and(|last| last.seq < ARCHIVED_IDS as u64);
+        (self.is_id_new || are_ids_known) && !matches!(self.parent, Some([Some(_)]))
     }
 
     /// Says whether the message has yet to be stored.
@@ -194,7 +202,7 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         races += 1;
         if message.when_busy == WhenBusy::Reject {
             conversation.load(Want::Last(0)).await?;
-        } else if !conversation.load_if_allowed().await? {
+        } else if !conversation.load_if_possible(|info| message.needs_no_history(info)).await? {
             return conversation.append(message.to_append(&conversation, false)).await.map(drop);
         }
         let position = conversation.transcript.position;
@@ -229,7 +237,7 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
     key.iter().try_for_each(|key| check_label("a stop's key", key))?;
     let _ticket = Ticket::wait(&topic, &name).await?;
     let mut conversation = Conversation::new(&topic, &name);
-    let may_read = conversation.load_if_allowed().await?;
+    let may_read = conversation.load_if_possible(|_| true).await?;
     let transcript = &conversation.transcript;
     let is_repeat = key.as_ref().is_some_and(|key| transcript.summary.stop_keys.contains(key));
     let target = transcript.unfinished().find(|turn| !is_repeat && Some(&turn.id) == id.as_ref());
@@ -264,7 +272,8 @@ pub async fn reply(topic: Topic, Reply { conversation, id, name, value }: Reply)
         return Err(refused(Code::BadRequest, "a reply cannot be null, which stands for a timeout"));
     }
     let _ticket = Ticket::wait(&topic, &conversation).await?;
-    let mut conversation = Conversation::loaded(&topic, &conversation, Want::Last(REPLIED_TURNS)).await?;
+    let mut conversation =
+        Conversation::loaded_for_wait(&topic, &conversation, Want::Last(REPLIED_TURNS), &id).await?;
     let not_waiting =
         || refused(Code::NotAvailable, format!("the turn {id:?} is not waiting for this reply"));
     let turn = conversation.transcript.find(&id).ok_or_else(not_waiting)?;
@@ -288,7 +297,8 @@ pub async fn cancel(topic: Topic, Cancel { conversation, id, name }: Cancel) -> 
     let not_waiting =
         || refused(Code::NotAvailable, format!("the turn {id:?} is not waiting for this reply"));
     loop {
-        let conversation = Conversation::loaded(&topic, &conversation, Want::Last(REPLIED_TURNS)).await?;
+        let conversation =
+            Conversation::loaded_for_wait(&topic, &conversation, Want::Last(REPLIED_TURNS), &id).await?;
         let turn = conversation.transcript.find(&id).ok_or_else(not_waiting)?;
         if turn.wait.as_ref().is_none_or(|wait| wait.name != name) {
             let is_repeat = matches!(turn.status, Status::Stopped | Status::Interrupted)

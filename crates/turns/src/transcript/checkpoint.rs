@@ -19,7 +19,7 @@ use crate::json::{Fields, Object};
 /// A worker writes a checkpoint once so many records have come since the last.
 pub const CHECKPOINT_EVERY: u64 = 24;
 /// A checkpoint with this many ids becomes their archive, and later ones keep only the latest [`RECENT_IDS`] of them.
-const ARCHIVED_IDS: usize = 512;
+pub const ARCHIVED_IDS: usize = 512;
 const RECENT_IDS: u64 = 128;
 
 /// The hashes of some ids or keys, oldest first.

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use answer::{Answer, Mark, Part};
-pub use checkpoint::{CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
+pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
@@ -62,6 +62,11 @@ impl Transcript {
     /// Before the first record of a channel's life.
     pub fn new(life: u64) -> Transcript {
         Transcript { position: Position::new(life, 0), ..Transcript::default() }
+    }
+
+    /// One that knows nothing of the records up to `position`, so that its summary and its turns' parents are incomplete.
+    pub fn after(position: Position) -> Transcript {
+        Transcript { position, omitted: position.seq, ..Transcript::default() }
     }
 
     /// The first record that has not been trimmed.

@@ -1,0 +1,70 @@
+//! Lets users write to a conversation whose older records are in a bucket that fails.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use runnel_client_core::Outcome;
+use runnel_proto::Code;
+use runnel_proto::name::DEFAULT;
+use runnel_proto::wire::ChannelInfo;
+
+use super::{Conversation, Want};
+use crate::topic::Topic;
+use crate::transcript::Transcript;
+
+/// How long a write waits for old records that it can do without.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Conversation {
+    /// Loads the conversation. If the bucket holds that up and the caller `can_do_without`, it leaves the conversation unread and
+    /// gives its channel's state instead.
+    pub(super) async fn load_unless_cold(
+        &mut self,
+        want: Want,
+        can_do_without: impl Fn(&ChannelInfo) -> bool,
+    ) -> Outcome<Option<Box<ChannelInfo>>> {
+        let (topic, name) = (self.topic.clone(), self.name.clone());
+        let patience = PATIENCE.min(topic.io.deadline().saturating_duration_since(topic.io.now()) / 2);
+        let mut load = pin!(Conversation::loaded(&topic, &name, want));
+        let early = topic.io.within(patience, &mut load).await;
+        if early
+            .as_ref()
+            .is_none_or(|it| it.as_ref().is_err_and(|failure| failure.code() == Code::Unavailable))
+        {
+            let info = topic.io.inspect(self.channel()).await?;
+            if info.last_cold.is_some() && can_do_without(&info) {
+                *self = Conversation::new(&topic, &name);
+                return Ok(Some(info));
+            }
+        }
+        *self = match early {
+            Some(outcome) => outcome?,
+            None => load.await?,
+        };
+        Ok(None)
+    }
+
+    /// Loads enough to answer the wait of the turn `id`. A worker commits all that is before a turn's message and no more, so a
+    /// turn that waits begins the uncommitted records, which never leave the disks.
+    pub(super) async fn loaded_for_wait(
+        topic: &Topic,
+        name: &str,
+        want: Want,
+        id: &str,
+    ) -> Outcome<Conversation> {
+        let mut conversation = Conversation::new(topic, name);
+        let Some(info) = conversation.load_unless_cold(want, |_| true).await? else {
+            return Ok(conversation);
+        };
+        let committed =
+            info.groups.iter().find(|group| group.name == DEFAULT).and_then(|group| group.committed);
+        (conversation.transcript, conversation.generation) =
+            (Transcript::after(committed.unwrap_or_default()), info.generation);
+        conversation.catch_up().await?;
+        conversation.note_standing(&info);
+        if conversation.transcript.current().is_none_or(|turn| turn.id != id || turn.attempt == 0) {
+            conversation.load(want).await?;
+        }
+        Ok(conversation)
+    }
+}
