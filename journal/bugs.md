@@ -537,6 +537,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2211](2211-a-hung-bucket-blocked-http-reads.md) A hung bucket blocked HTTP reads from the disks.
 - [2212](2212-a-second-damaged-pack-was-not-named.md) A second damaged pack was not named.
 - [2213](2213-a-removed-node-kept-deleted-data.md) A removed node kept deleted data.
+- [2214](2214-a-failing-bucket-refused-a-turns-message.md) A failing bucket refused a turn's message.
+- [2215](2215-one-stopped-shard-stopped-all-erasure.md) One stopped shard stopped all erasure.
 - [2302](2302-quotas-charged-what-stored-nothing.md) Quotas charged and refused repeats, early appends, attaches and closes.
 - [2303](2303-an-array-s-tail-entered-a-new-stream.md) An array's tail entered its stream's successor.
 - [2304](2304-a-raised-quota-did-not-hold-at-once.md) A raised quota ended live reads, and left the old debt.

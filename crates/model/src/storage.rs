@@ -262,6 +262,8 @@ pub struct ErasureOrder {
     pub cutoff: LogTime,
     /// Whether the checkpoint reflects all of those deaths, in every space.
     pub is_reached: bool,
+    /// Some replica stays behind, so a pass is to erase what the others know of, and claim nothing.
+    pub is_partial: bool,
     /// Holds until the next checkpoint.
     pub pace: ErasurePace,
 }
@@ -285,6 +287,8 @@ pub struct ErasureReport {
     pub erased_before: LogTime,
     /// The latest [`ErasureOrder::cutoff`] that it has taken on. It takes none on while it is importing an older checkpoint.
     pub accepted_cutoff: LogTime,
+    /// The latest cutoff for which a pass has erased what it could.
+    pub passed_cutoff: LogTime,
     /// Of the pass that is under way.
     pub stage: Stage,
     /// How much of that stage is done.

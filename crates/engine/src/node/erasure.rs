@@ -23,6 +23,8 @@ use super::Node;
 const GRACE_DIVISOR: u64 = 12;
 /// A pass stops resting when no more is left than `erase_within` divided by this.
 const HURRY_DIVISOR: u64 = 6;
+/// For so many milliseconds after a cutoff, the node waits for all of its replicas. Then it erases for those that have reached it.
+const REPLICA_PATIENCE: u64 = 10_000;
 
 /// What the node and its store have last told each other about erasure.
 #[derive(Default)]
@@ -81,10 +83,7 @@ impl Node {
     /// keep every pass from beginning.
     fn erasure_request(&self) -> LogTime {
         let (present, latest) = (self.erasure.request, self.view.cluster.erase_before);
-        let is_dealt_with = |report: ErasureReport| {
-            report.erased_before >= present
-                || report.obstacle == Obstacle::Bucket && report.accepted_cutoff >= present
-        };
+        let is_dealt_with = |report: ErasureReport| report.erased_before.max(report.passed_cutoff) >= present;
         if self.erasure.report.is_none_or(is_dealt_with) { latest } else { present.min(latest) }
     }
 
@@ -117,17 +116,16 @@ impl Node {
             }
             _ => ErasurePace::NotYet,
         };
-        ErasureOrder { cutoff, is_reached: self.shard_behind(cutoff).is_none(), pace }
+        let is_reached = self.shard_behind(cutoff).is_none();
+        let is_partial = !is_reached && now - cutoff >= REPLICA_PATIENCE.min(limit / GRACE_DIVISOR);
+        ErasureOrder { cutoff, is_reached, is_partial, pace }
     }
 
     pub(super) fn erasure_status(&self) -> Option<ErasureStatus> {
         let report = self.erasure.report?;
         let (cutoff, limit) = (self.erasure_cutoff(), self.view.cluster.erasure_limit());
         let behind = self.shard_behind(cutoff).filter(|_| report.accepted_cutoff < cutoff);
-        let obstacle = match report.obstacle {
-            Obstacle::None if behind.is_some() => Obstacle::ReplicaBehind,
-            obstacle => obstacle,
-        };
+        let obstacle = behind.map_or(report.obstacle, |_| Obstacle::ReplicaBehind);
         let age = self.view.clock.earliest(self.now).saturating_sub(report.erased_before);
         Some(ErasureStatus {
             erased_before: report.erased_before,

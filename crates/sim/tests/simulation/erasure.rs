@@ -193,3 +193,31 @@ fn frequent_requests_do_not_keep_the_first_from_being_met() {
         });
     }
 }
+
+#[test]
+fn a_shard_without_a_majority_keeps_no_other_shard_s_data_from_being_erased() {
+    play_so_often(
+        5,
+        |seed| Setup { shards: 5, ..Setup::plain(5, seed) },
+        |world, client| {
+            assert_eq!(world.ask(client, Operation::SetEraseWithin(seconds(20))), Ok(()));
+            let others = world.one_in_each_shard("other");
+            for subject in others.iter().chain([&secret()]) {
+                let send = world.send(client, subject, 100);
+                world.outcome(send).unwrap();
+            }
+            world.run_for(seconds(1));
+            let has_name = |world: &World, node| world.disk_has(node, NAME.as_bytes());
+            let (running, lost): (Vec<_>, Vec<_>) =
+                world.node_ids().into_iter().partition(|&it| has_name(world, it));
+            lost.into_iter().for_each(|node| world.kill(node));
+            // The stopped shards are left with entries that they can't commit.
+            others.iter().for_each(|subject| _ = world.send(client, subject, 100));
+            world.run_for(seconds(15));
+            delete(world, client);
+            world.run_for(seconds(20));
+            assert!(running.iter().all(|&node| !has_name(world, node)));
+            assert!(running.iter().any(|&node| world.erasure(node).unwrap().is_overdue));
+        },
+    );
+}

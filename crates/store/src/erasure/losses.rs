@@ -33,7 +33,7 @@ impl Losses {
         for (&space, summary) in &start.summaries {
             for id in summary.topics.iter().map(|eras| eras.topic().id) {
                 let before = losses.before(TopicId(id));
-                if losses.is_reset() || before.needs_scan(losses.state().cutoff) {
+                if losses.is_reset() || before.needs_scan(losses.state().aim()) {
                     let (scanned_changes, next_loss) = (before.changes, NEVER);
                     let nothing = TopicState {
                         id,
@@ -138,7 +138,8 @@ impl Losses {
     /// Whether the pass falls short of its cutoff, and another would get no further by this later catalog.
     pub fn awaits_resealing(&self, catalog: &Catalog) -> bool {
         let cutoff = self.state().cutoff;
-        catalog.standing.erasure.cutoff == cutoff && self.erasable_before(catalog) < cutoff
+        let later = &catalog.standing.erasure;
+        (later.cutoff, later.aim()) == (cutoff, self.state().aim()) && self.erasable_before(catalog) < cutoff
     }
 
     /// Notes that all of these losses have been erased.
@@ -150,6 +151,7 @@ impl Losses {
             let has_bare_names = found.has_bare_names || may_have_new_ones;
             *topic = TopicState { changes: topic.changes, has_bare_names, ..*found };
         }
+        state.passed_cutoff = state.passed_cutoff.max(self.state().aim());
         if state.setbacks == self.state().setbacks {
             state.erased_before = state.erased_before.max(self.erasable_before(&self.start));
         }

@@ -3,7 +3,8 @@
 //! Reclaiming alone does not do that, since it leaves a segment alone while most of it is alive. A **pass** does:
 //!
 //! 1. A checkpoint brings the cutoff, once every replica has applied its log that far ([`state`]). The pass waits until
-//!    neither recovery nor a transfer needs the log up to that checkpoint.
+//!    neither recovery nor a transfer needs the log up to that checkpoint. If a replica stays behind, a pass is made for the sake of
+//!    the others, and leaves `erased_before` as it is.
 //! 2. It scans the records of the topics that have changed, to learn what has died ([`losses`]).
 //! 3. It strikes the dead messages from the segments' contents, and commits that ([`striking`]).
 //! 4. It overwrites with zeros every byte of those segments that is not in a listed message ([`zeroing`]). That also
@@ -97,7 +98,7 @@ impl Eraser {
         if self.pass.is_none()
             && self.unresealed.is_none()
             && pace != ErasurePace::NotYet
-            && state.erased_before < state.cutoff
+            && state.needs_pass()
         {
             self.pass = Some(Pass::new(cx));
         }
@@ -121,9 +122,16 @@ impl Eraser {
 
     fn report(&self, parts: &Parts) -> ErasureReport {
         let catalog = parts.ledger.view().catalog;
-        let ErasureState { erased_before, cutoff: accepted_cutoff, .. } = catalog.standing.erasure;
+        let ErasureState { erased_before, cutoff: accepted_cutoff, passed_cutoff, .. } =
+            catalog.standing.erasure;
         let obstacle = if self.unresealed.is_some() { Obstacle::Bucket } else { Obstacle::None };
-        let idle = ErasureReport { erased_before, accepted_cutoff, obstacle, ..ErasureReport::default() };
+        let idle = ErasureReport {
+            erased_before,
+            accepted_cutoff,
+            passed_cutoff,
+            obstacle,
+            ..ErasureReport::default()
+        };
         let Some(pass) = &self.pass else { return idle };
         let (done, total) = match pass.stage {
             Stage::Records => pass.losses.progress(),

@@ -47,6 +47,12 @@ pub struct ErasureState {
     /// By rising id.
     #[prost(message, repeated, tag = "11")]
     pub topics: Vec<TopicState>,
+    /// The latest cutoff of a [partial](ErasureOrder::is_partial) order.
+    #[prost(uint64, tag = "12")]
+    pub partial_cutoff: LogTime,
+    /// The [aim](ErasureState::aim) of the last whole pass.
+    #[prost(uint64, tag = "13")]
+    pub passed_cutoff: LogTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -160,7 +166,7 @@ impl CheckpointEffects {
 
     /// Notes the effects in a catalog that has the checkpoint's summaries, and accepts its `cutoff` if that is safe.
     pub fn apply(&self, catalog: &mut Catalog, order: ErasureOrder, log_end: Address) {
-        let ErasureOrder { cutoff, is_reached, .. } = order;
+        let ErasureOrder { cutoff, is_reached, is_partial, .. } = order;
         let mut state = std::mem::take(&mut catalog.standing.erasure);
         let exists = |id| catalog.summaries.values().any(|summary| summary.eras(TopicId(id)).is_some());
         for topic in &self.changed_topics {
@@ -186,6 +192,9 @@ impl CheckpointEffects {
         if is_reached && cutoff > state.cutoff && state.copies.iter().all(|copy| copy.time >= cutoff) {
             (state.cutoff, state.log_end) = (cutoff, log_end.0);
         }
+        if is_partial && cutoff > state.aim() {
+            (state.partial_cutoff, state.log_end) = (cutoff, log_end.0);
+        }
         if self.packed_deaths_from.is_some_and(|time| time < state.cutoff) {
             state.log_end = log_end.0;
         }
@@ -194,6 +203,15 @@ impl CheckpointEffects {
 }
 
 impl ErasureState {
+    /// A pass erases what the spaces know to have died before this time.
+    pub fn aim(&self) -> LogTime {
+        self.cutoff.max(self.partial_cutoff)
+    }
+
+    pub fn needs_pass(&self) -> bool {
+        self.erased_before < self.cutoff || self.passed_cutoff < self.partial_cutoff
+    }
+
     /// Notes that a space has been given part of another node's checkpoint of `time`, with whatever has died since.
     pub fn note_copy(&mut self, space: SpaceId, time: LogTime) {
         if self.copies.iter().all(|copy| copy.space != space.0) {
