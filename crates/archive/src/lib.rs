@@ -49,8 +49,8 @@ pub use archive::{Archive, Location};
 pub use backup::back_up;
 pub use catalog::{Catalog, Listed, State};
 pub use cold::{
-    Bucket, ColdFolder, ExtentCache, PackCensus, PruneBucketOptions, PrunedPacks, claim_bucket, cold_failure,
-    open_extent, prune_bucket, run_cold, try_bucket,
+    Bucket, ColdFolder, ExtentCache, MARK_CHECK_GAP, MARK_CHECKS, Marker, PackCensus, PruneBucketOptions,
+    PrunedPacks, claim_bucket, cold_failure, open_extent, prune_bucket, run_cold, try_bucket,
 };
 pub use comparison::{ComparedReplica, ComparedShard, DifferingChannel, StoppedDisks, compare_folders};
 pub use draft::{BackupOptions, Taken};

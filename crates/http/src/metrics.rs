@@ -71,6 +71,10 @@ const COUNTERS: &[(&str, &str)] = &[
     ("loads", "Channels looked up in the index, for not being in memory."),
     ("checkpoints", "Checkpoints made durable."),
     ("log_bytes", "Bytes written to the log."),
+    (
+        "bucket_checks",
+        "Times that the node has checked in the bucket whether another copy of its folder has run.",
+    ),
     ("worker_pauses", "Times that several workers were paused for a control step."),
 ];
 

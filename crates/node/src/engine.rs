@@ -22,6 +22,7 @@ use runnel_shard::StartError;
 use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 
 use crate::acceptor::{Acceptor, Admitted};
+use crate::bucket_mark::BucketMark;
 use crate::disk::Disk;
 use crate::membership::Membership;
 use crate::network::{Dialled, Network, Poller};
@@ -64,6 +65,7 @@ struct Engine<'scope, 'env> {
     folder: &'env Folder,
     stop: &'env AtomicBool,
     token_checker: Option<TokenChecker>,
+    bucket_mark: BucketMark,
     news: Receiver<News>,
     sleeper: Sleeper,
     pace: Pace,
@@ -192,6 +194,7 @@ pub fn run(
     };
     std::thread::scope(|disk_threads| {
         let disk = Disk::start(disk_threads, node, &store, buffer, writer, report_job, report_sync)?;
+        let bucket_mark = BucketMark::start(disk_threads, folder, disk_id)?;
         let (syncs, mailboxes) = (syncs.clone(), vec![sleeper.mailbox.clone()]);
         let shared =
             Shared { broker, network, results, disk, syncs, mailboxes, control_requests: Default::default() };
@@ -203,6 +206,7 @@ pub fn run(
                 folder,
                 stop,
                 token_checker,
+                bucket_mark,
                 news,
                 sleeper,
                 pace: Pace::new(),
@@ -419,7 +423,11 @@ impl Engine<'_, '_> {
             return Err(runnel_store::Error::Unreadable(entry).into());
         }
         let workers = [("workers", broker.worker_count() as u64), ("worker_pauses", self.pauses)];
-        broker.set_driver_counters([&self.store.counters()[..], &network.counters(), &workers].concat());
+        let checks =
+            [(runnel_archive::MARK_CHECKS, self.bucket_mark.follow(broker.cluster(), broker.cold_bytes()))];
+        broker.set_driver_counters(
+            [&self.store.counters()[..], &network.counters(), &workers, &checks].concat(),
+        );
         if network.is_among_strangers() {
             return Err(match broker.cluster().last_node {
                 1 => Error::Claimed,

@@ -5,6 +5,7 @@
 //! simulator would have to repeat, other than how a node comes to its cluster.
 
 mod acceptor;
+mod bucket_mark;
 mod canvass;
 mod config;
 mod disk;

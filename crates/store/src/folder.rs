@@ -18,7 +18,7 @@ use crate::error::Error;
 use crate::index::{Index, Lsm};
 use crate::log::Secret;
 use crate::options::Options;
-use crate::place::{FIRST_PLACE, Places};
+use crate::place::{BUCKET_MARKS, FIRST_PLACE, Places, save_bucket_marks};
 use crate::rescue::Rescue;
 use crate::reserve::{RESERVE_FILE, Reserve};
 use crate::store::{Opened, Store};
@@ -224,6 +224,16 @@ impl Folder {
     pub fn places(&self) -> Places {
         // A full disk must not stop the start.
         Places::of(&self.path).unwrap_or_default()
+    }
+
+    /// What [`Folder::save_bucket_marks`] has saved. Without it the folder passes for a copy, which is the safe mistake.
+    pub fn bucket_marks(&self) -> Vec<u8> {
+        fs::read(self.path.join(BUCKET_MARKS)).unwrap_or_default()
+    }
+
+    /// Durably notes the marks that the node may have left in its bucket.
+    pub fn save_bucket_marks(&self, marks: &[u8]) -> io::Result<()> {
+        save_bucket_marks(&self.path, marks)
     }
 
     /// Replaces the identity, atomically and durably. A blank folder needs one before it is opened.
@@ -467,8 +477,19 @@ fn refuse_foreign(path: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let expected = |name: &str| {
-        [LOCK, NEW_IDENTITY, LOG, INDEX, RESERVE_FILE, REPLACED, IRREPLACEABLE, FIRST_PLACE, "lost+found"]
-            .contains(&name)
+        [
+            LOCK,
+            NEW_IDENTITY,
+            LOG,
+            INDEX,
+            RESERVE_FILE,
+            REPLACED,
+            IRREPLACEABLE,
+            FIRST_PLACE,
+            BUCKET_MARKS,
+            "lost+found",
+        ]
+        .contains(&name)
     };
     match names.into_iter().find(|name| !expected(name) && !name.starts_with('.')) {
         Some(file) => Err(Error::Foreign { path: path.to_owned(), file }),

@@ -14,6 +14,17 @@ use crate::disk::{private_file, sync_directory};
 /// The file that has the folder's first place, in hexadecimal.
 pub const FIRST_PLACE: &str = "first-place";
 
+/// The file that has the marks which this folder's node may have left in its bucket.
+pub const BUCKET_MARKS: &str = "bucket-marks";
+
+/// Overwrites that file in place, which a full disk allows too.
+pub(crate) fn save_bucket_marks(folder: &Path, marks: &[u8]) -> io::Result<()> {
+    let mut file = private_file().create(true).truncate(false).open(folder.join(BUCKET_MARKS))?;
+    file.write_all(marks)?;
+    file.sync_all()?;
+    sync_directory(folder)
+}
+
 /// See the module. The two differ in a folder that has been copied or moved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Places {

@@ -48,6 +48,29 @@ impl ColdFolder {
         }
     }
 
+    /// Reads a small object of a known size, or gives `None` if it is shown to be missing.
+    pub(super) fn get_note<const SIZE: usize>(&self, name: &str) -> Result<Option<[u8; SIZE]>, Error> {
+        let whole = 0..SIZE as u64;
+        let get = self.objects.get_ranges(name, std::slice::from_ref(&whole), Some(whole.end));
+        match RUNTIME.block_on(self.in_time(name, get)) {
+            Err(Error::Damaged { .. }) => Ok(None),
+            parts => Ok(parts?[0].first_chunk().copied()),
+        }
+    }
+
+    pub(super) fn put_note(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        RUNTIME.block_on(self.in_time(name, self.objects.upload(name, bytes.into())))
+    }
+
+    async fn in_time<T>(
+        &self,
+        name: &str,
+        request: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let timed_out = |_| Err(self.failure(name, io::ErrorKind::TimedOut));
+        tokio::time::timeout(GET_TIME, self.unless_stopped(name, request)).await.unwrap_or_else(timed_out)
+    }
+
     fn failure(&self, name: &str, kind: io::ErrorKind) -> Error {
         Error::io(&self.objects.path(name))(kind.into())
     }
@@ -82,13 +105,11 @@ impl Bucket for ColdFolder {
 
     fn get(&self, extents: &[ColdExtent]) -> Vec<Result<Bytes, Error>> {
         let get = async |extent: &ColdExtent| {
-            let name = extent.pack.to_string();
-            let request = self.unless_stopped(&name, async {
+            let request = async {
                 let _permit = self.gets.acquire().await;
                 read_extent(&self.objects, extent).await
-            });
-            let timed_out = |_| Err(self.failure(&name, io::ErrorKind::TimedOut));
-            tokio::time::timeout(GET_TIME, request).await.unwrap_or_else(timed_out)
+            };
+            self.in_time(&extent.pack.to_string(), request).await
         };
         RUNTIME.block_on(join_all(extents.iter().map(get)))
     }

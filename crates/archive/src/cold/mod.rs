@@ -3,6 +3,8 @@
 //! ```text
 //! BUCKET/CLUSTER/SHARD-TERM-NUMBER-CHECKSUM.cold    a pack: blobs, each of an extent, as in a backup's pack
 //! BUCKET/CLUSTER/folders/FIRST_PLACE-PLACE          empty: this copy of a data folder is the one that counts
+//! BUCKET/CLUSTER/marks/DISK                         which process has last run on a data folder, or on a copy of it
+//! BUCKET/CLUSTER/copied                             two copies of the cluster have run, so neither may prune
 //! ```
 //!
 //! A cluster uses only the folder with its own id. A backup has copies of the packs, and a restore copies those to the new cluster's
@@ -12,6 +14,7 @@ mod cache;
 mod copies;
 mod fetching;
 mod folder;
+mod marks;
 mod packing;
 mod pruning;
 mod referrers;
@@ -27,6 +30,7 @@ pub use self::fetching::open_extent;
 #[cfg(test)]
 pub(crate) use self::folder::read_extent;
 pub use self::folder::{ColdFolder, try_bucket};
+pub use self::marks::{MARK_CHECK_GAP, MARK_CHECKS, Marker};
 pub use self::pruning::{PackCensus, PruneBucketOptions, PrunedPacks, prune_bucket};
 pub use self::referrers::claim_bucket;
 use crate::Error;

@@ -14,6 +14,7 @@ use runnel_model::summary::Summary;
 use runnel_proto::ShardId;
 
 use super::folder::open_objects;
+use super::marks::COPIED;
 use super::referrers::{await_replicas, claim_folders, refuse_copies};
 use crate::cut::ClusterCut;
 use crate::online::MAX_CUTS;
@@ -81,8 +82,7 @@ pub fn prune_bucket(mut source: RunningCluster, options: PruneBucketOptions) -> 
         return Err(Error::Unavailable("another cluster has answered at the same addresses".into()));
     }
     let (mut pruned, mut garbage) = (PrunedPacks::default(), Vec::new());
-    let files = objects.sizes("")?;
-    for (name, bytes) in &files {
+    for (name, bytes) in &objects.sizes("")? {
         // Another cluster's bucket may lie below this folder.
         match name.parse().ok().filter(|pack: &PackId| pack.to_string() == *name) {
             Some(pack) if census.is_garbage(pack) => {
@@ -103,12 +103,16 @@ pub fn prune_bucket(mut source: RunningCluster, options: PruneBucketOptions) -> 
     if is_idle {
         source.patience = Duration::ZERO;
     }
-    let nodes = await_replicas(&source, &census).and_then(|nodes| match options.abandons_other_copies {
+    let nodes = await_replicas(&source, &census, !is_idle);
+    // A copy may have been noticed during the wait.
+    let files = objects.sizes("")?;
+    let nodes = nodes.and_then(|nodes| match options.abandons_other_copies {
         true => Ok(nodes),
         false => refuse_copies(&nodes, &files).map(|()| nodes),
     });
     if !is_idle || nodes.is_ok() {
         claim_folders(&nodes?, &files, &objects)?;
+        garbage.extend(files.contains_key(COPIED).then(|| COPIED.into()));
         objects.remove(garbage)?;
     }
     Ok(pruned)

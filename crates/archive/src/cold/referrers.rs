@@ -11,6 +11,7 @@ use runnel_proto::wire::node_status::State;
 
 use super::PackCensus;
 use super::folder::open_objects;
+use super::marks::{CHECKS_BEFORE_A_PRUNE, COPIED, MARK_CHECKS};
 use crate::objects::Objects;
 use crate::{Error, RUNTIME, RunningCluster};
 
@@ -18,25 +19,40 @@ const CLAIMS: &str = "folders/";
 const POLL_GAP: Duration = Duration::from_millis(250);
 
 /// Waits until every replica of every member durably has all that the census has seen, and gives the members' statuses. A salvage
-/// may go on from any of them.
-pub fn await_replicas(source: &RunningCluster, census: &PackCensus) -> Result<Vec<NodeStatus>, Error> {
+/// may go on from any of them. With `needs_marks`, it also waits until any running copy of a member has had time to notice it.
+pub fn await_replicas(
+    source: &RunningCluster,
+    census: &PackCensus,
+    needs_marks: bool,
+) -> Result<Vec<NodeStatus>, Error> {
     let (began, cluster) = (Instant::now(), Arc::new(source.description.clone()));
     let client = source.client.clone().cluster_id(Some(cluster.id));
     loop {
         let survey = RUNTIME.block_on(client.survey(cluster.clone()));
         let mut members = survey.cluster.members.iter().zip(&survey.reports);
-        match members.find_map(|(member, report)| Some((member, why_behind(report, census)?))) {
+        let behind = members.find_map(|(member, report)| {
+            let (id, why) = (member.id, why_behind(report, census)?);
+            Some(format!(
+                "node {id} {why}, and may still refer to those packs. Prune again when it has caught up or has been removed"
+            ))
+        });
+        match behind.or_else(|| survey.statuses().filter(|_| needs_marks).find_map(why_unmarked)) {
             None => return Ok(survey.statuses().cloned().collect()),
-            Some((member, why)) if began.elapsed() >= source.patience => {
-                return Err(Error::Unavailable(format!(
-                    "nothing has been deleted, since node {} {why}, and may still refer to those packs. Prune again when \
-                     it has caught up or has been removed",
-                    member.id
-                )));
+            Some(why) if began.elapsed() >= source.patience => {
+                return Err(Error::Unavailable(format!("nothing has been deleted, since {why}")));
             }
             Some(_) => std::thread::sleep(POLL_GAP),
         }
     }
+}
+
+fn why_unmarked(node: &NodeStatus) -> Option<String> {
+    node.counters.get(MARK_CHECKS).is_none_or(|&checks| checks < CHECKS_BEFORE_A_PRUNE).then(|| {
+        format!(
+            "node {} has yet to check for 10 s that no copy of it uses the bucket. If that lasts, its log has the cause",
+            node.node
+        )
+    })
 }
 
 fn why_behind(report: &Report, census: &PackCensus) -> Option<String> {
@@ -72,6 +88,9 @@ pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Res
         |node: &&NodeStatus| !is_claimed(node) && (node.place != node.first_place || has_rival(node));
     let why = match nodes.iter().find(is_copy) {
         Some(copy) => format!("node {}'s data folder has been copied or moved", copy.node),
+        None if files.contains_key(COPIED) => {
+            "two copies of a data folder have run, or one has been put back".into()
+        }
         // A copy whose folders have all been rebuilt shows in no other way.
         None if !claims.is_empty() && !nodes.iter().any(is_claimed) => {
             "every data folder has been replaced since the last prune".into()
@@ -97,9 +116,14 @@ pub fn claim_folders(
     objects.remove(claims(files).into_iter().filter(|&name| !own.contains(name)).cloned().collect())
 }
 
-/// Notes a cluster's first data folders in its new folder of a bucket.
+/// Notes a cluster's first data folders in its new folder of a bucket, unless they may be copies.
 pub fn claim_bucket(address: &str, nodes: &[NodeStatus]) -> Result<(), Error> {
-    claim_folders(nodes, &BTreeMap::new(), &open_objects(address)?)
+    let objects = open_objects(address)?;
+    match refuse_copies(nodes, &objects.sizes("")?) {
+        // This command's keys need not allow deletions.
+        Ok(()) => claim_folders(nodes, &BTreeMap::new(), &objects),
+        Err(_) => objects.put(COPIED, Vec::new()),
+    }
 }
 
 #[cfg(test)]

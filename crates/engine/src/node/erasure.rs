@@ -47,6 +47,11 @@ impl Node {
         self.erasure.has_set_aside = has_set_aside;
     }
 
+    /// How many bytes this process has moved to the bucket.
+    pub fn cold_bytes(&self) -> u64 {
+        self.workers.local().counters.cold_bytes
+    }
+
     pub(super) fn erasure_reported(&mut self, report: ErasureReport) {
         let earlier = self.erasure.report.replace(report);
         if earlier.is_none_or(|earlier| earlier.stage != report.stage) {

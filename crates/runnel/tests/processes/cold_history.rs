@@ -173,6 +173,41 @@ async fn only_one_copy_of_a_data_folder_may_prune() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_sets_the_bucket_may_not_prune() {
+    let mut site = Site::start(1).await;
+    let (data, original) = (site.cluster.folder(NodeId(1)), site.cluster.root().join("original"));
+    site.cluster.kill_all();
+    fs::rename(&data, &original).unwrap();
+    disk::copy(&original, &data).unwrap();
+    site.cluster.start_all();
+    let client = site.cluster.client().await;
+    delete_all(&client, &site.fill(&client).await).await;
+    site.operate("cluster prune-bucket").await.failed(1, "has been copied or moved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clone_may_not_prune_once_its_original_has_run() {
+    let mut site = Site::start(1).await;
+    let conversations = site.fill(&site.cluster.client().await).await;
+    let (data, clone) = (site.cluster.folder(NodeId(1)), site.cluster.root().join("clone"));
+    site.cluster.kill_all();
+    disk::copy(&data, &clone).unwrap();
+    site.cluster.start_all();
+    assert_whole(&site.cluster.client().await, &conversations).await;
+    until("the original has reached its bucket", async || site.total("bucket_checks").await > 0).await;
+    site.cluster.kill_all();
+
+    // With the same path and this very file, nothing on the machine tells the clone from its original.
+    fs::rename(data.join("first-place"), clone.join("first-place")).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&clone, &data).unwrap();
+    site.cluster.start_all();
+    delete_all(&site.cluster.client().await, &conversations).await;
+    site.operate("cluster prune-bucket").await.failed(1, "two copies of a data folder have run");
+    assert!(site.prune("--abandon-other-copies").await.0 > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_in_a_pack_is_noticed_and_costs_backups_and_restores_only_its_extent() {
     let (mut site, archive, node) = (Site::start(1).await, tempdir().unwrap(), NodeId(1));
     let conversations = site.fill(&site.cluster.client().await).await;
