@@ -640,3 +640,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2325](2325-a-token-function-ran-twice-at-once.md) A fix ran a token function twice at once.
 - [2016](2016-a-lone-worker-lost-its-sockets-events.md) A lone worker lost its sockets' events.
 - [2017](2017-seeds-that-were-not-crossed.md) Five families of seeds ignored splits and the bucket.
+- [2500](2500-a-forecast-overlooked-a-delete.md) A forecast overlooked a delete, and reordered calls.
+- [2501](2501-a-waiting-producer-paid-for-each-try.md) A waiting producer paid for each try.
+- [2502](2502-busy-members-passed-for-idle.md) A large pool's busy members passed for idle ones.

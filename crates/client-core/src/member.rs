@@ -3,7 +3,7 @@
 //! It never has more loans than its room. An answer that is late stops counting against the room, so that
 //! one shard which can't answer does not keep the member from all the others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use runnel_proto::{Error, ShardId, wire};
@@ -15,6 +15,8 @@ use crate::time::Instant;
 
 /// How long room is kept for an answer.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// After so long without room, a member tells the shards that count on it.
+const LONG_BUSY: Duration = Duration::from_secs(1);
 
 /// When each of some calls was made.
 type Asked = BTreeMap<(ShardId, CallNumber), Instant>;
@@ -40,6 +42,10 @@ pub(crate) struct Member {
     pub former_shards: Vec<ShardId>,
     /// The shards that could not take a join for now.
     pub postponed: Vec<ShardId>,
+    /// The shards that count it among those with room, on which the other members of a large pool rely.
+    counted_in: BTreeSet<ShardId>,
+    /// Since when it has had no room at every look.
+    full_since: Option<Instant>,
     borrows: Asked,
     late_borrows: Asked,
     /// The latest borrow of an isolated channel.
@@ -154,6 +160,8 @@ impl Member {
             reach: Reach::everywhere(),
             former_shards: Vec::new(),
             postponed,
+            counted_in: BTreeSet::new(),
+            full_since: None,
             borrows,
             late_borrows,
             isolated_borrow,
@@ -180,6 +188,22 @@ impl Member {
 
     pub fn joining(&mut self, now: Instant, shard: ShardId, number: CallNumber) {
         self.joins.insert(shard, (number, now + PATIENCE));
+        if self.free() > 0 && self.reach.stands_for() != 0 {
+            self.counted_in.insert(shard);
+        } else {
+            self.counted_in.remove(&shard);
+        }
+    }
+
+    /// The shards that must now hear that it has no room. A quiet one would never learn that from an offer.
+    pub fn take_misled_shards(&mut self, now: Instant) -> BTreeSet<ShardId> {
+        self.full_since = self.full_since.or(Some(now)).filter(|_| self.free() == 0);
+        if self.full_since.is_none_or(|since| now < since + LONG_BUSY) {
+            return BTreeSet::new();
+        }
+        let mut misled = std::mem::take(&mut self.counted_in);
+        self.passed.iter().for_each(|shard| _ = misled.remove(shard));
+        misled
     }
 
     pub fn borrowing(&mut self, now: Instant, call: (ShardId, CallNumber), isolation: Isolation) {

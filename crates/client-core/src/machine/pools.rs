@@ -370,7 +370,9 @@ impl Machine {
         for id in self.live_members() {
             let member = self.members.get_mut(&id).expect("it is live");
             member.lose_patience(now, |shard, number| self.sessions[&shard].awaits(number));
-            for shard in std::mem::take(&mut member.postponed) {
+            for shard in
+                std::mem::take(&mut member.postponed).into_iter().chain(member.take_misled_shards(now))
+            {
                 self.ask_to_join(now, id, shard);
             }
             self.end_head_start(now, id, |_, until| until <= now);

@@ -27,8 +27,10 @@ pub async fn append(
     channel: &Channel,
     append: Traced,
 ) -> Outcome<Appended> {
-    let (deadline, mut channel, mut payer) =
-        (Instant::now() + PATIENCE, channel.clone(), asked.caller.payer());
+    let (deadline, mut channel, mut pause_for_readers) = (Instant::now() + PATIENCE, channel.clone(), STEP);
+    let mut payer = asked.caller.payer();
+    let without_rates =
+        |channel: Channel, payer| channel.on_behalf_of(&wire::Payer { skips_rates: true, ..payer });
     loop {
         let error = match append.clone().make(client, &channel).await {
             Err(Failure::Refused(error)) if error.is_transient() || error.code() == Code::LimitReached => {
@@ -36,16 +38,25 @@ pub async fn append(
             }
             outcome => return outcome,
         };
-        // A limit on what is unread passes with the next commit, though nobody can say when that comes.
-        let pause = if error.code() == Code::LimitReached { STEP } else { USUAL_PAUSE };
-        let retry_at = Instant::now() + error.retry_delay().unwrap_or(pause).max(STEP);
+        let pause = match error.retry_delay() {
+            Some(delay) => delay.max(STEP),
+            // A limit on what is unread passes with the next commit, though nobody can say when that comes. Only the
+            // log can tell, so the rates have been charged by now. Later tries are free, and therefore few.
+            None if error.code() == Code::LimitReached => {
+                channel = payer.clone().into_iter().fold(channel, without_rates);
+                let longer = USUAL_PAUSE.min(2 * pause_for_readers);
+                std::mem::replace(&mut pause_for_readers, longer)
+            }
+            None => USUAL_PAUSE,
+        };
+        let retry_at = Instant::now() + pause;
         if retry_at >= deadline {
             return Err(Failure::Refused(error));
         }
         while Instant::now() < retry_at {
             if streams.config.stop.load(Ordering::Relaxed) {
                 let Some(payer) = payer.take() else { return Err(Failure::Refused(error)) };
-                channel = channel.on_behalf_of(&wire::Payer { skips_rates: true, ..payer });
+                channel = without_rates(channel, payer);
                 break;
             }
             tokio::time::sleep_until(retry_at.min(Instant::now() + STEP)).await;

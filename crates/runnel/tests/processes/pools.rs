@@ -272,3 +272,23 @@ async fn a_large_pool_s_members_share_out_the_shards_and_its_last_member_joins_t
     }
     until("only the last member is left", async || memberships().await == SHARDS).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_pool_s_only_idle_member_gets_the_jobs_of_every_shard() {
+    let cluster = Cluster::start_sharded(1, 128, 0);
+    let (client, crowd) = (cluster.client().await, cluster.client().await);
+    let pool = Pool::new().room(1).deadline(Duration::from_secs(3_600));
+    let mut workers = Vec::from_iter((0..250).map(|_| crowd.join(pool.clone()).unwrap()));
+    let mut long_jobs = Vec::new();
+    while workers.len() > 1 {
+        // One at a time, so that few shards learn from an offer that a member is full.
+        client.send(format!("long-{}", workers.len()), "job").await.unwrap();
+        let asking = workers.iter_mut().map(|worker| Box::pin(borrow(worker)));
+        let (loan, taker, _) = futures_util::future::select_all(asking).await;
+        long_jobs.push((workers.swap_remove(taker), loan));
+    }
+    for shard in shards(&client).await {
+        client.send(names_in(&client, shard, "", "quick").next().unwrap(), "job").await.unwrap();
+        finish(borrow(&mut workers[0]).await).await;
+    }
+}

@@ -320,3 +320,47 @@ async fn a_producer_s_array_waits_for_its_readers_to_make_room() {
     hold.commit(unread).await.unwrap();
     poster.join().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_behind_a_delete_keeps_its_place_among_the_calls() {
+    let guarded = Guarded::start(1, &[]);
+    let grants = [Action::Send, Action::Read, Action::Admin].map(|action| on_prefix(action, "streams", ""));
+    let alice = guarded.client(&guarded.token("alice", &grants)).await;
+    let messages = vec![wire::Send { body: "first".into(), headers: Vec::new() }];
+    let plain = Append { messages, ..Append::default() };
+    let appends = [
+        Append { mode: wire::append::Mode::New.into(), ..plain.clone() },
+        Append { producer: Some(Producer { id: "writer".into(), epoch: 0, seq: 0 }), ..plain.clone() },
+        Append { order: "1".into(), ..plain },
+    ];
+    for (number, append) in appends.into_iter().enumerate() {
+        let channel = Channel::new(format!("log-{number}")).in_topic("streams");
+        alice.append(&channel, append.clone()).await.unwrap();
+        let (delete, append, send) =
+            (alice.delete(&channel, true), alice.append(&channel, append), alice.send(&channel, "second"));
+        let inspect = alice.inspect(&channel);
+        delete.await.unwrap();
+        assert_eq!(append.await.unwrap().verdict(), Verdict::Created);
+        assert_eq!(send.await.unwrap().seq, 2);
+        assert!(inspect.await.unwrap().exists);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_that_waits_for_its_readers_is_charged_once() {
+    let (guarded, http) = with_http(1);
+    let operator = guarded.cluster.client().await;
+    operator.create_topic(TopicChange { max_unread_messages: Some(1), ..topic("tight") }).await.unwrap();
+    operator.send(("tight", "chat"), "0").await.unwrap();
+    let mut hold = operator.attach(("tight", "chat")).await.unwrap();
+    let unread = next(&mut hold).await.position;
+    let signer = guarded.signer.clone().with_quota(Quota { bytes_per_second: 100, ..Quota::default() });
+    let token = sign(&signer, "alice", LONG, &[on_prefix(Action::Send, "tight", "")]);
+    let post = format!("POST /v1/topics/tight/chat?access_token={token}");
+    // A second charge would have to wait for 50 s.
+    let body = format!("\"{}\"", "x".repeat(5_000));
+    let poster = std::thread::spawn(move || expect(200, http[0], &post, &producer("0"), &body));
+    throughout(QUIET, async || assert!(!poster.is_finished())).await;
+    hold.commit(unread).await.unwrap();
+    poster.join().unwrap();
+}

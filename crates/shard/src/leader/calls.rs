@@ -426,6 +426,9 @@ impl Leading<'_> {
             Some(_) => Leave { unpaid, ..Leave::default() },
         };
         self.parts.bindings.propose_call(reply_to.session, call, &mut self.cx)?;
+        if let Action::Change(key, .., Change::Delete { .. }) = action {
+            self.parts.forecasts.note_delete(reply_to, key);
+        }
         let now = self.cx.now;
         let due = match action {
             Action::Change(.., Change::Commit(_) | Change::Detach { .. }) | Action::Release

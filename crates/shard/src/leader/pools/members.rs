@@ -29,6 +29,8 @@ pub struct MemberId {
 struct Member {
     room: u32,
     unanswered: u32,
+    /// Its last join said that it has no room. It gets an offer all the same, so that it says when it has some.
+    is_busy: bool,
     /// For each kind of [`Isolation`]: it has declined such a channel to keep loans apart, and is offered no other until then.
     declines_until: [Instant; Isolation::ALL.len()],
     keeps_alive: bool,
@@ -41,6 +43,10 @@ struct Member {
 impl Member {
     fn rank(&self, id: MemberId) -> Rank {
         Rank { unanswered: self.unanswered, turn: self.turn, id }
+    }
+
+    fn idle_weight(&self) -> u32 {
+        if self.is_busy { 0 } else { self.weight }
     }
 }
 
@@ -57,7 +63,7 @@ pub struct Members {
     all: Map<MemberId, Member>,
     with_room: BTreeSet<Rank>,
     turns: u64,
-    /// The weights of `all`, and of `with_room`.
+    /// The weights of `all`, and of those in `with_room` that are not busy.
     size: PoolSize,
 }
 
@@ -96,11 +102,12 @@ impl Members {
     /// A new member gets a `random` place among those that have had no offer yet. Members join all shards in the
     /// same order, so in that order a light load would go to the first few of them.
     pub fn join(&mut self, id: MemberId, room: u32, keeps_alive: bool, random: u32) {
-        let room = room.clamp(1, MAX_OFFERS);
+        let (is_busy, room) = (room == 0, room.clamp(1, MAX_OFFERS));
         if self.contains(id) {
-            return self.change(id, |member| member.room = room);
+            return self.change(id, |member| (member.room, member.is_busy) = (room, is_busy));
         }
-        let member = Member { room, keeps_alive, weight: 1, turn: random.into(), ..Member::default() };
+        let member =
+            Member { room, is_busy, keeps_alive, weight: 1, turn: random.into(), ..Member::default() };
         self.all.insert(id, member);
         self.list(id, member);
     }
@@ -151,14 +158,14 @@ impl Members {
         self.size.members += member.weight;
         if member.unanswered < member.room {
             self.with_room.insert(member.rank(id));
-            self.size.with_room += member.weight;
+            self.size.with_room += member.idle_weight();
         }
     }
 
     fn unlist(&mut self, id: MemberId, member: Member) {
         self.size.members -= member.weight;
         if self.with_room.remove(&member.rank(id)) {
-            self.size.with_room -= member.weight;
+            self.size.with_room -= member.idle_weight();
         }
     }
 }
