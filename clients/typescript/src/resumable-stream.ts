@@ -5,6 +5,9 @@
  * requires the position of the one before it, so a writer can add nothing once its stream has been stopped, abandoned
  * or replaced. A writer with nothing to say appends empty messages, and a reader that hears nothing at all for
  * `abandonAfter` closes the stream as abandoned.
+ *
+ * A quota refuses empty messages too, but no reads. So a writer whose append is held up makes follows that count as
+ * activity, and readers watch the channel's time of activity. Their own follows of an open stream do not count.
  */
 
 import type { UnderlyingSource } from "node:stream/web";
@@ -125,7 +128,10 @@ export class ResumableStreamContext {
     skipCharacters = 0,
   ): Promise<ReadableStream<string> | null | undefined> {
     const channel = this.#channel(streamId);
-    const first = await channel.client.follow(channel.name, { topic: channel.topic }).catch(ignoreAbsence);
+    const state = await this.hasExistingStream(streamId);
+    if (state === null) return undefined;
+    const options = { topic: channel.topic, goesOn: state === true };
+    const first = await channel.client.follow(channel.name, options).catch(ignoreAbsence);
     if (!first) return undefined;
     if (first.form.closed) return null;
 
@@ -255,6 +261,7 @@ async function* readPieces(
   // several follows, and an outage of any length passes for only one of them.
   const wait = Math.ceil(abandonAfter / HEARTBEATS);
   let emptyAnswers = 0;
+  let activeAtMs = 0;
   for (;;) {
     if (!answer) {
       const options = { topic, after, generation, wait, goesOn: true, signal };
@@ -266,8 +273,14 @@ async function* readPieces(
     const error = header(answer.messages.at(-1), ERROR);
     if (error) throw new StreamEndedError(error as StreamEndedError["reason"]);
     if (answer.isFinished) return;
-    emptyAnswers = answer.messages.length ? 0 : emptyAnswers + 1;
-    if (emptyAnswers >= HEARTBEATS && !("isWriting" in start && start.isWriting)) {
+    const isAlive = answer.messages.length > 0 || ("isWriting" in start && start.isWriting);
+    emptyAnswers = isAlive ? 0 : emptyAnswers + 1;
+    if (!isAlive) {
+      const before = activeAtMs;
+      ({ activeAtMs } = await client.inspect(name, { topic, signal }));
+      if (activeAtMs !== before) emptyAnswers = 1;
+    }
+    if (emptyAnswers >= HEARTBEATS) {
       // The expected position settles a race with a writer that is only late, and with other readers.
       const ending = { body: "", headers: { [ERROR]: "abandoned" } };
       await client.append(name, [ending], { topic, close: true, expectedLast: after }).catch((error) => {
@@ -306,13 +319,25 @@ async function writePieces(
       const { text, ending } = source.take();
       const message = { body: text, headers: ending === "failed" ? { [ERROR]: ending } : undefined };
       const options = { close: ending !== undefined, expectedLast: last };
-      last = await appendDespiteOutage(channel, message, options, patienceMs);
+      const pulse = keepActive(channel, heartbeatMs);
+      last = await appendDespiteOutage(channel, message, options, patienceMs).finally(() => clearInterval(pulse));
       if (ending) return;
     }
   } catch (error) {
     if (!(error instanceof ConditionFailed)) console.error(`runnel: can't write to ${channel.name}:`, error);
     stop();
   }
+}
+
+/** Shows readers that the writer lives, without storing anything, until the timer is cleared. */
+function keepActive({ client, name, topic }: Channel, everyMs: number): NodeJS.Timeout {
+  let isCalling = false;
+  return setInterval(async () => {
+    if (isCalling) return;
+    isCalling = true;
+    await client.follow(name, { topic, after: "end" }).catch(ignore);
+    isCalling = false;
+  }, everyMs);
 }
 
 /** Gives the position of a writer's message. It repeats the append through an outage, for up to `patienceMs`. */

@@ -262,3 +262,32 @@ test("a transient refusal delays a writer, and neither aborts its model nor aban
   model.finish("two");
   equal(await textOf(stream), "two");
 });
+
+test("another server's reader waits for a refused writer, until that shows no more life", async (t) => {
+  const model = new Model();
+  await using writer = await connect(cluster.servers, { timeout: PATIENCE_MS });
+  const hasty = createResumableStreamContext({ client: writer, abandonAfter: 40 });
+  await hasty.createNewResumableStream("held up", model.make);
+  t.mock.method(console, "error", () => {});
+  t.mock.method(writer, "append", () => Promise.reject(new Refused(isDead ? "FORBIDDEN" : "QUOTA_EXCEEDED")));
+  const [follow, writersFollow] = [client.follow.bind(client), writer.follow.bind(writer)];
+  let [signs, waits, isDead] = [0, 0, false];
+  t.mock.method(writer, "follow", async (...[name, options]: Parameters<typeof follow>) => {
+    const answer = await writersFollow(name, options);
+    if (!options?.goesOn) signs++;
+    return answer;
+  });
+  t.mock.method(client, "follow", async (...[name, options]: Parameters<typeof follow>) => {
+    if (!options?.wait) return follow(name, options);
+    // Each of the reader's waits spans one of the writer's, however slow the machine is.
+    const before = signs;
+    isDead = ++waits > 12;
+    await until(async () => isDead || signs > before);
+    // Pages that keep resuming the stream must not pass for its writer.
+    await (await streams.resumeExistingStream("held up"))?.cancel();
+    return follow(name, options);
+  });
+  t.after(() => (isDead = true));
+  await rejects(textOf(await streams.resumeExistingStream("held up")), { reason: "abandoned" });
+  ok(isDead);
+});
