@@ -194,7 +194,6 @@ async def test_counts_that_leave_something_out_say_so(nodes: LocalCluster, page:
     await expect(page.locator(".figure", has_text="Live channels")).to_contain_text("incomplete")
 
 
-@pytest.mark.xfail(strict=True, reason="the page looks for a wait only among the ten turns that it shows")
 async def test_a_wait_behind_ten_messages_is_no_suspension(
     nodes: LocalCluster, client: runnel.Client, page: Page
 ) -> None:

@@ -5,7 +5,7 @@ import { card, figure, fill, h, note, pill, prose, table } from "./elements.js";
 import { count, date, plural, position, size, span } from "./format.js";
 import { link, stateOf } from "./listing.js";
 import { messages, readUpTo } from "./messages.js";
-import { turns } from "./turns.js";
+import { dueTurns, turns } from "./turns.js";
 
 const SUSPENSIONS = { "for 5 minutes": 300, "for an hour": 3600, "for a day": 86400, "until resumed": "" };
 /** How long an action's result is shown. */
@@ -75,8 +75,8 @@ export function channel(main, query) {
   const [problem, outcome] = [h("p.card.bad", { role: "alert", hidden: "" }), h("p", { role: "status" })];
   const group = h("select", { "aria-label": "Group" });
   const length = h("select", { "aria-label": "How long" }, Object.entries(SUSPENSIONS).map(([words, value]) => h("option", { value }, words)));
-  const suspend = h("button", { click: () => act("suspend", "Suspended.") }, "Suspend");
-  const resume = h("button.primary", { click: () => act("resume", resumed()) }, "Resume");
+  const suspend = h("button", { click: () => act("suspend", () => "Suspended.") }, "Suspend");
+  const resume = h("button.primary", { click: () => act("resume", resumed) }, "Resume");
   const readers = card("Readers", [group, suspend, length, resume], outcome, standing);
   // No action is offered until it is known what kind of channel this is.
   readers.hidden = true;
@@ -85,7 +85,12 @@ export function channel(main, query) {
   const showMessages = messages(log, query, refresh);
   const showTurns = turns(conversation, query, refresh);
   let [now, refreshing, clearing, paused] = [0, Promise.resolve(), null, undefined];
-  const resumed = () => (paused ? `Any suspension has ended, but its turn is still ${PAUSES[paused.status].toLowerCase()}.` : "Resumed.");
+
+  async function resumed() {
+    await refresh();
+    if (!problem.hidden) return "Any suspension has ended.";
+    return paused ? `Any suspension has ended, but its turn is still ${PAUSES[paused.status].toLowerCase()}.` : "Resumed.";
+  }
 
   function report(tone, words) {
     clearTimeout(clearing);
@@ -97,12 +102,12 @@ export function channel(main, query) {
     report("muted", "…");
     const order = { ...query, group: group.value || null, seconds: Number(length.value) || null, ...details };
     const why = (error) => (error.status ? error.message : `No answer (${error.message}). It may have taken effect.`);
-    await post(verb, order).then(() => report("good", done), (error) => report("bad", why(error)));
+    await post(verb, order).then(async () => report("good", await done()), (error) => report("bad", why(error)));
     await refresh();
   }
 
   function skip(group, message) {
-    if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", "Skipped.", { group, message });
+    if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", () => "Skipped.", { group, message });
   }
 
   async function look() {
@@ -115,7 +120,7 @@ export function channel(main, query) {
     resume.hidden = isOnlyText && !info.groups[0]?.suspended_until;
     await showMessages(info);
     const before = paused?.until;
-    paused = (await showTurns(info))?.find(({ status }) => status in PAUSES);
+    paused = (await dueTurns(query, info, await showTurns(info))).find(({ status }) => status in PAUSES);
     if (paused?.until !== before) fill(standing, groups(info, now, skip, paused));
   }
 

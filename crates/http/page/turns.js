@@ -3,9 +3,11 @@
 import { get } from "./api.js";
 import { card, fill, h, note, pill } from "./elements.js";
 import { date, plural, span } from "./format.js";
+import { readUpTo } from "./messages.js";
 
 const TONES = { completed: "good", running: "good", queued: "warn", failed: "bad", parked: "bad" };
 
+const isConversation = ({ role, name }) => role === "conversations" && !name.endsWith(".conversations");
 const asText = (value) => (typeof value === "string" ? value : JSON.stringify(value));
 
 function part(shown) {
@@ -33,6 +35,15 @@ function row(turn) {
       present.map(([name, value]) => h(".note", `${name}: `, h("bdi", asText(value))))));
 }
 
+/** Gives turns that include the oldest unfinished one, whose message is the first unread. It need not be `shown`. */
+export async function dueTurns(query, channel, shown = []) {
+  const workers = channel.groups.find((group) => group.role === "conversations");
+  if (!isConversation(channel) || !workers?.unread) return [];
+  const cursor = (offset) => `${channel.generation}-${channel.last.life}-${readUpTo(workers, channel.last) + offset}`;
+  if (shown.some((turn) => turn.cursor === cursor(1))) return shown;
+  return [...shown, ...(await get("turns", { ...query, before: cursor(2) })).turns];
+}
+
 /** Gives a function that shows a conversation's turns in `parent`. The buttons call `refresh` to have that called again.
  * The function gives the turns that it shows, unless all are known to be finished. */
 export function turns(parent, query, refresh) {
@@ -52,7 +63,7 @@ export function turns(parent, query, refresh) {
   }
 
   return async (channel) => {
-    if (channel.role !== "conversations" || channel.name.endsWith(".conversations")) return void fill(parent);
+    if (!isConversation(channel)) return void fill(parent);
     const current = `${channel.last?.life} ${channel.generation}`;
     if (current !== lineage) [cursors, lineage] = [[], current];
     // Finished turns change only by a new record.
