@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import time
 import uuid
 from typing import Any
 
@@ -13,7 +14,7 @@ import claude_agent_sdk as sdk
 import pytest
 from claude_agent_sdk.testing import run_session_store_conformance
 from claude_writer import KEY, entry
-from conftest import PATIENCE, Spawn, kill_leader
+from conftest import PATIENCE, Spawn, kill_leader, until
 
 import runnel
 from runnel.adapters.claude import RunnelSessionStore
@@ -674,8 +675,21 @@ async def test_a_kept_batch_fails_no_listing_and_begins_no_session_unasked(
     with monkeypatch.context() as patch:
         patch.setattr(client, "append", lambda *_, **__: pytest.fail("the session may have been deleted"))
         await store._try_failed_under("")
-        assert await store.list_sessions(KEY["project_key"]) == []
+        for listing in (store.list_sessions, store.list_session_summaries):
+            assert [each["session_id"] for each in await listing(KEY["project_key"])] == [KEY["session_id"]]
     assert await store.load(KEY) == [message("1")]
+
+
+async def test_a_kept_batch_dates_its_session_in_a_listing_until_that_is_deleted(client: runnel.Client) -> None:
+    store, other = (RunnelSessionStore(client, prefix="dated") for _ in range(2))
+    await store.append(KEY, [message("1")])
+    [before] = await store.list_sessions(KEY["project_key"])
+    await until(lambda: time.time() * 1000 > before["mtime"] + 1)
+    await give_up(store, client, [message("2", "1")])
+    [after] = await store.list_sessions(KEY["project_key"])
+    assert after["mtime"] > before["mtime"]
+    await other.delete(KEY)
+    assert await store.list_sessions(KEY["project_key"]) == []
 
 
 async def test_a_kept_batch_that_another_server_overtakes_is_not_written(

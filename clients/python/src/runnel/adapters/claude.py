@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import asyncio
 import json
+import time
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
@@ -57,6 +58,8 @@ class _FailedBatch:
     session_life: int | None
     # The last message that the store knew its transcript to have. After a rewind, that is not its parent.
     follows: str | None
+    # When it failed, in milliseconds since the Unix epoch.
+    mtime: int
 
 
 class RunnelSessionStore(SessionStore):
@@ -235,7 +238,8 @@ class RunnelSessionStore(SessionStore):
         uuids, failed = _uuids_of(filter(_is_message, entries)), self._failed.get(channel, [])
         if uuids and all(batch.uuids != uuids for batch in failed):
             life, follows = self._lives.get(self._main_channel(key)), self._last_messages.get(channel)
-            batch = _FailedBatch(key.copy(), list(entries), uuids, len(repr(entries)), life, follows)
+            size, mtime = len(repr(entries)), int(time.time() * 1000)
+            batch = _FailedBatch(key.copy(), list(entries), uuids, size, life, follows, mtime)
             self._set_failed(channel, [*failed, batch])
             self._retry_later()
         while self._failed_bytes > MAX_FAILED_BYTES:
@@ -295,33 +299,41 @@ class RunnelSessionStore(SessionStore):
         return None if is_remnant else entries or None
 
     async def list_sessions(self, project_key: str) -> list[SessionStoreListEntry]:
-        async def is_remnant(channel: ChannelInfo) -> bool:
+        async def read(channel: str) -> SessionStoreListEntry | None:
             try:
-                last, _ = await self._log(channel.name).last()
+                summary = await self._summary_of(channel, mtimes[channel])
             except Refused:
                 # One unreadable transcript must not keep the others from being continued.
-                return False
-            return last is not None and _is_remnant(last)
+                return {"session_id": _last_segment(channel), "mtime": mtimes[channel]}
+            return {"session_id": summary["session_id"], "mtime": summary["mtime"]} if summary else None
 
-        channels = await self._list(self._sessions_prefix(project_key))
-        return [
-            {"session_id": _last_segment(each), "mtime": each.active_at_ms}
-            for each, is_hidden in zip(channels, await read_each(is_remnant, channels), strict=True)
-            if not is_hidden
-        ]
+        mtimes = await self._sessions(project_key)
+        return [session for session in await read_each(read, mtimes) if session is not None]
 
     async def list_session_summaries(self, project_key: str) -> list[SessionSummaryEntry]:
-        async def read(channel: ChannelInfo) -> SessionSummaryEntry | None:
-            last, _ = await self._log(channel.name).last()
-            if last is None or _is_remnant(last):
-                return None
-            return _summary(_last_segment(channel), last, channel.active_at_ms)
-
-        summaries = await read_each(read, await self._list(self._sessions_prefix(project_key)))
+        mtimes = await self._sessions(project_key)
+        summaries = await read_each(lambda channel: self._summary_of(channel, mtimes[channel]), mtimes)
         return [summary for summary in summaries if summary is not None]
 
+    async def _sessions(self, project_key: str) -> dict[str, int]:
+        """The main channels with their times of change, which is 0 for one that has only failed batches."""
+        prefix = self._sessions_prefix(project_key)
+        unwritten = dict.fromkeys(self._failed_under(prefix), 0)
+        return unwritten | {each.name: each.active_at_ms for each in await self._list(prefix)}
+
+    async def _summary_of(self, channel: str, mtime: int) -> SessionSummaryEntry | None:
+        """Counts the failed batches that a load would write, or `continue_conversation` would pass over them."""
+        failed = self._failed.get(channel, [])
+        last, end = await self._log(channel).last()
+        summary = None if last is None or _is_remnant(last) else _summary(_last_segment(channel), last, mtime)
+        for batch in failed:
+            if batch.session_life in (None, end.life) and (summary is None or batch.mtime >= mtime):
+                summary = fold_session_summary(summary, batch.key, batch.entries)
+                summary["mtime"] = max(batch.mtime, mtime)
+        return summary
+
     async def list_subkeys(self, key: SessionListSubkeysKey) -> list[str]:
-        return [_last_segment(channel) for channel in await self._list(self._subkeys_prefix(key))]
+        return [_last_segment(channel.name) for channel in await self._list(self._subkeys_prefix(key))]
 
     async def delete(self, key: SessionKey) -> None:
         """Deletes the main transcript last, so that a deletion that is interrupted leaves no orphans."""
@@ -508,5 +520,5 @@ def _summary(session_id: str, last: Record, mtime: int) -> SessionSummaryEntry:
     return {"session_id": session_id, "mtime": mtime, "data": json.loads(last.data)["summary"]}
 
 
-def _last_segment(channel: ChannelInfo) -> str:
-    return unquote(channel.name.rpartition("/")[2])
+def _last_segment(channel: str) -> str:
+    return unquote(channel.rpartition("/")[2])
