@@ -25,7 +25,7 @@ async def serve(servers):
             await updater.requires_input()
 
     logging.disable(logging.CRITICAL)
-    store, listener = RunnelTaskStore(runnel.Client(servers)), socket.create_server(("127.0.0.1", 0))
+    store, listener = RunnelTaskStore(runnel.Client(servers), owner_resolver=lambda _: ""), socket.create_server(("127.0.0.1", 0))
     handler = DefaultRequestHandler(Agent(), store, AgentCard(name="Asker"), event_stream=RunnelTaskEventStream(store))
     print(f"http://127.0.0.1:{listener.getsockname()[1]}/", flush=True)
     await uvicorn.Server(uvicorn.Config(Starlette(routes=create_jsonrpc_routes(handler, "/")))).serve([listener])

@@ -12,6 +12,7 @@ from typing import Any
 
 import httpx
 import pytest
+from a2a.auth.user import User
 from a2a.client import ClientConfig, ClientFactory
 from a2a.helpers.proto_helpers import new_task_from_user_message
 from a2a.server.agent_execution import RequestContext
@@ -38,7 +39,7 @@ from a2a.types import (
     TaskStatus,
     TaskStatusUpdateEvent,
 )
-from a2a.utils.errors import TaskNotFoundError
+from a2a.utils.errors import TaskNotFoundError, UnsupportedOperationError
 from a2a_replica import CountingAgent, agent_card
 from conftest import PATIENCE, Spawn, kill_leader, until
 from google.protobuf.message import DecodeError
@@ -249,7 +250,10 @@ async def test_three_replicas_share_tasks_through_the_deaths_of_a_broker_and_a_r
         finished = Watcher(c.send_message(SendMessageRequest(message=message("3"))))
         await finished.reading
         assert count_of(await b.get_task(GetTaskRequest(id=finished.task_id))) == 3
-        listed = await b.list_tasks(ListTasksRequest())
+        with pytest.raises(UnsupportedOperationError):
+            await b.list_tasks(ListTasksRequest())
+        async with runnel.Client(fresh_runnel_cluster.servers, timeout=PATIENCE) as client:
+            listed = await RunnelTaskStore(client).list(ListTasksRequest(), CONTEXT)
         assert sorted(each.status.state for each in listed.tasks) == sorted([CANCELED, CANCELED, COMPLETED])
 
 
@@ -623,3 +627,37 @@ async def test_an_agent_s_cancellation_waits_through_an_outage(
         request = CancelTaskRequest(id=(await anext(answer)).id)
         monkeypatch.setattr(client, "append", fail_once)
         assert (await handler.on_cancel_task(request, ServerCallContext())).status.state == CANCELED
+
+
+async def test_callers_without_a_name_list_no_tasks_unless_they_are_meant_to_be_one_owner(
+    client: runnel.Client,
+) -> None:
+    class Ada(User):
+        is_authenticated, user_name = True, "ada"
+
+    async def listed(context: ServerCallContext, **options: Any) -> list[str]:
+        store = RunnelTaskStore(client, prefix="nameless", **options)
+        events = RunnelTaskEventStream(store)
+        handler = RunnelRequestHandler(CountingAgent(), store, agent_card(""), event_stream=events)
+        return [each.id for each in (await handler.on_list_tasks(ListTasksRequest(), context)).tasks]
+
+    await save(RunnelTaskStore(client, prefix="nameless"), task(WORKING))
+    with pytest.raises(UnsupportedOperationError):
+        await listed(CONTEXT)
+    assert await listed(ServerCallContext(user=Ada())) == []
+    assert await listed(CONTEXT, owner_resolver=lambda _: "") == ["task"]
+
+
+async def test_a_cancel_is_answered_with_all_that_was_saved_before_it(
+    store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def overtake(*arguments: Any, **options: Any) -> TaskVersion:
+        monkeypatch.undo()
+        await save(store, task(WORKING, "more"), version)
+        return await store.save(*arguments, **options)
+
+    version, events = await save(store, task(WORKING)), RunnelTaskEventStream(store)
+    handler = RunnelRequestHandler(CountingAgent(), store, agent_card(""), event_stream=events)
+    monkeypatch.setattr(store, "save", overtake)
+    answer = await handler.on_cancel_task(CancelTaskRequest(id="task"), ServerCallContext())
+    assert (answer.status.state, answer.artifacts[0].parts[0].text) == (CANCELED, "more")

@@ -47,7 +47,7 @@ from a2a.types.a2a_pb2 import (
     TaskStatusUpdateEvent,
 )
 from a2a.utils.constants import INTERRUPTED_TASK_STATES, TERMINAL_TASK_STATES
-from a2a.utils.errors import TaskNotFoundError
+from a2a.utils.errors import TaskNotFoundError, UnsupportedOperationError
 from a2a.utils.proto_utils import to_stream_response
 from google.protobuf.message import DecodeError
 
@@ -97,7 +97,8 @@ class RunnelTaskStore(VersionedTaskStore):
             `expires`. A save is refused if the topic would expire it sooner.
         expires: A task is deleted after so many seconds without a save or a new subscriber. By default it
             is kept.
-        owner_resolver: Says whose tasks a request may see, as for the SDK's own stores.
+        owner_resolver: Says whose tasks a request may see, as for the SDK's own stores. With the default,
+            a caller who is not authenticated needs a task's id, and can list none.
     """
 
     def __init__(
@@ -264,9 +265,23 @@ class RunnelRequestHandler(DefaultRequestHandler):
             async for event in events:
                 yield event
 
+    async def on_list_tasks(self, params: ListTasksRequest, context: ServerCallContext) -> ListTasksResponse:
+        """The SDK makes all callers without a name one owner, so a list would show them each other's tasks."""
+        store = self._versioned_store
+        has_default_owners = isinstance(store, RunnelTaskStore) and store._owner_resolver is resolve_user_scope
+        if has_default_owners and not resolve_user_scope(context):
+            raise UnsupportedOperationError("only an authenticated caller can list tasks")
+        page: ListTasksResponse = await super().on_list_tasks(params, context)
+        return page
+
     async def on_cancel_task(self, params: CancelTaskRequest, context: ServerCallContext) -> Task | None:
         context.state[_SERVING_TASK] = id(asyncio.current_task())
         task: Task | None = await super().on_cancel_task(params, context)
+        # The SDK answers with the task as it had read it, without what another replica has saved since.
+        with suppress(Refused, Unknown):
+            stored = await self._versioned_store.get(params.id, context)
+            if task and stored and stored.task.status.state == task.status.state:
+                return stored.task
         return task
 
     async def on_subscribe_to_task(
