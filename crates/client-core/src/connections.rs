@@ -406,6 +406,16 @@ impl Connections {
         agenda.set(at, Timer::Reconnect(node));
     }
 
+    /// Has every back-off run out now.
+    pub fn retry_at_once(&mut self, now: Instant, agenda: &mut Agenda) {
+        for (&node, peer) in &mut self.peers {
+            if let Some(at) = &mut peer.retry_at {
+                agenda.cancel(std::mem::replace(at, now), Timer::Reconnect(node));
+                agenda.set(now, Timer::Reconnect(node));
+            }
+        }
+    }
+
     fn end_back_off(&mut self, node: NodeId, agenda: &mut Agenda) {
         if let Some(at) = self.peers.get_mut(&node).and_then(|peer| peer.retry_at.take()) {
             agenda.cancel(at, Timer::Reconnect(node));

@@ -4,6 +4,8 @@
 //! and after a refusal. Calls and holds end only once no node has the client, and the best token that there is
 //! has been refused for long enough to try the other nodes. The client goes on trying even then, so it recovers when a
 //! good token comes.
+//!
+//! A server of turns whose provider is late is spared for longer, since a loan that it gave up would repeat a tool.
 
 use std::time::Duration;
 
@@ -23,6 +25,10 @@ const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 const DOUBT_SWEEPS: u32 = 6;
 /// 3 s: the same while another attempt is under way, which has that long to be welcomed.
 const LONGEST_DOUBT_SWEEPS: u32 = 12;
+/// 5 s: the same while a provider could still save loans that are kept alive. A leader keeps those for 3 s.
+const SERVER_DOUBT_SWEEPS: u32 = 20;
+/// Meanwhile the provider is asked this often.
+const SERVER_PAUSE: Duration = Duration::from_millis(100);
 /// However long a token lasts, its provider is asked again after half of this.
 const LONGEST_LIFE: Duration = Duration::from_secs(2 * 86_400);
 
@@ -104,11 +110,13 @@ impl Bearer {
 impl Machine {
     /// Answers [`Output::TokenWanted`] with a token, or with why there is none.
     pub fn handle_token(&mut self, now: Instant, token: Result<String, String>) {
+        let pause = if self.has_loans_to_save() { SERVER_PAUSE } else { REFUSED_PAUSE };
+        let earlier_edition = self.bearer.edition;
         let bearer = &mut self.bearer;
         (bearer.is_asking, bearer.failure) = (false, token.clone().err());
         bearer.plan(now);
         if bearer.standing != Standing::Accepted {
-            (bearer.standing, bearer.ask_at) = (Standing::LastChance, Some(now + REFUSED_PAUSE));
+            (bearer.standing, bearer.ask_at) = (Standing::LastChance, Some(now + pause));
         }
         let token = token.map(Secret).unwrap_or_else(|why| {
             tracing::warn!("no access token was provided: {why}");
@@ -118,6 +126,9 @@ impl Machine {
             bearer.edition += u64::from(*old != token);
         });
         let (is_first, edition) = (is_first.is_none(), bearer.edition);
+        if edition != earlier_edition && bearer.standing != Standing::Accepted && self.has_loans_to_save() {
+            self.connections.retry_at_once(now, &mut self.agenda);
+        }
         for id in self.connections.established() {
             let connection = self.connections.get_mut(id).expect("it has just been listed");
             if is_first {
@@ -127,6 +138,10 @@ impl Machine {
                 connection.send(request::Kind::Renew(token.0.clone()), &mut self.agenda);
             }
         }
+    }
+
+    fn has_loans_to_save(&self) -> bool {
+        self.bearer.has_provider && self.members.values().any(|it| it.pool.keeps_alive && it.loans > 0)
     }
 
     pub(super) fn ask_for_token(&mut self, now: Instant) {
@@ -148,6 +163,11 @@ impl Machine {
         if !matches!(error.code(), Code::Unauthenticated | Code::TokenExpired) {
             return;
         }
+        let patience = match (self.has_loans_to_save(), self.connections.is_empty()) {
+            (true, _) => SERVER_DOUBT_SWEEPS,
+            (false, true) => DOUBT_SWEEPS,
+            (false, false) => LONGEST_DOUBT_SWEEPS,
+        };
         let bearer = &mut self.bearer;
         let is_final = !bearer.has_provider || bearer.standing == Standing::LastChance;
         if bearer.standing == Standing::Accepted {
@@ -156,7 +176,6 @@ impl Machine {
         if self.connections.is_connected() {
             return;
         }
-        let patience = if self.connections.is_empty() { DOUBT_SWEEPS } else { LONGEST_DOUBT_SWEEPS };
         if *bearer.doubt_sweeps.get_or_insert(0) >= patience && is_verdict && is_final {
             if let Some(failure) = &bearer.failure {
                 error.message = format!("{}; the provider failed: {failure}", error.message);
@@ -166,8 +185,12 @@ impl Machine {
     }
 
     pub(super) fn end_everything(&mut self, now: Instant, why: &Error) {
+        let awaits_token = self.bearer.has_provider && why.code() == Code::TokenExpired;
         for member in self.live_members() {
-            self.dismiss(now, member, why.clone());
+            // A server of turns stays in its pool, as it does through an outage.
+            if !(awaits_token && self.members[&member].pool.keeps_alive) {
+                self.dismiss(now, member, why.clone());
+            }
         }
         for hold in self.live_holds() {
             self.give_up_hold(now, hold, why.clone());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_client_core::{HoldId, HoldOperation, MemberId, Pool};
+use runnel_client_core::{Access, Config, HoldId, HoldOperation, MemberId, Pool};
 use runnel_proto::Code;
 use runnel_proto::wire::{self, call, event};
 
@@ -289,5 +289,29 @@ fn a_last_attempt_may_begin_exactly_one_second_after_the_latest_borrow() {
         let last = wire::Offer { channel: "last".into(), isolated: true, last_attempt: true, ..ordinary };
         stage.tell(1, event::Kind::Offer(last));
         assert_eq!(stage.requests().iter().any(|it| it.ends_with("attach last")), is_borrowed, "{gap} ms");
+    }
+}
+
+#[test]
+fn a_late_token_costs_a_server_no_loan_that_its_leader_has_kept_and_never_its_membership() {
+    for (millis_late, lost) in [(2_800, None), (8_000, Some(Code::TokenExpired))] {
+        let mut stage = Stage::new(Config { access: Access::Provider, ..config() });
+        let member = stage.machine.join(stage.now, Pool::new().room(1).keeping_alive()).unwrap();
+        stage.wait(1);
+        stage.opened(1, 1, SESSION);
+        stage.answer(1, 2, done());
+        offer(&mut stage, "chat");
+        stage.answer(1, 3, held(5, 0));
+        let (hold, _) = stage.machine.take_loan(stage.now, member).unwrap().unwrap();
+
+        stage.strict.extend(1..=3);
+        stage.tell(1, event::Kind::Fatal(Code::TokenExpired.into()));
+        stage.wait(millis_late);
+        let opens = stage.opens().len();
+        stage.strict.clear();
+        stage.wait(if lost.is_some() { 3_000 } else { 150 });
+        assert!(stage.opens().len() > opens);
+        assert_eq!(stage.machine.lost(hold).map(|error| error.code()), lost);
+        assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
     }
 }

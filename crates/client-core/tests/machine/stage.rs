@@ -326,7 +326,10 @@ impl Stage {
                 Output::Readable(hold) => self.readable.push(hold),
                 Output::Lent(member) => self.lent.push(member),
                 Output::Closed => self.is_closed = true,
-                Output::TokenWanted => panic!("it has no provider"),
+                Output::TokenWanted => {
+                    let token = if self.strict.is_empty() { "good" } else { "expired" };
+                    self.machine.handle_token(self.now, Ok(token.into()));
+                }
             }
         }
     }
