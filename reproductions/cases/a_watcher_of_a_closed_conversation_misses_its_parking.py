@@ -32,7 +32,10 @@ async def main():
         for script in scripts.values():
             await asyncio.to_thread(next_report, script)
         await turns.send("closed", "hello")
+        # Only an earlier release lets a conversation be closed while its topic is marked.
+        await client.admin.set_topic("turns", holds_turns=False)
         await client.append("closed", close=True, topic="turns")
+        await client.admin.set_topic("turns", holds_turns=True)
         # The control is parked by hand, and stays open.
         await turns.send("open", "hello")
         while not (await client.inspect("open", topic="turns")).groups["default"].paused.parked:

@@ -9,7 +9,6 @@ use serde::Serialize;
 
 /// The group in which the workers of turns commit.
 pub const GROUP: &str = "default";
-const OUTPUT_SUFFIX: &str = ".output";
 
 /// What a topic's channels are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -23,10 +22,9 @@ pub enum Role {
 
 impl Role {
     pub fn of(cluster: &Cluster, topic: &str) -> Role {
-        let holds_turns = |name: &str| cluster.topic(name.as_bytes()).is_some_and(|topic| topic.holds_turns);
-        if !holds_turns(topic) {
+        if !cluster.topic(topic.as_bytes()).is_some_and(|topic| topic.holds_turns) {
             Role::Plain
-        } else if topic.ends_with(OUTPUT_SUFFIX) && !holds_turns(&format!("{topic}{OUTPUT_SUFFIX}")) {
+        } else if cluster.is_named_for_outputs(topic) {
             Role::Outputs
         } else {
             Role::Conversations

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The flags say whether the optional parts are there: the producer, the expected last position, the message that
-//! must be unread, the generation of the expected last position, the effects, and the expected life.
+//! must be unread, the generation of the expected last position, the effects, and the expected life. One more says
+//! that it [ends or answers a turn](Append::steers_turn).
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
 //! transfers messages knows that they came together.
@@ -29,7 +30,23 @@ const HAS_EXPECTED_LAST: u8 = 2;
 const HAS_EXPECTED_UNREAD: u8 = 4;
 const HAS_EXPECTED_GENERATION: u8 = 8;
 const HAS_EFFECTS: u8 = 16;
+const STEERS_TURN: u8 = 32;
 const HAS_EXPECTED_LIFE: u8 = 64;
+
+/// More than a stop takes with the longest id and key.
+const STEERING_BYTES: usize = 4 << 10;
+const STEERING_STARTS: [&[u8]; 3] = [br#"{"type":"stop","#, br#"{"type":"skip","#, br#"{"type":"reply","#];
+
+fn steers_turn(append: &wire::Append) -> bool {
+    let is_steering = |send: &wire::Send| {
+        send.body.len() <= STEERING_BYTES
+            && send.headers.is_empty()
+            && STEERING_STARTS.iter().any(|start| send.body.starts_with(start))
+    };
+    append.effects.is_some_and(|effects| matches!(effects.group, Some(wire::effects::Group::Wake(_))))
+        && !append.messages.is_empty()
+        && append.messages.iter().all(is_steering)
+}
 
 /// An encoded append, taken apart.
 #[derive(Clone, Debug)]
@@ -42,6 +59,9 @@ pub struct Append<'a> {
     pub expected_generation: Option<u64>,
     /// What else it does, and to which group.
     pub effects: Option<(GroupId, wire::Effects)>,
+    /// Whether it has only stops and small replies, without which a full conversation might never drain. It is logged,
+    /// and not worked out when it is applied, so that an entry of an earlier release keeps its outcome.
+    pub steers_turn: bool,
     messages: &'a [u8],
 }
 
@@ -59,8 +79,10 @@ impl<'a> Append<'a> {
         let generation_flag = if append.expected_generation.is_some() { HAS_EXPECTED_GENERATION } else { 0 };
         let effects_flag = if append.effects.is_some() { HAS_EFFECTS } else { 0 };
         let life_flag = if append.expected_life != 0 { HAS_EXPECTED_LIFE } else { 0 };
+        let steering_flag = if steers_turn(append) { STEERS_TURN } else { 0 };
         out.push(
             life_flag
+                | steering_flag
                 | producer_flag
                 | expected_last_flag
                 | expected_unread_flag
@@ -134,7 +156,8 @@ impl<'a> Append<'a> {
             expected_unread,
             count: reader.number()?,
         };
-        Ok(Append { key, terms, expected_generation, effects, messages: reader.0 })
+        let steers_turn = flags & STEERS_TURN != 0;
+        Ok(Append { key, terms, expected_generation, effects, steers_turn, messages: reader.0 })
     }
 
     /// The skipped message, if this stands for an operator's `skip`.

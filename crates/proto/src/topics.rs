@@ -9,6 +9,12 @@ use crate::wire::{Cluster, Removal, Topic, TopicIndex};
 const MAX_UNINDEXED: usize = 8;
 
 impl Cluster {
+    /// Whether a topic that holds turns has their outputs, and not their conversations.
+    pub fn is_named_for_outputs(&self, topic: &str) -> bool {
+        topic.ends_with(".output")
+            && !self.topic(format!("{topic}.output").as_bytes()).is_some_and(|own| own.holds_turns)
+    }
+
     /// A topic by its name, where empty means the default.
     #[inline]
     pub fn topic(&self, name: &[u8]) -> Option<&Topic> {

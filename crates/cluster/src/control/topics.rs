@@ -35,6 +35,13 @@ pub fn check(change: &TopicChange) -> Result<(), Error> {
         let why = format!("the topic `{STREAMS}` is built in and has no groups; create another topic");
         return Err(Error::new(Code::BadRequest, why));
     }
+    if change.name == STREAMS && change.history.is_some_and(|history| history != NEVER) {
+        let why = format!(
+            "the topic `{STREAMS}` is built in, and a `history` other than forever would destroy the older tasks and \
+             transcripts that adapters keep there; to free room, shorten `idle` or delete channels"
+        );
+        return Err(Error::new(Code::BadRequest, why));
+    }
     for group in change.add_groups.iter().chain(&change.remove_groups) {
         name::check_label("group", group.as_bytes())?;
     }

@@ -4,7 +4,7 @@ use runnel_client::{Append, Client, Code, Pool, Position, Producer, TopicChange,
 use runnel_proto::NEVER;
 use runnel_proto::limits::LOAN_HEADROOM_MESSAGES;
 use runnel_proto::wire::effects::Group;
-use runnel_proto::wire::{Effects, Empty, Paused, Send, Wake};
+use runnel_proto::wire::{Effects, Empty, Form, Paused, Send, Wake};
 
 use crate::harness::*;
 
@@ -112,4 +112,34 @@ async fn trimmed_messages_go_once_they_are_committed() {
     cluster.start_all();
     let left = read_all(&client, "chat").await;
     assert!(left.iter().map(|message| message.position.seq).eq(12..=24));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_conversation_takes_a_stop_or_a_reply_but_no_message() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    begin_chat(&client, 1).await;
+    let record = |kind: &str, id: &str| {
+        let body = format!(r#"{{"type":"{kind}","id":"{id}"}}"#).into();
+        Append { messages: vec![Send { body, headers: vec![] }], ..waking(1, 0, false) }
+    };
+    for kind in ["stop", "reply"] {
+        client.append("chat", record(kind, "a")).await.unwrap();
+    }
+    for refused in [record("message", "b"), record("stop", &"a".repeat(5_000))] {
+        assert_refused(client.append("chat", refused).await, Code::LimitReached);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conversation_cannot_be_closed() {
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    begin_chat(&client, 0).await;
+    let closed = Form { closed: true, ..Form::default() };
+    for (name, form) in [("chat", closed), ("new", Form { abandon_after: 1, ..Form::default() })] {
+        let closing = Append { form: Some(form), ..Append::default() };
+        assert_refused(client.append(name, closing).await, Code::BadRequest);
+        client.send(name, "more").await.unwrap();
+    }
 }

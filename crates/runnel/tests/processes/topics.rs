@@ -56,6 +56,9 @@ async fn topics_are_created_changed_and_kept_through_a_restart() {
     assert_refused(client.delete_topic("streams").await, Code::BadRequest);
     let with_group = TopicChange { add_groups: vec!["agent".into()], ..topic("streams") };
     assert_refused(client.set_topic(with_group).await, Code::BadRequest);
+    let with_history = |history| TopicChange { history: Some(history), ..topic("streams") };
+    assert_refused(client.set_topic(with_history(HOUR)).await, Code::BadRequest);
+    client.set_topic(with_history(NEVER)).await.unwrap();
     client.set_topic(TopicChange { max_channels: Some(9), ..topic("streams") }).await.unwrap();
 
     client.create_topic(TopicChange { max_attempts: Some(4), ..topic("jobs") }).await.unwrap();

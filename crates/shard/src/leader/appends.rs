@@ -112,6 +112,13 @@ fn is_for_new_data(error: &Error) -> bool {
 fn target_of<'c>(call: &'c Call, append: &wire::Append, cx: &mut LeaderContext) -> Result<Target<'c>, Error> {
     let topic = topic_of_channel(call, cx)?;
     check(append, topic)?;
+    if append.form.as_ref().is_some_and(|form| form.closed || form.abandon_after != 0)
+        && topic.holds_turns
+        && !cx.view.cluster.is_named_for_outputs(&topic.name)
+    {
+        let why = "a conversation can't be closed or abandoned, since none of its turns could then end; delete it instead";
+        return Err(Error::new(Code::BadRequest, why));
+    }
     let key = Key { topic: TopicId(topic.id), name: &call.channel };
     let group = match append.expected_unread.is_some() || append.effects.is_some() {
         true => GroupId(topic.group(&call.group).ok_or(Code::UnknownGroup)?.id),

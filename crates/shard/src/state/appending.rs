@@ -85,7 +85,7 @@ impl State {
                 return Err(Code::DiskFull);
             }
             let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
-            let mut has_headroom = is_by_borrower;
+            let mut has_headroom = is_by_borrower || append.steers_turn && eras.topic().holds_turns;
             if let Some((group, effects)) = &append.effects {
                 record.check_effects(*group, effects, record.is_by_borrower(terms, session))?;
                 // A channel that is both paused and full could otherwise never drain.
