@@ -629,6 +629,17 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2322](2322-a-token-function-under-gevent-got-no-thread.md) A token function under gevent got no real thread.
 - [2323](2323-a-forked-child-refused-what-its-parent-did.md) A forked child called refused what its parent did.
 - [2447](2447-a-reply-waited-behind-another-turns-stop.md) A reply waited behind another turn's stop.
+- [2448](2448-a-reader-abandoned-a-refused-writer.md) A reader abandoned a refused writer.
+- [2449](2449-the-console-resumed-a-wait-behind-ten-messages.md) The console resumed a wait behind ten messages.
+- [2450](2450-a-listing-passed-over-a-kept-batch.md) A listing passed over a kept batch.
+- [2451](2451-ag-uis-route-went-round-authorize.md) AG-UI's route went round authorize.
+- [2452](2452-a-user-approved-their-own-tool.md) A user approved their own tool.
+- [2453](2453-a2a-callers-listed-each-others-tasks.md) A2A callers listed each other's tasks.
+- [2454](2454-a-sender-closed-a-conversation-for-good.md) A sender closed a conversation for good.
+- [2455](2455-a-full-conversation-refused-its-stop.md) A full conversation refused its stop.
+- [2456](2456-a-late-token-restarted-a-turn.md) A late token restarted a turn.
+- [2457](2457-a-short-history-ruined-tasks-and-transcripts.md) A short history ruined tasks and transcripts.
+- [2458](2458-a-cancel-was-answered-with-a-stale-task.md) A cancel was answered with a stale task.
 - [2319](2319-two-views-of-a-conversation-shared-an-etag.md) A redacted and a full read shared an ETag.
 - [2010](2010-a-logged-split-dropped-a-grandchild.md) A salvage dropped the last copy of a shard that was two splits away.
 - [2012](2012-the-judge-excused-suspensions-before-a-leap.md) The judge of histories had become too lenient about suspensions.

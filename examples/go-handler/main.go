@@ -60,6 +60,11 @@ func (a *attempt) post(path string, body object) {
 }
 
 func answer(w http.ResponseWriter, r *http.Request) {
+	// A web page can post to loopback too, but not with this content type.
+	if r.Header.Get("Content-Type") != "application/json" {
+		http.Error(w, "the content type must be application/json", http.StatusUnsupportedMediaType)
+		return
+	}
 	var a attempt
 	if err := json.NewDecoder(r.Body).Decode(&a); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

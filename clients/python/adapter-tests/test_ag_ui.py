@@ -5,21 +5,26 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import uuid
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 from subprocess import PIPE
 from typing import Any
 
+import httpx
 import pytest
 from ag_ui import core
-from conftest import PATIENCE, Spawn, answering, latest
+from conftest import PATIENCE, Spawn, answering, latest, until
 from documented_server import AG_UI_AGENT
-from fastapi import FastAPI, HTTPException
+from fastapi import FastAPI, HTTPException, Request
 from model_server import Json, StandIn, call, serving
 
+import runnel
 from runnel.adapters import ag_ui
+from runnel.testing import LocalCluster
 from runnel.turns import Fail, Part, Turn, Turns
+from runnel.turns.fastapi import router
 
 
 class FrontEnd:
@@ -280,3 +285,71 @@ async def test_a_reply_goes_to_the_one_of_two_agents_that_has_asked(turns: Turns
         await latest(turns, status="waiting")
         await turns.reply("c", id, True)
         await latest(turns, status="completed", text="triage False. refunds False. refunds True. ")
+
+
+RUN = {"threadId": "c", "runId": "r", "messages": [{"id": "a", "role": "user", "content": "hi"}]}
+
+
+@contextlib.asynccontextmanager
+async def guarded(cluster: LocalCluster, members: set[str]) -> AsyncIterator[tuple[Turns, httpx.AsyncClient]]:
+    """The guide's route beside a router that lets `members` in, and takes replies only from staff."""
+    chat = router(
+        None,
+        authorize=lambda request, _: request.headers["user"] in members,
+        topic=uuid.uuid4().hex,
+        connect=lambda: runnel.Client(cluster.servers, timeout=PATIENCE),
+        authorize_reply=lambda request, _: request.headers["user"] == "staff",
+    )
+    app = FastAPI()
+    app.include_router(chat, prefix="/chat")
+
+    @app.post("/")
+    async def run(input: core.RunAgentInput, request: Request) -> Any:
+        return await ag_ui.respond(request.state.turns, input.thread_id, input)
+
+    async with serving(app) as url, httpx.AsyncClient(base_url=url, timeout=PATIENCE) as http:
+        await until(lambda: hasattr(chat, "turns"))
+        yield chat.turns, http
+
+
+async def test_a_router_s_rules_cover_the_route(runnel_cluster: LocalCluster) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield await turn.wait("approval")
+
+    async with guarded(runnel_cluster, {"ada", "staff"}) as (turns, http), answering(turns, answer):
+        assert (await http.post("/", json=RUN, headers={"user": "eve"})).status_code == 403
+        assert await turns.read("c") == []
+        assert "a/approval" in (await http.post("/", json=RUN, headers={"user": "ada"})).text
+        for user, status in {"ada": 403, "staff": 200}.items():
+            resume = [{"interruptId": "a/approval", "status": "resolved", "payload": user}]
+            response = await http.post("/", json={**RUN, "resume": resume}, headers={"user": user})
+            assert response.status_code == status
+        await latest(turns, status="completed", text="staff")
+
+
+@pytest.mark.parametrize("ending", ["forbidden", "deleted"])
+async def test_a_run_outlasts_neither_its_access_nor_its_conversation(
+    ending: str, runnel_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def answer(_: Turn) -> AsyncIterator[str]:
+        yield "first"
+        await has_lost.wait()
+        yield "secret"
+
+    monkeypatch.setattr("runnel.adapters._ag_ui_route.RECHECK_SECONDS", 0, raising=False)
+    members, has_lost, rest = {"ada"}, asyncio.Event(), ""
+    async with (
+        guarded(runnel_cluster, members) as (turns, http),
+        answering(turns, answer),
+        http.stream("POST", "/", json=RUN, headers={"user": "ada"}) as response,
+    ):
+        async for line in response.aiter_lines():
+            rest += line
+            if "first" in line:
+                if ending == "deleted":
+                    await turns.delete("c")
+                    await turns.send("c", "the next owner's", id="a")
+                else:
+                    members.clear()
+                has_lost.set()
+    assert f'"{ending}"' in rest and "secret" not in rest

@@ -109,12 +109,19 @@ async def test_a_finished_answer_loads_in_one_piece_and_leaves_nothing_unread(
     assert (await client.read("c", topic=topic)).end.seq == 4
 
 
+async def close_conversation(client: runnel.Client, topic: str) -> None:
+    """Only an earlier release allows that while the topic is marked."""
+    await client.admin.set_topic(topic, holds_turns=False)
+    await client.append("c", close=True, topic=topic)
+    await client.admin.set_topic(topic, holds_turns=True)
+
+
 async def test_a_watcher_of_a_closed_conversation_waits_and_sees_its_deletion(
     client: runnel.Client, topic: str, turns: Turns, device: Device
 ) -> None:
     await device.sees(await turns.send("c", "hello"), status="queued")
     began, before = time.monotonic(), len(device.events)
-    await client.append("c", close=True, topic=topic)
+    await close_conversation(client, topic)
     await asyncio.sleep(0.5)
     assert len(device.events) - before <= 5 + 2 * (time.monotonic() - began)
     await client.delete("c", force=True, topic=topic)
@@ -125,7 +132,7 @@ async def test_a_slow_watcher_of_a_closed_conversation_sees_its_parking(
     client: runnel.Client, topic: str, turns: Turns
 ) -> None:
     await turns.send("c", "hello")
-    await client.append("c", close=True, topic=topic)
+    await close_conversation(client, topic)
     async with contextlib.aclosing(turns.watch("c")) as slow:
         await anext(slow)
         lease = await client.lease("c", span=60, topic=topic)
@@ -1450,7 +1457,7 @@ async def test_each_route_lets_in_only_what_its_check_answers_with_true(
         return check(request, conversation)
 
     app = FastAPI()
-    routes = router(None, authorize=check_async if is_async else check, topic=topic, connect=cluster.client)
+    routes = router(None, authorize=check_async if is_async else check, authorize_reply="everybody", topic=topic, connect=cluster.client)
     app.include_router(routes, dependencies=[Depends(log_in)])
     async with serving(app) as http:
         for name in verdicts:
@@ -1580,3 +1587,17 @@ async def test_answers_go_on_while_each_broker_is_killed_in_turn(tmp_path: Path,
                     await http.post(f"{b.url}/{conversation}/stop", json={"id": "t"}, raise_for_status=True)
                 ).read()
                 assert writers_of((await device.sees("t", status="stopped"))["text"])
+
+
+async def test_a_running_turn_is_stopped_at_the_limit_on_what_is_unread(
+    client: runnel.Client, topic: str, turns: Turns, device: Device, spawn: Spawn
+) -> None:
+    async def answer(_: Turn) -> AsyncIterator[str]:
+        yield "so far"
+        await asyncio.Event().wait()
+
+    await client.admin.set_topic(topic, max_unread_messages=1)
+    spawn(turns.serve(answer, deadline=PATIENCE))
+    await device.sees(id := await turns.send("c", "hello"), text="so far")
+    await turns.stop("c")
+    await device.sees(id, status="stopped")

@@ -317,3 +317,29 @@ async def test_events_do_not_pass_to_a_name_s_next_owner(
                 await turns.send(name, "secret")
                 async for line in response.content:
                     assert b"secret" not in line
+
+
+@pytest.mark.parametrize("host", ["command", "fastapi"])
+@pytest.mark.parametrize(("rule", "status"), [(None, 403), ("no", 403), ("yes", 409), ("everybody", 409)])
+async def test_being_let_into_a_conversation_gives_no_right_to_reply(
+    host: str, rule: str | None, status: int, cluster: Cluster, topic: str, http: aiohttp.ClientSession
+) -> None:
+    async def may(request: web.BaseRequest) -> web.Response:
+        return web.Response(status=204 if request.path == "/yes" else 403)
+
+    async with contextlib.AsyncExitStack() as stack:
+        if host == "command":
+            url = f"http://127.0.0.1:{(await stack.enter_async_context(RawTestServer(may))).port}"
+            flags = ["--authorize", f"{url}/yes"]
+            if rule:
+                flags += ["--authorize-reply", rule if rule == "everybody" else f"{url}/{rule}"]
+            url = (await stack.enter_async_context(command(cluster, topic, url, *flags))).url
+        else:
+            url, app = "", FastAPI()
+            options: dict[str, Any] = {"authorize": lambda *_: True}
+            if rule:
+                options["authorize_reply"] = rule if rule == "everybody" else lambda *_: rule == "yes"
+            app.include_router(router(None, **options, topic=topic, connect=cluster.client))
+            http = await stack.enter_async_context(serving(app))
+        # A reply that is let in finds no waiting turn.
+        assert await post(http, f"{url}/c/reply", {"id": "a", "name": "approval", "value": True}) == status

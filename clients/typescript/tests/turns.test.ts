@@ -121,11 +121,18 @@ test("a finished answer loads in one piece, and leaves nothing unread", async (t
   equal((await client.read("c", { topic })).end.seq, 4);
 });
 
+/** Only an earlier release allows that while the topic is marked. */
+async function closeConversation(name: string, topic: string): Promise<void> {
+  await client.admin.setTopic(topic, { holdsTurns: false });
+  await client.append(name, [], { close: true, topic });
+  await client.admin.setTopic(topic, { holdsTurns: true });
+}
+
 test("a watcher of a closed conversation waits, and sees its deletion", async (t) => {
   const { topic, turns, device, sees } = await setUp(t);
   await sees(await turns.send("c", "hello"), { status: "queued" });
   const [began, before] = [performance.now(), device.events.length];
-  await client.append("c", [], { close: true, topic });
+  await closeConversation("c", topic);
   await sleep(500);
   const count = device.events.length - before;
   ok(count <= 5 + (performance.now() - began) / 500, `${count} events`);
@@ -136,7 +143,7 @@ test("a watcher of a closed conversation waits, and sees its deletion", async (t
 test("a slow watcher of a closed conversation sees its parking", async (t) => {
   const { topic, turns } = await setUp(t);
   await turns.send("closed", "hello");
-  await client.append("closed", [], { close: true, topic });
+  await closeConversation("closed", topic);
   const deadline = performance.now() + PATIENCE_MS;
   for await (const event of turns.watch("closed")) {
     if (event.type === "turn") return equal(event.turn.status, "parked");
@@ -363,6 +370,23 @@ test("the Fetch-style routes, and the browser's reader", async (t) => {
     equal(await post(`ada/${name}/messages`, { content: "?" }), 400);
   deepEqual([await post("ada/2/events", {}), await post("ada/2/other", {})], [405, 404]);
   match(await (await handle(new Request("http://app/chat/browser.js"))).text(), /export class Conversation/);
+});
+
+test("being let into a conversation gives no right to reply", async (t) => {
+  const { turns } = await setUp(t);
+  const body = JSON.stringify({ id: "a", name: "approval", value: true });
+  const post = { method: "POST", headers: { "Content-Type": "application/json" }, body };
+  const [yes, no] = [() => true, () => false];
+  // A reply that is let in finds no waiting turn.
+  for (const [options, status] of [
+    [{ authorize: yes }, 403],
+    [{ authorize: yes, authorizeReply: no }, 403],
+    [{ authorize: no, authorizeReply: yes }, 403],
+    [{ ...OPEN, authorizeReply: no }, 403],
+    [{ authorize: yes, authorizeReply: yes }, 409],
+    [{ authorize: yes, authorizeReply: "everybody" }, 409],
+  ] as const)
+    equal((await fetchHandler(turns, options)(new Request("http://app/c/reply", post))).status, status);
 });
 
 test("the routes require a check or the choice to have none, and only true lets a request in", async (t) => {

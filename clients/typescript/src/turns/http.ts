@@ -14,6 +14,8 @@ const BEGUN = Buffer.from(": begun\n\n");
 /** Any other error is a 503, after which the browser repeats the request with the same id. */
 const STATUSES: Partial<Record<Code, number>> = { BAD_REQUEST: 400, BAD_NAME: 400, MESSAGE_TOO_LARGE: 413 };
 
+type Authorize = ((request: Request, conversation: string) => boolean | Promise<boolean>) | "everybody";
+
 export interface FetchHandlerOptions {
   /** The path that comes before a conversation's name, such as "/chat". */
   prefix?: string;
@@ -22,7 +24,12 @@ export interface FetchHandlerOptions {
    * Decides whether a request may use a conversation. Anything but `true` gets 403. "everybody" opens every
    * conversation to anybody.
    */
-  authorize: ((request: Request, conversation: string) => boolean | Promise<boolean>) | "everybody";
+  authorize: Authorize;
+  /**
+   * Decides which of the requests that `authorize` lets in may reply to a waiting turn, and so approve its tools.
+   * Without it none may, unless `authorize` is "everybody".
+   */
+  authorizeReply?: Authorize;
 }
 
 /** Routes to send, stop, reply and watch, for any server that takes a function from `Request` to `Response`. */
@@ -30,10 +37,11 @@ export function fetchHandler<Content>(
   turns: Turns<Content>,
   options: FetchHandlerOptions,
 ): (request: Request) => Promise<Response> {
-  if (options?.authorize !== "everybody" && typeof options?.authorize !== "function")
-    throw new TypeError('`authorize` must be a function of a request and a conversation, or "everybody"');
-  checkOptions(options, ["prefix", "whenBusy", "authorize"]);
+  checkRule("authorize", options?.authorize);
+  checkOptions(options, ["prefix", "whenBusy", "authorize", "authorizeReply"]);
   const { prefix = "", whenBusy, authorize } = options;
+  const authorizeReply = options.authorizeReply ?? (authorize === "everybody" ? authorize : undefined);
+  if (authorizeReply !== undefined) checkRule("authorizeReply", authorizeReply);
 
   async function route(request: Request): Promise<Response> {
     const { pathname, searchParams: query } = new URL(request.url);
@@ -45,8 +53,8 @@ export function fetchHandler<Content>(
     if (request.method !== (action === "events" || action === "turns" ? "GET" : "POST"))
       throw new HttpError(405, "this route takes another method");
     const conversation = decodeName(name);
-    const isAllowed = async () =>
-      authorize === "everybody" || (await authorize(request, conversation)) === true;
+    const isAllowed = async (rule = authorize) =>
+      rule === "everybody" || (await rule(request, conversation)) === true;
     if (!(await isAllowed())) throw new HttpError(403, "you may not use this conversation");
     if (action === "events")
       return checkedEvents(turns, conversation, isAllowed, {
@@ -63,6 +71,10 @@ export function fetchHandler<Content>(
       });
     }
 
+    if (action === "reply") {
+      if (!authorizeReply) throw new HttpError(403, "nobody may reply until the server is given `authorizeReply`");
+      if (!(await isAllowed(authorizeReply))) throw new HttpError(403, "you may not reply in this conversation");
+    }
     const body = await jsonOf(request);
     // The core refuses an id, a key or a name that is not text.
     const id = (body.id ?? undefined) as string | undefined;
@@ -84,6 +96,11 @@ export function fetchHandler<Content>(
   }
 
   return (request) => route(request).catch(errorResponse);
+}
+
+function checkRule(name: string, rule: unknown): void {
+  if (rule !== "everybody" && typeof rule !== "function")
+    throw new TypeError(`\`${name}\` must be a function of a request and a conversation, or "everybody"`);
 }
 
 /** A conversation's events as server-sent events, for a route of your own. The options are those of the query. */

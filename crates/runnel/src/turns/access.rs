@@ -50,12 +50,13 @@ impl Access {
             // A 200 may be a login page, or a route that answers every path.
             Ok(StatusCode::NO_CONTENT) => return Ok(()),
             Ok(StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-                return Err(Problem(StatusCode::FORBIDDEN, "you may not use this conversation".into()));
+                let verb = if action == "reply" { "reply in" } else { "use" };
+                return Err(Problem(StatusCode::FORBIDDEN, format!("you may not {verb} this conversation")));
             }
             Ok(status) => anyhow::anyhow!("it answered {status}, and not 204, 401 or 403"),
             Err(error) => error.without_url().into(),
         };
-        tracing::error!("the endpoint of --authorize has failed: {trouble:#}");
+        tracing::error!(action, "the endpoint of --authorize has failed: {trouble:#}");
         Err(Problem(StatusCode::SERVICE_UNAVAILABLE, "access could not be checked".into()))
     }
 }

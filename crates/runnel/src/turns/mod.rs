@@ -54,6 +54,10 @@ pub struct Serve {
     /// The endpoint that says who may use a conversation
     #[arg(long, env = "RUNNEL_AUTHORIZE", value_name = "URL|everybody", value_parser = Access::parse)]
     authorize: Access,
+    /// The endpoint that says which of those may reply to a waiting turn, and so approve its tools. Without it,
+    /// nobody may, unless --authorize is everybody
+    #[arg(long, env = "RUNNEL_AUTHORIZE_REPLY", value_name = "URL|everybody", value_parser = Access::parse)]
+    authorize_reply: Option<Access>,
     /// Where to serve the routes, without TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7500")]
     listen: SocketAddr,
@@ -121,8 +125,9 @@ async fn serve(args: &Serve, link: TurnsLink, connection: &Connection) -> Result
     link.ask("open", &topic.to_string()).await?;
 
     // The system's certificates are loaded only if they are needed, since a small image has none.
-    let needs_tls =
-        [Some(&args.handler), args.authorize.url()].into_iter().flatten().any(|url| url.scheme() == "https");
+    let urls =
+        [Some(&args.handler), args.authorize.url(), args.authorize_reply.as_ref().and_then(Access::url)];
+    let needs_tls = urls.into_iter().flatten().any(|url| url.scheme() == "https");
     let http = || {
         let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
         if needs_tls { builder } else { builder.tls_certs_only([]) }.connect_timeout(CONNECT_TIMEOUT)
@@ -139,6 +144,7 @@ async fn serve(args: &Serve, link: TurnsLink, connection: &Connection) -> Result
         link: link.clone(),
         http: http().build()?,
         access: args.authorize.clone(),
+        reply_access: args.authorize_reply.clone(),
         when_busy: args.when_busy.clone(),
     };
     let router = routes.under(&args.prefix).merge(steps.routes());

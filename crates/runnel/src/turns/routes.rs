@@ -28,6 +28,7 @@ pub struct Routes {
     pub link: TurnsLink,
     pub http: reqwest::Client,
     pub access: Access,
+    pub reply_access: Option<Access>,
     pub when_busy: String,
 }
 
@@ -83,6 +84,9 @@ async fn dispatch(
         return Err(Problem(StatusCode::METHOD_NOT_ALLOWED, "this route takes another method".into()));
     }
     routes.access.check(&routes.http, &head.headers, conversation, action).await?;
+    if action == "reply" {
+        routes.check_reply(&head.headers, conversation).await?;
+    }
     let call = Fields::of("conversation", conversation);
     match action {
         "events" => routes.events(conversation.into(), head.headers, Range::of(&head.uri)?).await,
@@ -106,6 +110,18 @@ impl Routes {
             .route(&format!("{prefix}/{{*path}}"), any(dispatch))
             .route("/metrics", get(metrics))
             .with_state(Arc::new(self))
+    }
+
+    /// Being let into a conversation gives no right to approve its tools, unless all are open to everybody.
+    async fn check_reply(&self, headers: &HeaderMap, conversation: &str) -> Result<(), Problem> {
+        match (&self.reply_access, &self.access) {
+            (Some(access), _) => access.check(&self.http, headers, conversation, "reply").await,
+            (None, Access::Everybody) => Ok(()),
+            (None, Access::DecidedBy(_)) => {
+                let why = "nobody may reply until the server is given --authorize-reply";
+                Err(Problem(StatusCode::FORBIDDEN, why.into()))
+            }
+        }
     }
 
     async fn send(&self, call: Fields, body: Fields, headers: &HeaderMap) -> Result<Response, Problem> {

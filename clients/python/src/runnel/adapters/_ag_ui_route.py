@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import AsyncIterator, Iterator
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from datetime import datetime, timezone
 from typing import Any
 from urllib.parse import quote, unquote
 
 from ag_ui import core
-from fastapi import HTTPException
+from fastapi import HTTPException, Request
 from fastapi.responses import StreamingResponse
 from pydantic import TypeAdapter
+from starlette.types import Receive, Scope, Send
 
 from .._errors import Error
 from ..turns import Event, Part, Turns, TurnState, WhenBusy
@@ -20,6 +22,8 @@ from ..turns.fastapi import _EVENT_HEADERS, _http_errors
 from . import _parts
 
 _ANY_EVENT: TypeAdapter[core.BaseEvent] = TypeAdapter(core.Event)
+# AG-UI's clients do not reconnect, so a run can't be ended to have it checked anew. It is checked this often.
+RECHECK_SECONDS = 20.0
 
 
 async def respond(
@@ -27,13 +31,47 @@ async def respond(
 ) -> StreamingResponse:
     """Sends the input's last user message and its `resume`, and streams that message's turn as one run.
 
-    The message's id is the turn's, so repeating a request attaches to its answer, on any server. The caller
-    must have checked that the user may use the conversation.
+    The message's id is the turn's, so repeating a request attaches to its answer, on any server.
+
+    If `turns` is a router's, that router's `authorize` and `authorize_reply` apply. They need the request, so
+    nothing is stored until the route has returned the response. Otherwise the caller must check access.
     """
     asked = [index for index, message in enumerate(input.messages) if message.role == "user"]
     if not asked:
         raise HTTPException(400, "the input must have a user's message")
-    message = input.messages[asked[-1]].model_dump(mode="json", by_alias=True)
+    message, access = input.messages[asked[-1]].model_dump(mode="json", by_alias=True), turns._access
+
+    async def begin(check: Callable[[], Awaitable[None]] | None) -> AsyncIterator[str]:
+        await _store(turns, conversation, input, message, when_busy)
+        return _stream(turns, conversation, _Run(input, asked[-1]), check)
+
+    if access is None or access.is_open:
+        return StreamingResponse(await begin(None), media_type="text/event-stream", headers=_EVENT_HEADERS)
+
+    async def begin_if_allowed(request: Request) -> AsyncIterator[str]:
+        has_reply = any(entry.status != "cancelled" for entry in input.resume or [])
+        await (access.check_reply if has_reply else access.check)(request, conversation)
+        return await begin(lambda: access.check(request, conversation))
+
+    return _DeferredResponse(begin_if_allowed)
+
+
+class _DeferredResponse(StreamingResponse):
+    """Makes its events from its request when it is sent. An `HTTPException` from that is still answered."""
+
+    def __init__(self, begin: Callable[[Request], Awaitable[AsyncIterator[str]]]) -> None:
+        super().__init__((), media_type="text/event-stream", headers=_EVENT_HEADERS)
+        self._begin = begin
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        # The route has read the body, so a second read must fail instead of waiting for it.
+        self.body_iterator = await self._begin(Request(scope))
+        await super().__call__(scope, receive, send)
+
+
+async def _store(
+    turns: Turns, conversation: str, input: core.RunAgentInput, message: dict[str, Any], when_busy: WhenBusy
+) -> None:
     with _http_errors():
         for entry in input.resume or []:
             id, _, name = entry.interrupt_id.partition("/")
@@ -44,8 +82,6 @@ async def respond(
                     conversation, unquote(id), {} if entry.payload is None else entry.payload, name=name
                 )
         await turns.send(conversation, message["content"], id=message["id"], when_busy=when_busy)
-    body = _stream(turns, conversation, _Run(input, asked[-1]))
-    return StreamingResponse(body, media_type="text/event-stream", headers=_EVENT_HEADERS)
 
 
 def _encode(event: core.BaseEvent) -> str:
@@ -53,23 +89,31 @@ def _encode(event: core.BaseEvent) -> str:
     return f"data: {encode(event.model_dump(mode='json', by_alias=True)).decode()}\n\n"
 
 
-async def _stream(turns: Turns, conversation: str, run: _Run) -> AsyncIterator[str]:
+async def _stream(turns: Turns, conversation: str, run: _Run, check: Callable[[], Awaitable[None]] | None) -> AsyncIterator[str]:
+    checked_at = time.monotonic()
     yield _encode(core.RunStartedEvent(**run.ids))
     try:
         async with contextlib.aclosing(turns.watch(conversation, last=1)) as events:
             async for event in events:
+                # A snapshot may be of another conversation, which has taken the name.
+                is_due = event["type"] == "snapshot" or time.monotonic() >= checked_at + RECHECK_SECONDS
                 if event["type"] == "snapshot":
                     turn = run.find(event["turns"]) or run.find(await turns.read(conversation))
                     if turn is None:
                         yield _encode(core.RunErrorEvent(message="the turn has been deleted", code="deleted"))
                         return
                     event = {"type": "turn", "turn": turn}
+                if check and is_due:
+                    await check()
+                    checked_at = time.monotonic()
                 # A comment keeps a silent connection open.
                 yield "".join(map(_encode, run.take(event))) or ":\n\n"
                 if run.has_ended:
                     return
     except Error as error:
         yield _encode(core.RunErrorEvent(message=str(error), code="unavailable"))
+    except HTTPException as error:
+        yield _encode(core.RunErrorEvent(message=str(error.detail), code="forbidden"))
 
 
 class _Run:
@@ -84,9 +128,15 @@ class _Run:
         self._is_stale = bool(answer)
         self._reasoning_ids = {message.id for message in answer if message.role == "reasoning"}
         self._shown: list[Part] = []
+        self._created_at: int | None = None
 
     def find(self, turns: list[TurnState]) -> TurnState | None:
-        return next((turn for turn in turns if turn["id"] == self._id), None)
+        """Passes over a later conversation's turn that has the same id."""
+        for turn in turns:
+            if turn["id"] == self._id and self._created_at in (None, turn["created_at"]):
+                self._created_at = turn["created_at"]
+                return turn
+        return None
 
     def take(self, event: Event) -> Iterator[core.BaseEvent]:
         if event["type"] == "turn" and event["turn"]["id"] == self._id:

@@ -11,7 +11,7 @@ import weakref
 from collections.abc import AsyncGenerator, Mapping
 from datetime import timedelta
 from types import EllipsisType
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from .. import _limits as limits
 from .. import _records as records
@@ -23,6 +23,9 @@ from . import _tracing as tracing
 from ._attempt import Attempt, Handler
 from ._link import Link
 from ._states import Event, History, Listed, Shared, TurnState, with_parts
+
+if TYPE_CHECKING:
+    from ._access import Access
 
 WhenBusy = Literal["queue", "interrupt", "reject"]
 
@@ -53,6 +56,8 @@ class Turns:
     def __init__(self, client: Client, topic: str, max_bytes: int = DEFAULT_MAX_BYTES) -> None:
         self._link = Link(client._engine, topic, limits.integer("max_bytes", max_bytes, 1))
         self._watched: weakref.WeakValueDictionary[str, Shared] = weakref.WeakValueDictionary()
+        # The rules of the router that has opened it. They hold for AG-UI's route too.
+        self._access: Access | None = None
 
     @classmethod
     async def open(

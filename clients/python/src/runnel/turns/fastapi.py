@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
-import inspect
 import json
 import logging
 import re
@@ -24,6 +23,8 @@ from .._client import Client
 from .._errors import Error
 from .._limits import MAX_MESSAGE_BYTES, Duration
 from ..wire.codes import Code
+from ._access import Access
+from ._access import Authorize as Authorize
 from ._attempt import Handler
 from ._link import encode
 from ._tracing import active_headers
@@ -52,8 +53,6 @@ _BEGUN = b": begun\n\n"
 _EVENT_HEADERS = {"Cache-Control": "no-store, no-transform", "X-Accel-Buffering": "no"}
 # Any other error is a 503, after which the browser repeats the request with the same id.
 _STATUSES = {Code.BAD_REQUEST: 400, Code.BAD_NAME: 400, Code.MESSAGE_TOO_LARGE: 413}
-
-Authorize = Callable[[Request, str], bool | Awaitable[bool]]
 
 
 class TurnsRouter(APIRouter):
@@ -85,6 +84,7 @@ def router(
     handler: Handler | None,
     *,
     authorize: Authorize | Literal["everybody"],
+    authorize_reply: Authorize | Literal["everybody"] | None = None,
     when_busy: WhenBusy = "queue",
     topic: str = DEFAULT_TOPIC,
     connect: Callable[[], Client] = Client,
@@ -107,18 +107,11 @@ def router(
         handler: See `Turns.serve`, also for its settings. With None, only other servers answer.
         authorize: Is given each request and its conversation's name, after the application's dependencies
             have run. Anything but True gets 403. "everybody" opens every conversation to anybody.
+        authorize_reply: Says which of the requests that `authorize` lets in may reply to a waiting turn, and
+            so approve its tools. Without it none may, unless `authorize` is "everybody".
         connect: Makes the client when the application starts. The default one uses `$RUNNEL_SERVERS`.
     """
-    if authorize != "everybody" and not callable(authorize):
-        raise TypeError('`authorize` must be a function of a request and a conversation, or "everybody"')
-
-    async def check_access(request: Request, conversation: str) -> None:
-        if authorize == "everybody":
-            return
-        # A plain function may block, and a blocked event loop loses its turns.
-        verdict = await run_in_threadpool(authorize, request, conversation)
-        if (await verdict if inspect.isawaitable(verdict) else verdict) is not True:
-            raise HTTPException(403, "you may not use this conversation")
+    access = Access(authorize, authorize_reply)
 
     async def serve(handler: Handler, stop: asyncio.Event) -> None:
         while not stop.is_set():
@@ -143,6 +136,7 @@ def router(
         shared = app.state.runnel_turns = getattr(app.state, "runnel_turns", None) or _ApplicationTurns()
         async with connect() as client:
             routes.turns = await Turns.open(client, topic, max_bytes=max_bytes)
+            routes.turns._access = access
             shared.running.append(entry := (routes.turns, (topic, connect)))
             stop = asyncio.Event()
             serving = asyncio.create_task(serve(handler, stop)) if handler else None
@@ -175,14 +169,14 @@ def router(
 
     @routes.get("/{conversation:path}/events")
     async def events(conversation: str, request: Request) -> StreamingResponse:
-        await check_access(request, conversation)
+        await access.check(request, conversation)
         start = request.query_params.get("from")
-        check = functools.partial(check_access, request, conversation)
+        check = functools.partial(access.check, request, conversation)
         return await _event_response(routes.turns, conversation, _last_in(request), start, check)
 
     @routes.get("/{conversation:path}/turns")
     async def page(conversation: str, request: Request) -> Response:
-        await check_access(request, conversation)
+        await access.check(request, conversation)
         last, before = (
             min(_last_in(request) or _MAX_PAGE_TURNS, _MAX_PAGE_TURNS),
             request.query_params.get("before"),
@@ -193,7 +187,7 @@ def router(
 
     @routes.post("/{conversation:path}/messages", status_code=202)
     async def send(conversation: str, request: Request) -> dict[str, str]:
-        await check_access(request, conversation)
+        await access.check(request, conversation)
         body = await _json_of(request)
         if "content" not in body:
             raise HTTPException(400, "the body must have a `content`")
@@ -210,14 +204,14 @@ def router(
 
     @routes.post("/{conversation:path}/stop", status_code=204)
     async def stop(conversation: str, request: Request) -> None:
-        await check_access(request, conversation)
+        await access.check(request, conversation)
         body = await _json_of(request)
         with _http_errors():
             await routes.turns.stop(conversation, body.get("id"), key=body.get("key"))
 
     @routes.post("/{conversation:path}/reply", status_code=204)
     async def reply(conversation: str, request: Request) -> None:
-        await check_access(request, conversation)
+        await access.check_reply(request, conversation)
         body = await _json_of(request)
         with _http_errors():
             await routes.turns.reply(
