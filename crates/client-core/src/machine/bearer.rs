@@ -27,7 +27,7 @@ const DOUBT_SWEEPS: u32 = 6;
 const LONGEST_DOUBT_SWEEPS: u32 = 12;
 /// 5 s: the same while a provider could still save loans that are kept alive. A leader keeps those for 3 s.
 const SERVER_DOUBT_SWEEPS: u32 = 20;
-/// Meanwhile the provider is asked this often.
+/// Meanwhile the provider is asked at the first sweep after so long.
 const SERVER_PAUSE: Duration = Duration::from_millis(100);
 /// However long a token lasts, its provider is asked again after half of this.
 const LONGEST_LIFE: Duration = Duration::from_secs(2 * 86_400);

@@ -294,7 +294,7 @@ fn a_last_attempt_may_begin_exactly_one_second_after_the_latest_borrow() {
 
 #[test]
 fn a_late_token_costs_a_server_no_loan_that_its_leader_has_kept_and_never_its_membership() {
-    for (millis_late, lost) in [(2_800, None), (8_000, Some(Code::TokenExpired))] {
+    for (millis_late, lost) in [(2_700, None), (8_000, Some(Code::TokenExpired))] {
         let mut stage = Stage::new(Config { access: Access::Provider, ..config() });
         let member = stage.machine.join(stage.now, Pool::new().room(1).keeping_alive()).unwrap();
         stage.wait(1);
@@ -305,11 +305,13 @@ fn a_late_token_costs_a_server_no_loan_that_its_leader_has_kept_and_never_its_me
         let (hold, _) = stage.machine.take_loan(stage.now, member).unwrap().unwrap();
 
         stage.strict.extend(1..=3);
-        stage.tell(1, event::Kind::Fatal(Code::TokenExpired.into()));
+        for node in Vec::from_iter(stage.connections.keys().copied()) {
+            stage.tell(node, event::Kind::Fatal(Code::TokenExpired.into()));
+        }
         stage.wait(millis_late);
         let opens = stage.opens().len();
         stage.strict.clear();
-        stage.wait(if lost.is_some() { 3_000 } else { 150 });
+        stage.wait(if lost.is_some() { 3_000 } else { 300 });
         assert!(stage.opens().len() > opens);
         assert_eq!(stage.machine.lost(hold).map(|error| error.code()), lost);
         assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
