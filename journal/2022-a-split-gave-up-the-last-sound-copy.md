@@ -13,8 +13,7 @@ and had nothing. The sender's disk was lost before the upper half had been copie
   keeps its old data until the child has been copied, and then pulls the lower half again. Meanwhile the old data answers requests for missing messages.
 - A move keeps the old copies until every voter has just reported that it needs nothing from them, and is receiving no transfer.
 
-An independent test of the first version saw such a replica discard its whole copy for lack of room, just after it had put the lower half off. It now keeps the copy until a child has been copied,
-or the shard has a majority without it. If the upper half does not fit, both halves wait for room or for the absent node.
+An independent test of the first version saw such a replica discard its whole copy for lack of room, just after it had put the lower half off. [2040](2040-a-copy-was-discarded-for-room.md) has the rule for that.
 
 **Rejected.** To remember which followers had reported tombstones fails at a restart. To wait for the absent node would stop both halves, though a majority is up.
 

@@ -574,6 +574,16 @@ pub struct Report {
     /// It may lack a message that a node which the shard is leaving still has.
     #[prost(bool, tag = "122")]
     pub needs_old_copies: bool,
+    /// It may lack a message that any other node still has.
+    #[prost(bool, tag = "123")]
+    pub seeks_messages: bool,
+}
+
+impl Report {
+    /// Whether the replica lacks nothing that its log says it has, so that another may give up its copy of that.
+    pub fn is_whole(&self) -> bool {
+        !self.has_no_copy && self.damaged_at.is_none() && !self.seeks_messages
+    }
 }
 
 /// What a leader tells the receiver's replica.
@@ -628,6 +638,9 @@ pub struct CatchUp {
     /// The leader's log begins after this index.
     #[prost(uint64, tag = "141")]
     pub log_base: u64,
+    /// The hashes from this one on have been split off, and the leader does not know that two others have their messages.
+    #[prost(uint32, optional, tag = "142")]
+    pub unproven_from: Option<u32>,
     /// The shard accepts sends, and would not if the follower's disk were nearly full.
     #[prost(bool, tag = "5")]
     pub is_relied_on: bool,

@@ -199,6 +199,12 @@ impl Node {
         let has_copy = |it: &&Report| !it.has_no_copy && it.damaged_at.is_none() && it.last_index > 0;
         peer.copies.clear();
         peer.copies.extend(heartbeat.replicas.iter().filter(has_copy).map(|it| it.shard));
+        for report in heartbeat.replicas.iter().filter(|it| it.last_index > 0 || it.has_no_copy) {
+            match report.is_whole() {
+                true => peer.whole_copies.insert(report.shard),
+                false => peer.whole_copies.remove(&report.shard),
+            };
+        }
         peer.is_provisional = heartbeat.is_provisional;
         peer.loss.incoming = heartbeat.link_loss;
         peer.shard_rooms.clone_from(&heartbeat.shard_rooms);

@@ -256,7 +256,11 @@ impl Node {
             self.room_keeper.next_discard_at = self.now + ROOM_TIMEOUT;
         }
         let is_stuck = |replica: &&Shard| replica.waited_for_room(self.now) >= Some(ROOM_TIMEOUT);
-        let candidates = self.workers.shards().filter(is_stuck).filter(|replica| replica.can_discard());
+        let candidates = self
+            .workers
+            .shards()
+            .filter(is_stuck)
+            .filter(|replica| replica.can_discard(self.read_context(replica)));
         let Some(largest) =
             candidates.max_by_key(|replica| self.workers.quotas().room.size_of(replica.state.space))
         else {
@@ -283,8 +287,10 @@ impl Node {
         {
             return;
         }
-        let candidates =
-            self.workers.shards().filter(|it| it.stuck_bytes() > 0 && it.can_discard() && !it.is_pulling());
+        let candidates = self
+            .workers
+            .shards()
+            .filter(|it| it.stuck_bytes() > 0 && it.can_discard(self.read_context(it)) && !it.is_pulling());
         if let Some(shard) = candidates.max_by_key(|replica| replica.stuck_bytes()).map(|it| it.shard) {
             self.with_shard(shard, Shard::discard);
             // The next checkpoint judges whether that was enough.

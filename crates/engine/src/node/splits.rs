@@ -139,16 +139,17 @@ impl Node {
 
     /// Lets the replicas go on that have waited for their descendants' copies.
     pub(super) fn review_copied_children(&mut self) {
-        if !self.workers.shards().any(Shard::awaits_copied_children) {
-            return self.view.copied_children.clear();
+        let copies =
+            || self.workers.shards().filter(|it| it.has_copy() && it.can_export()).map(|it| it.shard);
+        if copies().eq(self.view.own_copies.iter().copied()) {
+            return;
         }
-        let copied = self.workers.shards().filter(|it| it.can_export()).map(|it| it.shard);
-        let copied = BTreeSet::from_iter(copied.filter(|&it| self.waiting_ancestor(it).is_some()));
-        let new = copied.difference(&self.view.copied_children);
+        let copies = BTreeSet::from_iter(copies());
+        let new = copies.difference(&self.view.own_copies);
         for ancestor in Vec::from_iter(new.filter_map(|&it| self.waiting_ancestor(it))) {
-            self.with_shard(ancestor, |it, cx| it.child_copied(cx.now));
+            self.with_shard(ancestor, |it, cx| it.hasten_transfer(cx.now));
         }
-        self.view.copied_children = copied;
+        self.view.own_copies = copies;
     }
 
     /// The replica that keeps a shard's messages from before its split until the shard has been copied here.
@@ -156,8 +157,7 @@ impl Node {
         let placed = self.view.cluster.shard(shard)?;
         let ancestors = self.view.cluster.lineage(placed).skip(1);
         let mut ancestors = ancestors.filter_map(|it| self.workers.shard(ShardId(it.id)));
-        let waits = |it: &&Shard| it.awaits_copied_children() && it.state.summary.covers(placed.first_hash);
-        ancestors.find(waits).map(|it| it.shard)
+        ancestors.find(|it| it.keeps_messages_at(placed.first_hash)).map(|it| it.shard)
     }
 
     /// The replica that looks for a shard's missing messages in its place, since that has no whole copy here.

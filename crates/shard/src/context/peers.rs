@@ -1,6 +1,6 @@
 //! The other nodes: what each has last said, and when it is due a heartbeat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_cluster::clock::Reading;
@@ -55,6 +55,8 @@ pub struct Peer {
     pub awaited_copies: Vec<u32>,
     /// The shards of this node of which it has reported a sound copy.
     pub copies: Vec<u32>,
+    /// The shards that were whole there when it last reported more than an empty replica. Only a bad disk can have changed that.
+    pub whole_copies: BTreeSet<u32>,
     pub sums: Option<UsageSums>,
     pub asks_about: Vec<u32>,
     /// It asks for heartbeats, and for frequent ones.

@@ -92,8 +92,8 @@ pub struct NodeView {
     pub is_repair_backlog_full: bool,
     /// A node's replica of a shard may have the last intact copy of a message that this descendant of the shard lacks here.
     pub awaited_copies: BTreeMap<(NodeId, ShardId), ShardId>,
-    /// The shards that have copies here, and whose ancestor's replica has been waiting for that.
-    pub copied_children: BTreeSet<ShardId>,
+    /// The shards that have a sound checkpoint on this node.
+    pub own_copies: BTreeSet<ShardId>,
 }
 
 impl NodeView {
@@ -119,7 +119,7 @@ impl NodeView {
             peers: Peers::default(),
             is_repair_backlog_full: false,
             awaited_copies: BTreeMap::new(),
-            copied_children: BTreeSet::new(),
+            own_copies: BTreeSet::new(),
         }
     }
 

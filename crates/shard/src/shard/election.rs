@@ -291,7 +291,7 @@ impl Shard {
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
                 self.apply_lag.observe(&report, self.state.summary.index, cx.now);
-                let in_copy = if report.damaged_at.is_none() { lead.commit } else { 0 };
+                let in_copy = if report.is_whole() { lead.commit } else { 0 };
                 self.see_copy(replica, in_copy);
                 self.expect_log_only_after(Some(in_copy), cx.read());
                 self.led(replica, report.term, lead, cx)

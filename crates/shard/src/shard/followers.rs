@@ -82,6 +82,7 @@ struct Heard {
     waits_for_room: bool,
     has_no_copy: bool,
     is_damaged: bool,
+    seeks_messages: bool,
 }
 
 impl Heard {
@@ -168,7 +169,11 @@ impl Followers {
     pub fn copy_reaches(&self, follower: &Follower) -> Option<u64> {
         let heard = self.heard.get(&follower.id.node()).filter(|heard| heard.replica == follower.id)?;
         let reaches = follower.matched.min(heard.last_index);
-        if !heard.has_good_copy() { Some(0) } else { Some(reaches).filter(|&index| index > 0) }
+        if !heard.has_good_copy() || heard.seeks_messages {
+            Some(0)
+        } else {
+            Some(reaches).filter(|&index| index > 0)
+        }
     }
 
     /// For how long a follower has confirmed nothing although it had entries to confirm.
@@ -247,6 +252,8 @@ impl Shard {
             damaged_at: self.repair.is_damaged.then(|| LogEnd::of(&self.state.summary)),
             offered_bytes: self.offer_to(node, cx),
             needs_old_copies: self.needs_old_copies(cx),
+            seeks_messages: self.misses_messages()
+                && self.possible_sources(cx).iter().any(|&source| source != cx.view.node),
         }
     }
 
@@ -356,6 +363,7 @@ impl Shard {
         }
         (heard.at, heard.members_known_at) = (cx.now, report.members_known_at);
         heard.needs_old_copies = report.needs_old_copies;
+        heard.seeks_messages = report.seeks_messages;
         (heard.last_index, heard.takes_no_entries, heard.waits_for_room) =
             (report.last_index, report.takes_no_entries, report.waits_for_room);
         (heard.has_no_copy, heard.is_damaged) = (report.has_no_copy, report.damaged_at.is_some());

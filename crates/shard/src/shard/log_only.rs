@@ -56,12 +56,12 @@ impl Shard {
 
     /// Whether this follower would become log-only if it stayed paused and its shard stopped.
     pub fn could_become_log_only(&self, cx: ReadContext) -> bool {
-        self.has_vote() && self.lacks_a_member(cx) && self.log_only_base().is_some()
+        self.has_vote() && self.lacks_a_member(cx) && self.log_only_base(cx).is_some()
     }
 
     /// The entry after which an empty log could begin: all other voters have it, and the leader's log reaches back to it.
-    fn log_only_base(&self) -> Option<LogEnd> {
-        self.redundant_through().filter(|base| base.index >= self.demand.catch_up.log_base)
+    fn log_only_base(&self, cx: ReadContext) -> Option<LogEnd> {
+        self.redundant_through(cx).filter(|base| base.index >= self.demand.catch_up.log_base)
     }
 
     /// Notes that a log-only replica could have to begin after `base`, if another member's disk is full.
@@ -88,10 +88,10 @@ impl Shard {
             let has_stopped = self.demand.stopped_since.is_some_and(|at| cx.now >= at + STOPPED_TIMEOUT);
             has_stopped && self.demand.waiting_since.is_some() && self.has_vote()
         };
-        let Some(base) = self.log_only_base() else { return };
         if !is_due || self.is_receiving() {
             return;
         }
+        let Some(base) = self.log_only_base(cx.read()) else { return };
         if !self.is_log_only() {
             tracing::warn!(
                 shard = self.shard.0,

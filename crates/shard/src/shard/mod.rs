@@ -229,7 +229,7 @@ impl Shard {
             MsgRequestVote | MsgRequestPreVote if Some(candidate_end) < self.discarded => return,
             // The leader sends them again when this replica makes no progress.
             MsgAppend if is_stalled || cx.view.disk_load == Load::Extreme => return,
-            MsgAppend if split::has_unknown_split(&message, cx.read()) => return,
+            MsgAppend if self.refuses_split_in(&message, cx.read()) => return,
             MsgRequestPreVote => {
                 self.offer_log(&message, cx);
                 return self.pre_vote_requested(message, cx);

@@ -55,9 +55,11 @@ impl Demand {
     pub(super) fn hear(&mut self, news: CatchUp, now: Instant) {
         let log_bytes = news.log_bytes.or(self.catch_up.log_bytes);
         let on_all_others = news.on_all_others.or(self.catch_up.on_all_others);
+        let earlier_doubt = self.catch_up.unproven_from.filter(|_| news.on_all_others.is_none());
+        let unproven_from = news.unproven_from.or(earlier_doubt);
         let is_still_stopped = news.is_stopped && on_all_others == self.catch_up.on_all_others;
         self.stopped_since = is_still_stopped.then(|| self.stopped_since.unwrap_or(now));
-        self.catch_up = CatchUp { log_bytes, on_all_others, ..news };
+        self.catch_up = CatchUp { log_bytes, on_all_others, unproven_from, ..news };
     }
 }
 
@@ -166,6 +168,7 @@ impl Shard {
             is_relied_on: self.relies_on(to),
             on_all_others: self.on_all_but(to, cx),
             log_base: log.base(),
+            unproven_from: self.first_unproven_hash(to, cx),
         }
     }
 
@@ -318,14 +321,13 @@ impl Shard {
     }
 
     /// Whether the replica's copy of the shard can go: both other voters have had all of it, and more.
-    pub fn can_discard(&self) -> bool {
-        self.has_copy() && self.redundant_through().is_some()
+    pub fn can_discard(&self, cx: ReadContext) -> bool {
+        self.has_copy() && self.redundant_through(cx).is_some()
     }
 
     /// An entry that all other voters have had, and that lies beyond everything which this follower has confirmed.
-    pub(super) fn redundant_through(&self) -> Option<LogEnd> {
-        // While the shard lacks a replica, this copy may be one of just two that have the upper half.
-        if self.splits.has_uncopied_child && self.awaits_copied_children() && self.demand.catch_up.is_needed {
+    pub(super) fn redundant_through(&self, cx: ReadContext) -> Option<LogEnd> {
+        if self.must_keep_for_descendants(cx) {
             return None;
         }
         let is_following = self.election_timer.has_leader() && !self.leads();

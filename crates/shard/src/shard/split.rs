@@ -25,6 +25,7 @@
 //! majority that committed a split therefore has the child's data. If that lacks damaged messages, the absent replica may have their
 //! last copies. So it answers the child's requests for them, and takes the lower half only once it has. A replica of the
 //! child that is out of reach may lack messages too, and nobody can tell. The upper half is then copied first.
+//! Nor does the old copy go in any other way, as for lack of room, while the upper half is [unproven](Shard::unproven_descendants).
 //!
 //! **After a salvage or a restore** the parent may be back before a split that has happened. It then repeats the split, and the
 //! offspring has no voters. That becomes a replica only on the disk from which a salvage has the child go on.
@@ -33,6 +34,7 @@ use bytes::Bytes;
 use raft::eraftpb::{EntryType, Message};
 use runnel_cluster::peer::{Kind, MessageCopies};
 use runnel_model::command::{Membership, Split};
+use runnel_model::ids::ReplicaId;
 use runnel_model::summary::{LogEnd, Summary};
 use runnel_model::time::Instant;
 use runnel_proto::{NodeId, ShardId, wire};
@@ -57,8 +59,6 @@ pub struct Splits {
     is_outgrown: bool,
     /// The children from this hash on get their copies by transfers, while this replica still has their data. 0 means none.
     pub(super) copied_first_from: u32,
-    /// No child has got its copy since a transfer was last put off for one.
-    pub(super) has_uncopied_child: bool,
 }
 
 impl Splits {
@@ -71,10 +71,15 @@ impl Splits {
     }
 }
 
-/// Whether an append has a split whose child this node has not heard of. If only that node survived, nobody would own the child's hashes.
-pub(super) fn has_unknown_split(append: &Message, cx: ReadContext) -> bool {
-    append.entries.iter().filter(|entry| entry.entry_type != EntryType::EntryNormal).any(|entry| {
-        matches!(Membership::decode(&entry.data), Ok(Membership::Split(it)) if cx.view.cluster.shard(it.child).is_none())
+fn is_known_split(first_hash: u32, cx: ReadContext) -> bool {
+    cx.view.cluster.shards.binary_search_by_key(&first_hash, |it| it.first_hash).is_ok()
+}
+
+fn splits_in(append: &Message) -> impl Iterator<Item = Split> {
+    let changes = append.entries.iter().filter(|entry| entry.entry_type != EntryType::EntryNormal);
+    changes.filter_map(|entry| match Membership::decode(&entry.data) {
+        Ok(Membership::Split(split)) => Some(split),
+        _ => None,
     })
 }
 
@@ -119,6 +124,18 @@ impl Shard {
             tracing::info!(shard = self.shard.0, child = split.child.0, "splitting");
             self.consensus.propose(Bytes::from(Membership::Split(split).encode()), true);
         }
+    }
+
+    /// Whether an append has a split that this replica must not take yet.
+    ///
+    /// If only a node survived that has not heard of the child, nobody would own the child's hashes. And a replica that has passed its
+    /// id to the child already would throw the upper half away.
+    pub(super) fn refuses_split_in(&self, append: &Message, cx: ReadContext) -> bool {
+        splits_in(append).any(|split| {
+            let has_passed_id = !split.is_repeat && split.child.0 <= self.splits.last_child;
+            cx.view.cluster.shard(split.child).is_none()
+                || has_passed_id && self.must_keep_hashes_from(split.first_hash, cx)
+        })
     }
 
     /// Step 3 is done.
@@ -195,8 +212,8 @@ impl Shard {
                 it.all_node_ids().filter(|&node| node != cx.view.node && is_within_reach(node, cx));
             heard.any(awaits) || !holders.iter().any(|&node| is_within_reach(node, cx))
         };
-        let knows_of_split = cluster.shards.iter().any(|it| it.first_hash == received.end_hash);
-        !knows_of_split || cluster.shards_on(cx.view.node).filter(is_given_up).any(may_need_copy)
+        !is_known_split(received.end_hash, cx)
+            || cluster.shards_on(cx.view.node).filter(is_given_up).any(may_need_copy)
     }
 
     /// Whether `received` must wait until the descendants that it lacks have copies of their own on this node, which this brings about.
@@ -204,29 +221,86 @@ impl Shard {
     /// That is so while fewer than two other nodes of a descendant report a copy. One that is absent may have tombstones, and one that
     /// was log-only at the split has nothing. The one that remains could be left with the only intact copy of a message.
     pub(super) fn must_copy_upper_half_first(&mut self, received: &Summary, cx: ReadContext) -> bool {
-        let me = cx.view.node;
-        let is_at_risk = |it: &wire::Shard| {
-            let others =
-                Vec::from_iter(it.all_node_ids().filter(|&node| node != me && !it.joining.contains(&node.0)));
-            let has_all =
-                |peer: &Peer| peer.copies.contains(&it.id) && !peer.awaited_copies.contains(&self.shard.0);
-            let is_whole = |&&node: &&NodeId| is_within_reach(node, cx) && has_all(&cx.view.peers.all[&node]);
-            others.iter().filter(is_whole).count() < others.len().min(2)
-                && !cx.view.copied_children.contains(&ShardId(it.id))
-        };
-        let mut given_up = cx.view.cluster.shards_on(me).filter(|it| self.gives_up(it, received, cx));
-        let must_wait =
-            self.has_messages_to_keep() && given_up.any(is_at_risk) && !self.must_split_before(received);
+        let must_wait = received.end_hash != 0
+            && self.must_keep_hashes_from(received.end_hash, cx)
+            && !self.must_split_before(received);
         if must_wait {
-            (self.splits.copied_first_from, self.splits.has_uncopied_child) = (received.end_hash, true);
+            self.splits.copied_first_from = received.end_hash;
         }
         must_wait
     }
 
-    /// Whether this replica has put a transfer off until its descendants have copies, and still has their data.
-    pub fn awaits_copied_children(&self) -> bool {
-        let from = self.splits.copied_first_from;
-        from != 0 && self.can_apply() && self.state.summary.covers(from)
+    /// Whether this node has a copy of a descendant that needs nothing from `node`'s copy of this shard.
+    fn has_own_copy_without(&self, node: NodeId, descendant: &wire::Shard, cx: ReadContext) -> bool {
+        cx.view.own_copies.contains(&ShardId(descendant.id))
+            && !cx.view.awaited_copies.contains_key(&(node, self.shard))
+    }
+
+    /// The descendants from `first_hash` on that are placed on `node`, and that two others of their nodes are not known to have whole.
+    /// A restart forgets only what proves them whole.
+    fn unproven_descendants<'a>(
+        &'a self,
+        node: NodeId,
+        first_hash: u32,
+        cx: ReadContext<'a>,
+    ) -> impl Iterator<Item = &'a wire::Shard> {
+        let cluster = &cx.view.cluster;
+        let above = &cluster.shards[cluster.shards.partition_point(|it| it.first_hash < first_hash)..];
+        let descendants = above.iter().take_while(|it| cluster.lineage(it).any(|it| it.id == self.shard.0));
+        descendants.filter(move |it| {
+            let is_settled = |other: &NodeId| !it.joining.contains(&other.0);
+            let is_whole = |other: &NodeId| match cx.view.peers.all.get(other) {
+                _ if *other == cx.view.node => self.has_own_copy_without(node, it, cx),
+                // Only a leader goes by what an absent node said last. A joining one may have deleted that replica since.
+                Some(peer) => {
+                    let is_current = is_within_reach(*other, cx) && peer.copies.contains(&it.id);
+                    peer.whole_copies.contains(&it.id)
+                        && (is_current || node != cx.view.node && is_settled(other))
+                }
+                None => false,
+            };
+            let others = || it.all_node_ids().filter(|&other| other != node);
+            it.is_on(node) && others().filter(is_whole).count() < others().filter(is_settled).count().min(2)
+        })
+    }
+
+    /// See [`CatchUp::unproven_from`](runnel_cluster::peer::CatchUp::unproven_from). Only a follower without room is worth a search.
+    pub(super) fn first_unproven_hash(&self, follower: ReplicaId, cx: ReadContext) -> Option<u32> {
+        let end = Some(self.state.summary.end_hash).filter(|&end| end != 0)?;
+        if !self.followers.waits_for_room(follower) || !is_known_split(end, cx) {
+            return Some(end);
+        }
+        self.unproven_descendants(follower.node(), end, cx).next().map(|it| it.first_hash)
+    }
+
+    /// Whether this copy is from before the split at `first_hash`, and may be one of just two with some message above that.
+    fn must_keep_hashes_from(&self, first_hash: u32, cx: ReadContext) -> bool {
+        let me = cx.view.node;
+        let is_needed = |it: &wire::Shard| {
+            self.state.summary.covers(it.first_hash) && !self.has_own_copy_without(me, it, cx)
+        };
+        self.keeps_messages_at(first_hash)
+            && (!is_known_split(first_hash, cx)
+                || self.unproven_descendants(me, first_hash, cx).any(is_needed))
+    }
+
+    /// Whether this copy must not be discarded, since it has messages of a descendant that the leader cannot answer for, or
+    /// that is being copied first.
+    pub(super) fn must_keep_for_descendants(&self, cx: ReadContext) -> bool {
+        let last_child = cx.view.cluster.shard(ShardId(self.splits.last_child)).filter(|it| it.parent != 0);
+        let mut hashes =
+            last_child.map(|it| it.first_hash).into_iter().chain(self.demand.catch_up.unproven_from);
+        // A newer description may have further splits.
+        let knows_more = |peer: &Peer| peer.cluster_version > cx.view.cluster.version;
+        hashes.any(|hash| {
+            self.keeps_messages_at(hash) && cx.view.peers.all.values().any(knows_more)
+                || self.must_keep_hashes_from(hash, cx)
+        })
+    }
+
+    /// Whether this replica has a sound copy that includes a hash.
+    pub fn keeps_messages_at(&self, hash: u32) -> bool {
+        self.state.summary.covers(hash) && self.has_messages_to_keep()
     }
 
     /// Whether this replica has yet to pass its id to one of its shard's children.

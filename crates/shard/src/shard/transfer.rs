@@ -144,9 +144,8 @@ impl Shard {
         }
     }
 
-    /// A descendant for which the transfer was put off has been copied, so the next pull may begin.
-    pub fn child_copied(&mut self, now: Instant) {
-        self.splits.has_uncopied_child = false;
+    /// Ends the pause before the next pull.
+    pub fn hasten_transfer(&mut self, now: Instant) {
         self.transfer.retry_at = now;
     }
 

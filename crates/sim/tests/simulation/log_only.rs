@@ -7,7 +7,7 @@ use runnel_client::diagnosis::Cause;
 use runnel_client::protocol::{HoldOperation, Operation};
 use runnel_client::{Code, Failure, NodeId, Position, ShardId};
 use runnel_proto::wire::replica_status::Repair;
-use runnel_sim::{ClientId, Crowd, HoldId, Subject, World};
+use runnel_sim::{ClientId, Crowd, Damage, HoldId, Subject, World};
 
 use crate::cast::*;
 use crate::disk_space::{DISK, RESERVE, play_crowded};
@@ -508,5 +508,103 @@ fn a_copy_that_is_kept_for_its_upper_half_is_not_discarded_before_that_has_been_
         world.run_for(seconds(30));
         assert_eq!(world.counter(C, "copies_discarded"), 0);
         world.start(B);
+    });
+}
+
+/// Kills B just after it has told A of a tombstone in the upper half of the hashes. A is left with one of two intact copies.
+fn lose_b_while_it_lacks_a_message(world: &mut World, meanwhile: impl FnOnce(&mut World, ClientId)) {
+    let mut names = (0..).map(|number| format!("upper-{number}"));
+    let name = names.find(|name| runnel_proto::name::hash(b"", name.as_bytes()) > 1 << 31).unwrap();
+    let client = world.add_client();
+    let body = world.stored_body(client, &Subject::new("default", &name));
+    meanwhile(world, client);
+    world.slow_link(A, B, seconds(1) / 5);
+    world.cut(C, B);
+    assert!(world.damage_each_copy(B, &body, Damage::Flip));
+    world.run_until("B finds the damage", seconds(60), |world| world.gauge(B, "missing_messages") > 0);
+    world.run_for(Duration::from_millis(150));
+    world.kill(B);
+    world.mend(C, B);
+}
+
+fn start_vouched(world: &mut World, node: NodeId) {
+    world.start(node);
+    world.run_for(seconds(1));
+    [node, A].into_iter().for_each(|node| world.vouch(node));
+}
+
+/// Leaves C down, and in need of a transfer that has only the lower half.
+fn miss_a_split_and_lose_b(world: &mut World, crowd: &mut Crowd) {
+    lose_b_while_it_lacks_a_message(world, |world, client| {
+        crowd.send(world, DISK / 4);
+        world.kill(C);
+        crowd.send(world, DISK / 20);
+        world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+        world.run_for(seconds(30));
+        for node in [A, B] {
+            world.kill(node);
+            world.start(node);
+            world.run_for(seconds(5));
+        }
+    });
+    world.run_for(seconds(10));
+}
+
+#[test]
+fn a_copy_from_before_a_split_is_not_discarded_although_neither_half_fits_beside_it() {
+    play(|world, crowd| {
+        miss_a_split_and_lose_b(world, crowd);
+        world.leave_free(C, RESERVE);
+        start_vouched(world, C);
+        world.run_for(seconds(40));
+        assert_ne!(world.replica(C, SHARD).unwrap().applied_index, 0, "C has discarded its copy");
+        assert_status_blames_c_and(world, B, SHARD);
+        world.start(B);
+    });
+}
+
+#[test]
+fn a_copy_that_is_kept_for_its_upper_half_is_still_kept_after_a_restart() {
+    play(|world, crowd| {
+        miss_a_split_and_lose_b(world, crowd);
+        world.slow_link(A, C, seconds(1) / 20);
+        start_vouched(world, C);
+        let has_child = |world: &mut World| world.status(C).is_some_and(|it| it.replicas.len() == 3);
+        world.run_until("C has put the lower half off", seconds(60), has_child);
+        world.run_for(seconds(1) / 10);
+        world.kill(C);
+        world.start(C);
+        for _ in 0..400 {
+            world.leave_free(C, RESERVE);
+            world.run_for(seconds(1) / 10);
+            world.vouch(C);
+        }
+        assert_ne!(world.replica(C, SHARD).unwrap().applied_index, 0, "C has discarded its copy");
+        world.start(B);
+    });
+}
+
+#[test]
+fn a_copy_is_not_discarded_while_the_absent_replica_lacks_one_of_its_messages() {
+    play(|world, crowd| {
+        lose_b_while_it_lacks_a_message(world, |world, _| _ = leave_c_behind(world, crowd));
+        world.run_for(seconds(40));
+        assert_ne!(world.replica(C, SHARD).unwrap().applied_index, 0, "C has discarded its copy");
+        assert_status_blames_c_and(world, B, SHARD);
+        world.start(B);
+    });
+}
+
+#[test]
+fn commits_go_on_if_a_full_node_that_has_missed_a_split_restarts_just_as_another_fails() {
+    play(|world, crowd| {
+        let mut reader = leave_c_behind(world, crowd);
+        world.ask(reader.client, Operation::SplitShard(SHARD)).unwrap();
+        world.run_for(seconds(3));
+        [B, C].into_iter().for_each(|node| world.kill(node));
+        start_vouched(world, C);
+        world.run_for(seconds(20));
+        assert_eq!(world.counter(C, "copies_discarded"), 1);
+        reader.commit_one(world);
     });
 }
