@@ -14,15 +14,15 @@ use serde_json::Value;
 use crate::output::say;
 
 /// Where `runnel dev` listens.
-pub const DEFAULT_SERVERS: &str = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402";
+const DEFAULT_SERVERS: [&str; 3] = ["127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"];
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Common options")]
 pub struct Connection {
-    /// One or more nodes of the cluster
+    /// One or more nodes of the cluster (default: 127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402)
     #[arg(long, short, global = true, env = "RUNNEL_SERVERS", value_name = "A,B,C")]
-    #[arg(value_delimiter = ',', default_value = DEFAULT_SERVERS)]
-    pub servers: Vec<String>,
+    #[arg(value_delimiter = ',')]
+    pub servers: Option<Vec<String>>,
     /// The cluster's id. A node of any other cluster is then refused
     #[arg(long, global = true, env = "RUNNEL_CLUSTER", value_name = "ID")]
     cluster: Option<String>,
@@ -68,6 +68,10 @@ fn secret(token: &str) -> Result<Secret> {
 }
 
 impl Connection {
+    pub fn servers_or_default(&self) -> Vec<String> {
+        self.servers.clone().unwrap_or_else(|| DEFAULT_SERVERS.map(String::from).into())
+    }
+
     /// Repeats a call that is refused as `OVERLOADED`, until the deadline. Full disks serve connections in turn, so a
     /// command that ended at its first refusal would lose its place each time.
     pub async fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, Failure>) -> Result<T, Failure> {
@@ -100,7 +104,8 @@ impl Connection {
         let name = format!("runnel command, pid {}", std::process::id());
         let read = || self.read_tls().map_err(|error| Error::new(Code::BadRequest, error.to_string()));
         let tls = self.trust.get_or_init(read).clone().map_err(Failure::Refused)?;
-        let builder = Client::builder().servers(&self.servers).name(name).deadline(self.deadline).tls(tls);
+        let builder =
+            Client::builder().servers(self.servers_or_default()).name(name).deadline(self.deadline).tls(tls);
         let builder = builder
             .cluster_id(crate::units::parse_cluster_id(self.cluster.as_deref()).map_err(Failure::Refused)?);
         Ok(match (self.token_file.as_ref().filter(|file| !file.is_empty()), &self.token) {

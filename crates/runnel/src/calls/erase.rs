@@ -69,7 +69,7 @@ pub async fn erase(
     loop {
         let unfinished = match status::survey(connection).await? {
             Ok(survey) => describe_nodes(&survey, |report| progress(report, cutoff)),
-            Err(_) => vec![format!("no node serves at {}", connection.servers.join(", "))],
+            Err(_) => vec![format!("no node serves at {}", connection.servers_or_default().join(", "))],
         };
         if unfinished.is_empty() {
             if !shortfalls.is_empty() {

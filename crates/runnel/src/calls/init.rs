@@ -5,14 +5,14 @@ use runnel_client::{Code, Error, Failure};
 use runnel_node::InitError;
 use serde_json::json;
 
-use super::connection::{Connection, DEFAULT_SERVERS};
+use super::connection::Connection;
 use crate::output::printable;
 
 pub async fn init(connection: &Connection) -> Result<()> {
     let (mut servers, patience, tls) =
-        (connection.servers.clone(), connection.deadline, connection.node_credentials()?);
+        (connection.servers_or_default(), connection.deadline, connection.node_credentials()?);
     // The default is only a guess at where nodes are. The first names any others.
-    if servers.join(",") == DEFAULT_SERVERS {
+    if connection.servers.is_none() {
         servers.truncate(1);
     }
     let founding = tokio::task::spawn_blocking(move || runnel_node::init(&servers, tls.as_deref(), patience));

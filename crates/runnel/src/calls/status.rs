@@ -160,7 +160,8 @@ fn members(Survey { cluster, reports, .. }: &Survey) -> Vec<Node> {
 /// Asks the nodes on the command line, for when none has given a description.
 async fn ask_servers(connection: &Connection) -> Result<Vec<Node>> {
     let asker = asker(connection)?;
-    let asked = connection.servers.iter().map(async |address| Node {
+    let servers = connection.servers_or_default();
+    let asked = servers.iter().map(async |address| Node {
         address: address.clone(),
         member: None,
         placed: 0,

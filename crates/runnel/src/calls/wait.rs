@@ -88,7 +88,9 @@ async fn look(connection: &Connection) -> Result<Result<Look, String>> {
         Ok(survey) => survey,
         Err(undescribed) => match undescribed.denial() {
             Some(denial) => return Err(denial.into()),
-            None => return Ok(Err(format!("no node serves at {}", connection.servers.join(", ")))),
+            None => {
+                return Ok(Err(format!("no node serves at {}", connection.servers_or_default().join(", "))));
+            }
         },
     };
     if let Some(denial) = status::denial(survey.reports.iter().map(|report| &report.status)) {

@@ -328,6 +328,16 @@ async fn init_refuses_several_founders_of_which_one_runs_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn init_asks_all_the_servers_that_it_is_given_even_if_they_are_the_default() {
+    isolated(async |_| {
+        let all = [7400, 7401, 7402].map(|port| ([127, 0, 0, 1], port).into());
+        let _nodes = (Unit::start(all[0], ""), start_waiting(&all[1..], &all[..1]));
+        init(&all, "30s").await.failed(3, "runs alone");
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_single_node_is_founded_without_flags_and_after_join_runs_alone_only_if_told_to() {
     isolated(async |_| {
         let mut node = Unit::start("127.0.0.1:7400".parse().unwrap(), "");
