@@ -46,6 +46,8 @@ pub struct Demand {
     pub(super) waiting_since: Option<Instant>,
     /// By how much an earlier transfer outgrew the leader's estimate of it.
     pub(super) underestimate: u64,
+    /// A move that needs another copy was too slow for its sender's log, so each of these doubles its rate.
+    pub(super) copies_received: u32,
     /// Since when leaders have said that the shard is stopped, while the other voters have got no further.
     pub(super) stopped_since: Option<Instant>,
 }

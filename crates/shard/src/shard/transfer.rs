@@ -268,7 +268,8 @@ impl Shard {
                 pull.received_bytes += chunk.data.len() as u64;
                 cx.quotas.room.count_bytes(chunk.data.len() as u64);
                 pull.ask_at = if is_planned(self.shard, cx.view.node, &cx.view.cluster) {
-                    cx.quotas.pace_move(chunk.data.len(), cx.view.config.move_bytes_per_second, cx.now)
+                    let counted = chunk.data.len().unbounded_shr(self.demand.copies_received);
+                    cx.quotas.pace_move(counted, cx.view.config.move_bytes_per_second, cx.now)
                 } else {
                     cx.now
                 };
@@ -375,6 +376,7 @@ impl Shard {
                 self.consensus.follow(leader, vote.term, 0);
             }
             cx.local.counters.transfers += 1;
+            self.demand.copies_received += 1;
             tracing::info!(shard = self.shard.0, index, "received the shard");
         }
         self.consensus.report_committed();

@@ -512,9 +512,7 @@ fn a_replica_that_needs_a_transfer_catches_up_although_all_disks_are_full() {
     );
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "the move has not ended")]
 fn a_slow_move_ends_although_its_sender_has_no_room_to_keep_the_log() {
     let mut setup = Setup { shards: 1, ..Setup::small_disks(3, 0) };
     setup.config.move_bytes_per_second = 32 << 10;
