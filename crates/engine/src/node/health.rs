@@ -82,11 +82,13 @@ impl Node {
                     || shard.leaving.contains(&self.view.node.0) && replica.was_rebuilt()
             });
             let is_stuck = has_a_vote && replica.route().leader == 0;
-            (!replica.is_rebuilt() || replica.waited_for_room(self.now).is_some()) && !is_moving && !is_stuck
+            let is_unbuilt = !replica.is_rebuilt() || replica.waited_for_room(self.now).is_some();
+            (is_unbuilt && !is_stuck || replica.is_returning(self.now)) && !is_moving
         };
         self.view.health.serving
             && !self.awaits_epoch
             && self.unknown_nodes().next().is_none()
             && !self.workers.shards().any(is_catching_up)
+            && self.missed_split().is_none()
     }
 }

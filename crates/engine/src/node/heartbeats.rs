@@ -301,6 +301,9 @@ impl Node {
     fn begin_serving(&mut self) {
         tracing::info!(node = self.view.node.0, run = self.witnessing.mark.run, "serving");
         self.view.health.serving = true;
+        if self.witnessing.at_start() != Mark::default() {
+            self.with_shards(|replica, cx| replica.note_return(cx.now));
+        }
         self.make_replicas();
         self.with_shards(|replica, cx| replica.begin(cx));
         self.spread_cluster();

@@ -51,7 +51,7 @@ impl Node {
     }
 
     /// The oldest split that has happened, and that the parent's replica here will never apply.
-    fn missed_split(&self) -> Option<(ShardId, ShardId)> {
+    pub(super) fn missed_split(&self) -> Option<(ShardId, ShardId)> {
         let is_missed = |child: &&wire::Shard| {
             let parent = self.workers.shard(ShardId(child.parent)).filter(|_| child.parent != 0);
             // One that has been moved away gets no more entries.

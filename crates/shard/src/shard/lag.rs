@@ -12,6 +12,9 @@ use runnel_model::time::Instant;
 /// An entry can take one heartbeat to reach the follower of a thrifty leader, and another to be known as committed.
 const ALLOWANCE: Duration = HEARTBEAT.saturating_mul(3);
 
+/// A replica that has returned has caught up once it is no further behind than this. It also hears of any leader within this time.
+const RETURN_ALLOWANCE: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct ApplyLag {
     /// The leader's last index in one of its heartbeats. It is replaced once the follower has applied that far.
@@ -19,6 +22,8 @@ pub struct ApplyLag {
     target_due_at: Instant,
     /// Whether the follower reached the previous target late.
     was_late: bool,
+    /// When the node began to serve again, until the replica has caught up with a leader.
+    returned_at: Option<Instant>,
 }
 
 impl ApplyLag {
@@ -30,9 +35,21 @@ impl ApplyLag {
             let round_trip = Duration::from_millis(leader.quorum_round_trip_millis.unwrap_or(0).into());
             self.was_late =
                 self.target_index != 0 && applied_index < leader.last_index && now > self.target_due_at;
+            if self.target_index != 0 && now <= self.target_due_at + RETURN_ALLOWANCE {
+                self.returned_at = None;
+            }
             self.target_index = leader.last_index;
             self.target_due_at = now + ALLOWANCE + 2 * round_trip;
         }
+    }
+
+    pub fn set_returned_at(&mut self, at: Option<Instant>) {
+        self.returned_at = at;
+    }
+
+    /// Whether the replica has yet to catch up on what it missed while its node was down, and may have a leader to do that from.
+    pub fn is_returning(&self, has_leader: bool, now: Instant) -> bool {
+        self.returned_at.is_some_and(|at| has_leader || now < at + RETURN_ALLOWANCE)
     }
 
     /// Whether the follower is late for the present target, or was late for the one before.

@@ -300,6 +300,7 @@ impl Shard {
         if leads && self.followers.begin(term, cx.now) {
             cx.local.counters.elections += u64::from(!self.election_timer.won());
             tracing::debug!(shard = self.shard.0, term, "leading");
+            self.apply_lag.set_returned_at(None);
             // The answers bring the lease. Entries are also read back only for a follower that has been heard from.
             self.member_nodes().for_each(|node| cx.out.emit(NodeEvent::ProbeWanted(node)));
         }
@@ -486,6 +487,16 @@ impl Shard {
     /// Whether this replica is a voting follower that applies its leader's entries late.
     pub fn is_lagging(&self, now: Instant) -> bool {
         self.is_rebuilt && !self.consensus.leads() && self.apply_lag.is_behind(self.state.summary.index, now)
+    }
+
+    /// Notes that the replica may have missed entries while its node was down.
+    pub fn note_return(&mut self, now: Instant) {
+        self.apply_lag.set_returned_at(Some(now));
+    }
+
+    /// Whether the replica has yet to catch up on those entries.
+    pub fn is_returning(&self, now: Instant) -> bool {
+        self.apply_lag.is_returning(self.election_timer.has_leader(), now)
     }
 
     pub fn is_syncing(&self) -> bool {

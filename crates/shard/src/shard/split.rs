@@ -357,6 +357,10 @@ impl Shard {
         // A leader from before the split may still be delivering the child's channels.
         let mut leases = Leases::new(cx.now);
         leases.hear_of(self.leases.others_end_at().since(cx.now), cx.now);
-        Shard { leases, members_changed_at, ..Shard::new(shard, consensus, state, cx) }
+        let mut child = Shard { leases, members_changed_at, ..Shard::new(shard, consensus, state, cx) };
+        if self.is_returning(cx.now) {
+            child.note_return(cx.now);
+        }
+        child
     }
 }

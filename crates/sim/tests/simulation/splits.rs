@@ -230,6 +230,36 @@ fn a_replica_that_has_missed_a_split_keeps_the_upper_half_while_an_absent_one_ma
 }
 
 #[test]
+fn a_node_that_returns_is_ready_only_once_it_has_caught_up_and_a_split_makes_no_other_unready() {
+    for splits in [false, true] {
+        play_so_often(3, with(|_| ()), |world, client| {
+            let is_ready = |world: &World, node| world.status(node).is_some_and(|it| it.is_ready);
+            let applied = |world: &World, node| {
+                Vec::from_iter(world.status(node).unwrap().replicas.iter().map(|it| it.applied_index))
+            };
+            world.kill(C);
+            talk(world, client, 3, 16 << 10);
+            if splits {
+                world.administer(client, Operation::SplitShard(SHARD));
+                world.run_until("the upper half has a leader", seconds(10), |world| {
+                    assert!(is_ready(world, A) && is_ready(world, B));
+                    world.leader(runnel_client::ShardId(2)).is_some()
+                });
+            }
+            talk(world, client, 3, 100);
+            let missed = applied(world, A);
+            world.slow_links(Some(C), seconds(1) / 20);
+            world.start(C);
+            world.run_until("C is ready", seconds(30), |world| is_ready(world, C));
+            let got = applied(world, C);
+            let has_all =
+                got.len() == missed.len() && got.iter().zip(&missed).all(|(got, missed)| got >= missed);
+            assert!(has_all, "C is ready at {got:?} of {missed:?}");
+        });
+    }
+}
+
+#[test]
 fn a_split_lifts_no_limit_of_a_topic() {
     let mut world = World::ready(Setup::plain(3, 0));
     let client = world.add_client();
