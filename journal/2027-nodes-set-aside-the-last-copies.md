@@ -7,7 +7,7 @@
 **Fix.** A node whose disk had opened asks the members which shards they have. Unless each of its own is named within 3 s, it opens its folder again, which also ends damage that was only in memory.
 While it asks, it tells others that it has nothing, so two damaged nodes cannot count on each other. A folder that does not open at all is still set aside, and kept, since a salvage needs the node to run.
 
-**Still open.** A node that has opened its folder again has forgotten the damage, and calls its copies sound until it meets that again. A second damaged node that asks just then sets its data aside.
+At first such a node [forgot its damage](2045-a-damaged-node-vouched-for-its-copies.md).
 
 **Tests.** `damage::a_node_that_finds_damage_keeps_the_only_copies_within_reach`. `what_was_set_aside_can_be_backed_up_and_restored` follows the documented way back.
 

@@ -177,7 +177,9 @@ pub fn run(
     let post = |keys| TokenChecker::post(keys, move |finding| for_token_checker(News::Found(finding)));
     let token_checker = config.token_keys.clone().map(post).transpose()?;
     let report_dial = move |dialled| for_dials(News::Dialled(dialled));
-    let network = Network::new(sleeper.registry().try_clone()?, listener, node, config, clock, report_dial)?;
+    let mut network =
+        Network::new(sleeper.registry().try_clone()?, listener, node, config, clock, report_dial)?;
+    network.doubts_copies = folder.is_marked_damaged()?;
     let first_worker = WorkerThread::new(0, Poller::new(0, sleeper.registry(), clock)?);
 
     let (untaken, syncs) = (Arc::new(Untaken::default()), Arc::new(Syncs::default()));
@@ -312,6 +314,9 @@ impl Engine<'_, '_> {
             self.housekeeping_due = now + HOUSEKEEPING;
             membership.keep(&mut paused.shared.broker, paused.shared.network.has_links(), now)?;
             self.keep_house(&mut paused.shared)?;
+            if self.store.has_scrubbed_index() && std::mem::take(&mut paused.shared.network.doubts_copies) {
+                self.folder.unmark_damaged()?;
+            }
             self.show_life(&mut paused.shared.broker, now);
         }
         self.scaling.review(paused, now);

@@ -394,6 +394,9 @@ impl Process<'_> {
                 "damage found: {why}. No other node within reach has a copy of the shards {shards:?}, so this one keeps \
                  its data, and opens it again. Start the nodes that are down. If there are none, see docs/failures.md"
             );
+            if let Err(error) = self.folder.mark_damaged() {
+                tracing::warn!(%error, "can't note the damage in the data folder");
+            }
         }
         Ok(!shards.is_empty())
     }

@@ -40,6 +40,8 @@ const SUPERSEDED_IN_FORMAT_5: &str = "undone";
 const REPLACED: &str = "replaced";
 /// An empty file, which is set aside together with the data. That place is then never deleted.
 const IRREPLACEABLE: &str = "irreplaceable";
+/// An empty file, while the index is in use although damage has been found in it.
+const DAMAGED: &str = "damaged";
 /// An empty file, while a node that has been removed deletes its data.
 const DELETING: &str = "deleting";
 const SET_ASIDE: &str = "set-aside";
@@ -215,6 +217,22 @@ impl Folder {
         Ok(self.path.join(IRREPLACEABLE).try_exists()?)
     }
 
+    /// Notes that the data stays in use in spite of damage.
+    pub fn mark_damaged(&self) -> Result<(), Error> {
+        self.create_mark(DAMAGED)
+    }
+
+    /// Whether [`Folder::mark_damaged`] has been called, by any process, and has not been taken back.
+    pub fn is_marked_damaged(&self) -> Result<bool, Error> {
+        Ok(self.path.join(DAMAGED).try_exists()?)
+    }
+
+    /// Takes back [`Folder::mark_damaged`]. A crash may undo that, which only prolongs the doubt.
+    pub fn unmark_damaged(&self) -> Result<(), Error> {
+        if_present(fs::remove_file(self.path.join(DAMAGED)))?;
+        Ok(())
+    }
+
     fn create_mark(&self, name: &str) -> Result<(), Error> {
         self.reserve.retry(|| private_file().create(true).truncate(true).open(self.path.join(name)))?;
         Ok(sync_directory(&self.path)?)
@@ -291,7 +309,7 @@ impl Folder {
         fs::create_dir_all(&moving)?;
         sync_directory(&aside)?;
         sync_directory(&self.path)?;
-        for name in [IDENTITY, LOG, INDEX, IRREPLACEABLE] {
+        for name in [IDENTITY, LOG, INDEX, IRREPLACEABLE, DAMAGED] {
             if_present(fs::rename(self.path.join(name), moving.join(name)))?;
         }
         sync_directory(&moving)?;
@@ -358,6 +376,7 @@ impl Folder {
             fs::rename(log.join(&name), place.join(LOG).join(&name))?;
         }
         if_present(fs::rename(&index, place.join(INDEX)))?;
+        self.unmark_damaged()?;
         create_private_directory(&index)?;
         for directory in [&place.join(LOG), &place, &log, &self.path] {
             sync_directory(directory)?;

@@ -54,18 +54,24 @@ pub struct Scrubber {
     /// What is left of the present segment, once its contents have been read.
     listing: Option<Listing>,
     unsaved_bytes: u64,
+    /// The round over the index's files has begun since the store was opened.
+    is_whole_round: bool,
 }
 
 impl Scrubber {
     pub fn new(place: ScrubPlace) -> Scrubber {
-        Scrubber { place, listing: None, unsaved_bytes: 0 }
+        Scrubber { place, listing: None, unsaved_bytes: 0, is_whole_round: false }
     }
 
     /// Does the share of a round that falls into `span`. Says whether the round over the messages goes on.
     pub fn step(&mut self, parts: &Parts, span: Duration, done: &mut Vec<Done>) -> Result<bool, Error> {
         let view = parts.ledger.view();
         let share = |bytes: u64| MIN_STEP_BYTES.max((bytes as f64 * span.div_duration_f64(ROUND)) as u64);
+        self.is_whole_round |= self.place.table.is_none();
         parts.ledger.scrub(share(view.index.bytes()) as usize, &mut self.place.table)?;
+        if self.is_whole_round && self.place.table.is_none() {
+            parts.counters.index_scrubs.add(1);
+        }
 
         let (segments, segment_bytes) = (&view.catalog.segments, u64::from(parts.options.segment_bytes));
         let stored = segments.len() as u64 * segment_bytes;

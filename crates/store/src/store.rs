@@ -328,6 +328,11 @@ impl Store {
         Ok(self.parts.disk.free_bytes()? < self.parts.options.min_free_bytes)
     }
 
+    /// Whether the scrub has read all of the index since the start, and found it sound.
+    pub fn has_scrubbed_index(&self) -> bool {
+        self.parts.counters.index_scrubs.get() > 0
+    }
+
     /// How much the log has written since the start.
     pub fn log_bytes(&self) -> u64 {
         self.parts.counters.log_bytes.get()

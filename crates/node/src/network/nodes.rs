@@ -126,7 +126,8 @@ impl Network {
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
-            let copies = if cluster.is_some() { broker.sound_copies() } else { Vec::new() };
+            let copies =
+                if cluster.is_some() && !self.doubts_copies { broker.sound_copies() } else { Vec::new() };
             self.send(
                 key,
                 Greeting { cluster, copies, admits: !self.runs_alone, ..self.greeting(node, broker) }
