@@ -88,6 +88,9 @@ pub struct Greeting {
     /// From a node that is still looking: it can only be a cluster of one.
     #[prost(bool, tag = "85")]
     pub runs_alone: bool,
+    /// With `cluster`: most of the control group has just been heard to have no later description.
+    #[prost(bool, tag = "86")]
+    pub is_current: bool,
 }
 
 impl Greeting {

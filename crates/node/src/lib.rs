@@ -239,7 +239,7 @@ struct Process<'a> {
     successor: Option<ClusterIdentity>,
     /// This process found the node's id, and has not served under it.
     is_new: bool,
-    /// That id was made for this process, and not for an earlier node at its address.
+    /// That id was made for this process, or was still a member's while it ran.
     was_admitted: bool,
     /// The disk may have acknowledged messages that no other has. It was its cluster's only one when it was last opened, or
     /// has served although it was old, or is from before a salvage.
@@ -300,6 +300,7 @@ impl Process<'_> {
             let ended =
                 engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
             self.is_new &= !membership.has_served;
+            self.was_admitted |= membership.was_member;
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
             (self.proven_mark, self.has_run) = (membership.proven_mark, membership.has_run);
             let outcome =

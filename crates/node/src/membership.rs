@@ -31,6 +31,8 @@ pub struct Membership<'a> {
     /// To the thread that writes the identity.
     to_remember: Sender<Cluster>,
     pub has_served: bool,
+    /// The node has been a member while this process ran, so a removal is meant for it and not for a predecessor.
+    pub was_member: bool,
     /// A broker has run on the disk, so that was fit to be opened.
     pub has_run: bool,
     /// The last epoch in which it has served as a member.
@@ -66,6 +68,7 @@ impl<'a> Membership<'a> {
             latest,
             to_remember,
             has_served,
+            was_member: false,
             has_run: false,
             served_epoch: None,
             waits_when_alone: true,
@@ -134,9 +137,10 @@ impl<'a> Membership<'a> {
     fn ask_around(&mut self, broker: &mut Node, now: Instant) {
         match self.asking.as_ref().map(Receiver::try_recv) {
             Some(Err(error)) if error.is_empty() => return,
-            Some(Ok(Greeting { node, cluster: Some(cluster), .. }))
+            Some(Ok(Greeting { node, cluster: Some(cluster), is_current, .. }))
                 if broker.meet(NodeId(node), &(&cluster).into(), Default::default()) == Relation::Peer =>
             {
+                self.was_member |= is_current && cluster.member(self.node).is_some();
                 broker.handle_peer(NodeId(node), Item { kind: Some(Kind::Cluster(cluster)) });
             }
             _ => {}

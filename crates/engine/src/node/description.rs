@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::notes::{Identity, Note};
 use runnel_model::storage::Log;
 use runnel_model::time::Instant;
@@ -144,6 +145,21 @@ impl Node {
         self.workers.iter_mut().for_each(|worker| worker.out.forget_removed(cluster));
         self.witnessing.others.retain(|&node, _| !cluster.has_removed(node));
         self.view.peers.check_heartbeats = true;
+    }
+
+    /// Whether most of the control group's nodes have just been heard to serve with no later description than this node's.
+    pub fn has_current_description(&self) -> bool {
+        let cluster = &self.view.cluster;
+        let agrees = |seat: &NodeId| match self.view.peers.all.get(seat) {
+            Some(peer) => {
+                peer.heard_within(self.now, 2 * SLOW_HEARTBEAT)
+                    && peer.health.serving
+                    && peer.cluster_version <= cluster.version
+            }
+            None => *seat == self.view.node && self.view.health.serving,
+        };
+        let seats = || cluster.shard(ShardId::CONTROL).into_iter().flat_map(|control| control.node_ids());
+        2 * seats().filter(agrees).count() > seats().count()
     }
 
     /// Whether it has learnt that it is no longer a member. The driver should then stop it.

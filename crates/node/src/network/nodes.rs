@@ -128,10 +128,17 @@ impl Network {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
             let copies =
                 if cluster.is_some() && !self.doubts_copies { broker.sound_copies() } else { Vec::new() };
+            let is_current = cluster.is_some() && broker.has_current_description();
             self.send(
                 key,
-                Greeting { cluster, copies, admits: !self.runs_alone, ..self.greeting(node, broker) }
-                    .to_frame(),
+                Greeting {
+                    cluster,
+                    copies,
+                    is_current,
+                    admits: !self.runs_alone,
+                    ..self.greeting(node, broker)
+                }
+                .to_frame(),
                 broker,
             );
         }
