@@ -337,7 +337,7 @@ impl Machine {
         self.end(call, call::failed(call.is_attach(), failure));
     }
 
-    fn route(&mut self, now: Instant, call: Box<Call>) {
+    pub(super) fn route(&mut self, now: Instant, call: Box<Call>) {
         let Some(cluster) = &self.cluster else {
             let caller = call.caller.expect("the machine's own calls are for holds, which have a shard");
             self.agenda.set(caller.deadline, Timer::Unrouted(caller.id));

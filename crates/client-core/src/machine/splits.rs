@@ -9,17 +9,19 @@
 
 use std::sync::Arc;
 
+use runnel_proto::wire::call::Kind;
 use runnel_proto::wire::{self, Cluster};
 use runnel_proto::{Code, Error, ShardId};
 
 use super::Machine;
 use crate::agenda::{CallNumber, Timer};
+use crate::call::Call;
 use crate::time::Instant;
 
 impl Machine {
     /// Makes a description the client's own. In that, no shard is pending whose split the client knows to have happened.
     pub(super) fn adopt_shards(&mut self, now: Instant, mut cluster: Arc<Cluster>) {
-        self.forget_undone_splits(&cluster);
+        let reads = self.forget_undone_splits(&cluster);
         let Some(before) = self.cluster.take() else { return self.cluster = Some(cluster) };
         for known in before.shards.iter().filter(|shard| !shard.is_pending) {
             if !is_owner(&cluster, known) {
@@ -40,13 +42,16 @@ impl Machine {
                 });
             }
         }
+        reads.into_iter().for_each(|read| self.route(now, Box::new(read)));
     }
 
     /// A salvage may go on from a description that is older than the client's. The shards that it lacks have gone with their
-    /// sessions, and later splits use their ids again.
-    fn forget_undone_splits(&mut self, salvaged: &Cluster) {
-        let Some(known) = self.cluster.as_mut().filter(|known| known.epoch != salvaged.epoch) else { return };
-        let mut undone = Vec::new();
+    /// sessions, and later splits use their ids again. Gives their unanswered reads, which the channels' new shards can answer.
+    fn forget_undone_splits(&mut self, salvaged: &Cluster) -> Vec<Call> {
+        let (mut undone, mut reads) = (Vec::new(), Vec::new());
+        let Some(known) = self.cluster.as_mut().filter(|known| known.epoch != salvaged.epoch) else {
+            return reads;
+        };
         for shard in &mut Arc::make_mut(known).shards {
             if salvaged.shard(ShardId(shard.id)).is_none_or(|it| it.first_hash != shard.first_hash) {
                 shard.is_pending = true;
@@ -56,12 +61,19 @@ impl Machine {
         for shard in undone {
             self.leaders.remove(&shard);
             if self.sessions.get(&shard).is_some() {
+                let is_read = |call: &Call| {
+                    matches!(call.wire.kind, Some(Kind::Read(_) | Kind::Follow(_) | Kind::Inspect(_)))
+                };
+                for number in self.session(shard).numbers_where(is_read) {
+                    reads.extend(self.withdraw(shard, number).map(|read| *read));
+                }
                 self.end_session(
                     shard,
                     Error::new(Code::SessionForgotten, "a salvage has undone the split of this shard"),
                 );
             }
         }
+        reads
     }
 
     fn end_session(&mut self, shard: ShardId, why: Error) {
@@ -108,7 +120,7 @@ impl Machine {
         self.quarantine.waiting.take_if(|offer| offer.shard == parent.0);
 
         for id in self.session(parent).holds.all() {
-            if moves(&self.hold(id).call(wire::call::Kind::Detach(wire::Empty {}))) {
+            if moves(&self.hold(id).call(Kind::Detach(wire::Empty {}))) {
                 let (tokens, holds) = self.tokens_for(id);
                 tokens.remove(id, holds);
                 self.hold(id).shard = child;

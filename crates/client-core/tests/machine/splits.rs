@@ -104,3 +104,21 @@ fn a_split_that_a_salvage_has_undone_ends_its_calls_and_later_ones_go_to_the_par
     stage.answer(1, 2, sent(1));
     assert_eq!(stage.outcome(later), "ok");
 }
+
+#[test]
+fn a_follow_goes_on_at_the_parent_when_a_salvage_has_undone_the_split() {
+    let (mut stage, _) = Stage::holding(config());
+    let before = stage.cluster.clone();
+    split(&mut stage);
+    reopen(&mut stage);
+    let follow = wire::Follow { wait: 5_000, ..wire::Follow::default() };
+    let follow = stage.call(runnel_client_core::Operation::Follow("chat".into(), follow));
+    stage.calls();
+
+    stage.cluster = wire::Cluster { epoch: 7, version: 1 << 40, ..before };
+    stage.tell(1, event::Kind::Cluster(stage.cluster.clone()));
+    stage.open_all(1);
+    assert_eq!(Vec::from_iter(stage.calls().iter().map(|call| call.shard)), [1]);
+    stage.answer(1, 2, answer::Kind::Followed(Default::default()));
+    assert_eq!(stage.outcome(follow), "ok");
+}
