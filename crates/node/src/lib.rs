@@ -294,7 +294,7 @@ impl Process<'_> {
                 }
             }
         };
-        let (ended, superseded, has_replicas, served_epoch) = std::thread::scope(|scope| {
+        let (ended, superseded, has_replicas, is_data_spare) = std::thread::scope(|scope| {
             std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
             let (config, cluster) = (self.config, cluster.clone());
             let ended =
@@ -304,15 +304,12 @@ impl Process<'_> {
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
             (self.proven_mark, self.has_run) = (membership.proven_mark, membership.has_run);
             let outcome =
-                (ended, membership.superseded.take(), membership.has_replicas, membership.served_epoch);
+                (ended, membership.superseded.take(), membership.has_replicas, membership.is_data_spare);
             self.known = Some(membership.end());
             io::Result::Ok(outcome)
         })?;
-        // No erasure reaches this folder any more. But one that has not served may be a copy that somebody keeps, and a salvage
-        // removes nodes whose data no other has.
-        if matches!(ended, Err(Error::Removed(_)))
-            && let Some(known) = self.known.as_ref().filter(|known| Some(known.epoch) == served_epoch)
-        {
+        // No erasure reaches this folder any more.
+        if let Some(known) = self.known.as_ref().filter(|_| is_data_spare) {
             folder.delete_data()?;
             for place in folder.discard_set_aside(known)? {
                 tracing::warn!(
@@ -320,6 +317,10 @@ impl Process<'_> {
                     place.display()
                 );
             }
+        } else if matches!(ended, Err(Error::Removed(_))) && !self.is_new {
+            tracing::warn!(
+                "this folder's data has been kept, and no erasure will reach it. Delete it once you need none of it"
+            );
         }
         match superseded {
             Some(Superseded::Contradicted) if self.is_replaced(&cluster, node)? => {

@@ -36,7 +36,10 @@ pub struct Membership<'a> {
     /// A broker has run on the disk, so that was fit to be opened.
     pub has_run: bool,
     /// The last epoch in which it has served as a member.
-    pub served_epoch: Option<u64>,
+    served_epoch: Option<u64>,
+    /// It has been removed, after this very disk had handed everything over. One that has not served may be a copy that somebody
+    /// keeps, and a salvage removes nodes whose data no other has.
+    pub is_data_spare: bool,
     /// If the disk knows of no other member, it serves only once an operator has vouched for it.
     pub waits_when_alone: bool,
     /// The [`Node::proven_mark`] of the broker that ended last, for the one that starts next.
@@ -71,6 +74,7 @@ impl<'a> Membership<'a> {
             was_member: false,
             has_run: false,
             served_epoch: None,
+            is_data_spare: false,
             waits_when_alone: true,
             proven_mark: None,
             superseded: None,
@@ -91,6 +95,8 @@ impl<'a> Membership<'a> {
         self.ask_around(broker, now);
         self.remember(broker);
         if broker.is_removed() {
+            self.is_data_spare =
+                broker.was_removed_when_empty() && self.served_epoch == Some(broker.cluster().epoch);
             return Err(Error::Removed(self.node));
         }
         if broker.serves() {

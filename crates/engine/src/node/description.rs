@@ -166,6 +166,11 @@ impl Node {
     pub fn is_removed(&self) -> bool {
         self.view.cluster.has_removed(self.view.node)
     }
+
+    /// Whether it has seen all of its shards leave before that. An old copy of its disk has not, and may have served them since.
+    pub fn was_removed_when_empty(&self) -> bool {
+        self.view.was_removed_when_empty
+    }
 }
 
 /// Whether the topics have changed, the shards' ranges, or the members' addresses.

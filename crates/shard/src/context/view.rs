@@ -94,6 +94,8 @@ pub struct NodeView {
     pub awaited_copies: BTreeMap<(NodeId, ShardId), ShardId>,
     /// The shards that have a sound checkpoint on this node.
     pub own_copies: BTreeSet<ShardId>,
+    /// The node has been removed, and had no shards by the description that it had until then.
+    pub was_removed_when_empty: bool,
 }
 
 impl NodeView {
@@ -120,6 +122,7 @@ impl NodeView {
             is_repair_backlog_full: false,
             awaited_copies: BTreeMap::new(),
             own_copies: BTreeSet::new(),
+            was_removed_when_empty: false,
         }
     }
 
@@ -132,6 +135,9 @@ impl NodeView {
     /// Takes a description that the control group has committed, if it is newer.
     pub fn adopt(&mut self, cluster: &Cluster) {
         if self.would_adopt(cluster) {
+            if cluster.has_removed(self.node) && !self.cluster.has_removed(self.node) {
+                self.was_removed_when_empty = self.cluster.shards_on(self.node).next().is_none();
+            }
             self.cluster.clone_from(cluster);
         }
     }
