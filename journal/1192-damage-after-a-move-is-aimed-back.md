@@ -6,7 +6,7 @@ Nothing was lost, and a start after the move had ended rebuilt it.
 
 **Cause.** `review::aim` puts a node that comes back from `leaving` into `joining`, although it never gave up its replica. `can_rebuild` counts no joining node.
 
-**Why it is open.** No fix was built. `aim` could keep such a node out of `joining`, but `leaving` may also hold a former joiner that has no copy, and the description does not say which it is.
+**Why it was open until [2049](2049-a-damaged-node-exited-in-a-move.md).** No fix was built. `aim` could keep such a node out of `joining`, but `leaving` may also hold a former joiner that has no copy, and the description does not say which it is.
 `can_rebuild`, `first_run::is_majority` and transfers would then count a copy that does not exist, and a node might set aside data that is needed. The present error only keeps a node down.
 
 **Test.** `damage-after-a-move-is-aimed-back` is expected to fail. `CONTROL=1` is its control.

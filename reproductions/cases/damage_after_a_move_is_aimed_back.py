@@ -1,4 +1,4 @@
-"""A node is damaged while a move has been given back the node that it was leaving. It may exit, and is rebuilt once the moves have ended."""
+"""A node is damaged while a move has been given back the node that it was leaving. It must go on running, and be rebuilt."""
 # With CONTROL=1 no node is away during the move, so it keeps its aim.
 import asyncio, os, time
 
@@ -55,7 +55,7 @@ async def main():
 
     has_exited = damaged in cluster.down()
     mend()
-    flaws = []
+    flaws = [f"Node {damaged} has exited"] * has_exited
     if has_exited:
         end = time.time() + RECOVERY_SECONDS
         while any(it.joining or it.leaving for it in (await client.admin.describe(timeout=RECOVERY_SECONDS)).shards) and time.time() < end:

@@ -26,18 +26,22 @@ pub struct Canvass<'a> {
 }
 
 impl Canvass<'_> {
-    /// This node's shards of which no other member is heard to have a sound copy.
-    pub fn last_copies(&self) -> io::Result<BTreeSet<u32>> {
+    /// This node's shards of which fewer than `wanted` other members are heard to have a sound copy.
+    pub fn shards_with_fewer_copies(&self, wanted: usize) -> io::Result<BTreeSet<u32>> {
         let own = self
             .cluster
             .shards_on(self.node)
             .filter(|it| !it.is_pending && !it.joining.contains(&self.node.0));
-        let mut shards = BTreeSet::from_iter(own.map(|shard| shard.id));
+        let mut holders = BTreeMap::from_iter(own.map(|shard| (shard.id, BTreeSet::new())));
         self.ask_until(SEARCH_FOR_COPIES, |_, answer| {
-            shards.retain(|shard| answer.cluster_id != self.cluster.id || !answer.copies.contains(shard));
-            shards.is_empty()
+            holders.retain(|shard, nodes| {
+                let has_copy = answer.cluster_id == self.cluster.id && answer.copies.contains(shard);
+                nodes.extend(has_copy.then_some(answer.node));
+                nodes.len() < wanted
+            });
+            holders.is_empty()
         })?;
-        Ok(shards)
+        Ok(holders.into_keys().collect())
     }
 
     /// If any member refuses this release, waits until most members accept it. False if the node was stopped first.

@@ -390,7 +390,7 @@ impl Process<'_> {
         let Some(node) = node.filter(|&node| membership::can_rebuild(cluster, node)) else {
             return Ok(false);
         };
-        let shards = self.canvass(cluster, node).last_copies()?;
+        let shards = self.canvass(cluster, node).shards_with_fewer_copies(1)?;
         if !shards.is_empty() {
             tracing::error!(
                 "damage found: {why}. No other node within reach has a copy of the shards {shards:?}, so this one keeps \
@@ -424,8 +424,10 @@ impl Process<'_> {
         }
         // An old disk's description is old too, and may be from before the other copies were made.
         if !membership::can_rebuild(cluster, node) {
-            let later = self.find_update(cluster, node)?.filter(|later| membership::can_rebuild(later, node));
-            let Some(later) = later else { return Err(Error::NoRebuild(why)) };
+            let later = self.find_update(cluster, node)?.unwrap_or_else(|| cluster.clone());
+            if !membership::can_rebuild(&later, node) && !self.has_copies_in_a_move(&later, node)? {
+                return Err(Error::NoRebuild(why));
+            }
             self.is_irreplaceable |= later.epoch != cluster.epoch;
             self.known = Some(later);
         }
@@ -433,6 +435,13 @@ impl Process<'_> {
             "this disk can't be trusted: {why}. Setting its data aside, and rebuilding from other nodes"
         );
         Ok(true)
+    }
+
+    /// Whether two others have each of this node's shards, although the description counts too few. A move that is aimed back at a
+    /// node which it was leaving calls that node joining, whether or not it still has its copy.
+    fn has_copies_in_a_move(&self, cluster: &Cluster, node: NodeId) -> Result<bool, Error> {
+        let is_moving = cluster.shards_on(node).any(|shard| !shard.leaving.is_empty());
+        Ok(is_moving && self.canvass(cluster, node).shards_with_fewer_copies(2)?.is_empty())
     }
 
     /// Asks around briefly for a later description than `known`. Fails if that description has removed this node.
