@@ -106,7 +106,9 @@ async def main():
     ends = [has_logged(1, words) for words in ("received the shard shard=1", "discarding")]
     kept_until = time.time() + 40
     ends.append(lambda: time.time() > kept_until)
-    await until(lambda: any(it() for it in ends), "Node 1 has given up its old copy, or kept it", 70, gap=0.02)
+    await until(
+        lambda: any(it() for it in ends), "Node 1 has given up its old copy, or kept it", 70, gap=0.02
+    )
     say(cluster.log(1, 8))
     await asyncio.sleep(0.3)
     cluster.kill(3)
