@@ -664,3 +664,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2500](2500-a-forecast-overlooked-a-delete.md) A forecast overlooked a delete, and reordered calls.
 - [2501](2501-a-waiting-producer-paid-for-each-try.md) A waiting producer paid for each try.
 - [2502](2502-busy-members-passed-for-idle.md) A large pool's busy members passed for idle ones.
+- [2326](2326-readers-of-one-client-shared-a-pages-generation.md) Readers of one client shared a page's generation.

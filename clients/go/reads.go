@@ -19,6 +19,14 @@ func Oldest() Start { return Start{} }
 // From starts at the first message at or after a position.
 func From(first Position) Start { return Start{&wire.Read{Start: &wire.Read_From{From: first.wire()}}} }
 
+// FromStored is like [From], for a position from a page of that generation. The read is refused with NOT_HELD
+// if a restore or a salvage has undone what came before the position.
+func FromStored(first Position, generation uint64) Start {
+	start := From(first)
+	start.read.Generation = &generation
+	return start
+}
+
 // Since starts at the first message that was sent at or after a time.
 func Since(moment time.Time) Start {
 	return Start{&wire.Read{Start: &wire.Read_Since{Since: uint64(max(moment.UnixMilli(), 0))}}}
@@ -32,28 +40,30 @@ type Page struct {
 	Messages []Message
 	// End is the channel's last position when it was read.
 	End Position
+	// Generation is to be stored with any of these positions that you store, for [FromStored].
+	Generation uint64
 }
 
 // Next returns where the next page starts, unless this one reaches the end.
 func (p Page) Next() (start Start, hasMore bool) {
-	if len(p.Messages) == 0 {
-		return From(p.End.Next()), false
+	last := p.End
+	if len(p.Messages) > 0 {
+		last = p.Messages[len(p.Messages)-1].Position
 	}
-	last := p.Messages[len(p.Messages)-1].Position
-	return From(last.Next()), last.Compare(p.End) < 0
+	return FromStored(last.Next(), p.Generation), last.Compare(p.End) < 0
 }
 
 // Read returns one page, and moves no position. A page has at most limit messages, unless that is 0.
 // It never has more than 1,000, or much more than 1 MiB.
 func (c *Client) Read(ctx context.Context, channel string, start Start, limit uint32) (Page, error) {
-	return c.read(ctx, channel, &wire.Read{Start: start.read.GetStart(), Limit: limit})
+	return c.read(ctx, channel, start, &wire.Read{Limit: limit})
 }
 
 // Replay reads page by page until it has reached the channel's end. An error ends the sequence.
 func (c *Client) Replay(ctx context.Context, channel string, start Start) iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
 		for next, hasMore := start, true; hasMore; {
-			page, err := c.read(ctx, channel, &wire.Read{Start: next.read.GetStart(), MayEndEarly: true})
+			page, err := c.read(ctx, channel, next, &wire.Read{MayEndEarly: true})
 			if err != nil {
 				yield(Message{}, err)
 				return
@@ -68,10 +78,13 @@ func (c *Client) Replay(ctx context.Context, channel string, start Start) iter.S
 	}
 }
 
-func (c *Client) read(ctx context.Context, channel string, read *wire.Read) (Page, error) {
+func (c *Client) read(ctx context.Context, channel string, start Start, read *wire.Read) (Page, error) {
+	if start.read != nil {
+		read.Start, read.Generation = start.read.Start, start.read.Generation
+	}
 	call, err := c.ask(ctx, channel, &wire.Call{Kind: &wire.Call_Read{Read: read}}, nil)
 	from := call.answer.GetPage()
-	page := Page{make([]Message, len(from.GetMessages())), positionFrom(from.GetEnd())}
+	page := Page{make([]Message, len(from.GetMessages())), positionFrom(from.GetEnd()), from.GetGeneration()}
 	for index, message := range from.GetMessages() {
 		page.Messages[index] = messageFrom(message, 0)
 	}

@@ -14,3 +14,10 @@ func TestAnAbandonedChannelDiffersFromAFinishedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextStartHasItsPagesGeneration(t *testing.T) {
+	start, hasMore := Page{[]Message{{Position: Position{1, 1}}}, Position{1, 2}, 7}.Next()
+	if !hasMore || start.read.GetFrom().GetSeq() != 2 || start.read.GetGeneration() != 7 {
+		t.Errorf("the next page starts at %v", start.read)
+	}
+}

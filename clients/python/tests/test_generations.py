@@ -56,3 +56,16 @@ async def test_a_watcher_gets_a_new_snapshot(client: runnel.Client, monkeypatch:
     first, second = [await asyncio.wait_for(anext(events), PATIENCE) for _ in range(2)]
     await events.aclose()
     assert (first["type"], second) == ("snapshot", first)
+
+
+async def test_only_the_reader_of_an_undone_page_is_told(client: runnel.Client) -> None:
+    name = uuid.uuid4().hex
+    await client.append(name, ["first", "second"])
+    page = await client.read(name, limit=1)
+    undone = dataclasses.replace(page, generation=7).next_start
+    assert undone == page.next_start == page.end
+    assert [it.text for it in (await client.read(name, page.next_start)).messages] == ["second"]
+    with pytest.raises(runnel.Refused, match="salvage"):
+        await client.read(name, undone)
+    with pytest.raises(runnel.Refused, match="salvage"):
+        await anext(client.replay(name, page.end, generation=7))

@@ -30,7 +30,7 @@ import {
 } from "./streams.js";
 import { Tls, type TlsOptions } from "./tls.js";
 import type { ChannelInfo, Location, Message, Page, Paused, Position, Stats } from "./values.js";
-import { channelFrom, heldFrom, pageFrom, pausedFrom, positionFrom } from "./values.js";
+import { channelFrom, heldFrom, pageFrom, pageGenerations, pausedFrom, positionFrom } from "./values.js";
 import type { Cluster } from "./wire/cluster.js";
 import type * as wire from "./wire/runnel.js";
 import { Writer } from "./writer.js";
@@ -51,7 +51,7 @@ const CLIENT_OPTIONS = [
 ];
 // A send reaches every group and `inspect` describes them all, so both accept the `group` of a shared options object.
 const SEND_OPTIONS = [...limits.GROUP_OPTIONS, "headers"];
-const READ_OPTIONS = [...limits.CHANNEL_OPTIONS, "start", "last", "limit", "mayEndEarly"];
+const READ_OPTIONS = [...limits.CHANNEL_OPTIONS, "start", "last", "limit", "mayEndEarly", "generation"];
 const CHANNEL_FOLLOW_OPTIONS = [...FOLLOW_OPTIONS, "topic"];
 
 /** `host:port` of one or more nodes, as a list or with commas. The client learns the rest. */
@@ -110,6 +110,11 @@ export interface ReadOptions extends ChannelOptions {
    * tells whether there is more.
    */
   mayEndEarly?: boolean | undefined;
+  /**
+   * That of the page from which the position `start` comes. The read is then refused with `NOT_HELD` if a restore or
+   * a salvage has undone what came before. A `nextStart` brings its own.
+   */
+  generation?: number | undefined;
 }
 
 export interface LeaseOptions extends GroupOptions {
@@ -362,9 +367,11 @@ export class Client implements AsyncDisposable {
       const limit =
         options.limit === undefined ? 0 : limits.integer("a limit", options.limit, 1, limits.MAX_UINT32);
       const mayEndEarly = limits.flag("mayEndEarly", options.mayEndEarly ?? false);
+      const known = options.generation ?? (options.start ? pageGenerations.get(options.start) : undefined);
+      const generation = known === undefined ? undefined : BigInt(limits.integer("a generation", known));
       return this.#ask(
         channel,
-        { $case: "read", value: { start: startOf(options), limit, mayEndEarly } },
+        { $case: "read", value: { start: startOf(options), limit, mayEndEarly, generation } },
         (page) => pageFrom(page, this.#engine.items),
         options,
       );
@@ -378,7 +385,7 @@ export class Client implements AsyncDisposable {
       const page = await this.read(channel, { mayEndEarly: true, ...options });
       yield* page.messages;
       if (!page.nextStart) return;
-      options = { ...options, start: page.nextStart, last: undefined };
+      options = { ...options, start: page.nextStart, last: undefined, generation: undefined };
     }
   }
 

@@ -131,6 +131,8 @@ export interface Page {
   readonly end: Position;
   /** Where the next page starts, unless this one reaches the end. */
   readonly nextStart: Position | undefined;
+  /** Store it with any of these positions that you store, and give both to a later `read` or `replay`. */
+  readonly generation: number;
 }
 
 /** Where one group stands in a channel. */
@@ -250,9 +252,15 @@ export function formFrom(form: wire.Form | undefined): Form {
   };
 }
 
+/** The generation of the page that gave each `nextStart`. A salvage or a restore gives positions to other messages. */
+export const pageGenerations = new WeakMap<object, number>();
+
 export function pageFrom(page: wire.Page, messages: Message[]): Page {
   const [last, end] = [messages.at(-1)?.position, positionFrom(page.end)];
-  return { messages, end, nextStart: last && last.compare(end) < 0 ? last.next() : undefined };
+  const nextStart = last && last.compare(end) < 0 ? last.next() : undefined;
+  const generation = Number(page.generation);
+  if (nextStart) pageGenerations.set(nextStart, generation);
+  return { messages, end, nextStart, generation };
 }
 
 export function channelFrom(info: wire.ChannelInfo): ChannelInfo {

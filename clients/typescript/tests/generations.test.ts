@@ -5,9 +5,10 @@
  * it. The real broker must then refuse the next follow. The Rust process tests make real salvages.
  */
 
-import { rejects } from "node:assert/strict";
+import { equal, rejects } from "node:assert/strict";
 import { type TestContext, after, test } from "node:test";
 
+import { pageGenerations } from "../dist/values.js";
 import { Cluster } from "./cluster.js";
 
 const cluster = await Cluster.start();
@@ -30,4 +31,15 @@ test("a tail is told", async (t) => {
   await messages.next();
   await client.send("chat", "after");
   await rejects(messages.next(), /restored or salvaged/);
+});
+
+test("only the reader of an undone page is told", async () => {
+  await client.append("paged", ["first", "second"]);
+  const afterFirst = async () => (await client.read("paged", { limit: 1 })).nextStart!;
+  const [undone, kept] = [await afterFirst(), await afterFirst()];
+  equal(pageGenerations.get(undone), 0);
+  pageGenerations.set(undone, 7);
+  equal((await client.read("paged", { start: kept })).messages.length, 1);
+  await rejects(client.read("paged", { start: undone }), /salvage/);
+  await rejects(client.replay("paged", { start: kept, generation: 7 }).next(), /salvage/);
 });

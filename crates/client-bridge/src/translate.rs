@@ -153,7 +153,9 @@ fn suspension(suspend: &wire::Suspend) -> Result<Suspension, Malformed> {
 fn start(read: &wire::Read) -> Start {
     match read.start {
         None => Start::Oldest,
-        Some(read::Start::From(position)) => Start::From(position),
+        Some(read::Start::From(position)) => {
+            read.generation.map_or(Start::From(position), |generation| Start::Next { position, generation })
+        }
         Some(read::Start::Since(time)) => Start::Since(time),
         Some(read::Start::Last(count)) => Start::Last(count),
     }
@@ -212,8 +214,7 @@ pub(crate) fn write_reply(call: u64, expected: Expected, reply: Reply, events: &
         (Expected::Held, Reply::Leased(held)) => answer::Kind::Held(*held),
         (Expected::Paused, Reply::Paused(paused)) => answer::Kind::Paused(paused),
         (Expected::Page, Reply::Page(page)) => answer::Kind::Page(wire::Page {
-            // The core keeps it for the next page.
-            generation: 0,
+            generation: page.generation,
             messages: page.messages.into_iter().map(wire_message).collect(),
             end: Some(page.end),
         }),

@@ -97,6 +97,14 @@ pub enum Start {
     Since(u64),
     /// At the first of the last so many messages.
     Last(u64),
+    /// Where an earlier page ended, as [`Page::next_start`] gives it. Refused with `NOT_HELD` if that message
+    /// has gone, or if a salvage or a restore has undone the end of that page.
+    Next {
+        /// The position after that page's last.
+        position: Position,
+        /// That page's generation.
+        generation: u64,
+    },
 }
 
 /// A run of a channel's messages.
@@ -106,12 +114,14 @@ pub struct Page {
     pub messages: Vec<Message>,
     /// The channel's last position when the page was read.
     pub end: Position,
+    /// Tells the page's positions from those that a later salvage or restore gives to other messages.
+    pub generation: u64,
 }
 
 impl Page {
     /// Where the next page starts, or `None` if this one reaches the channel's end.
     pub fn next_start(&self) -> Option<Start> {
         let last = self.messages.last()?.position;
-        (last < self.end).then(|| Start::From(last.next()))
+        (last < self.end).then(|| Start::Next { position: last.next(), generation: self.generation })
     }
 }

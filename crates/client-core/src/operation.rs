@@ -303,13 +303,14 @@ fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<w
 }
 
 fn read(start: Start, limit: u32, may_end_early: bool) -> Kind {
+    let generation = if let Start::Next { generation, .. } = start { Some(generation) } else { None };
     let start = match start {
         Start::Oldest => None,
-        Start::From(position) => Some(read::Start::From(position)),
+        Start::From(position) | Start::Next { position, .. } => Some(read::Start::From(position)),
         Start::Since(time) => Some(read::Start::Since(time)),
         Start::Last(count) => Some(read::Start::Last(count)),
     };
-    Kind::Read(wire::Read { start, limit, may_end_early, generation: None })
+    Kind::Read(wire::Read { start, limit, may_end_early, generation })
 }
 
 fn list(

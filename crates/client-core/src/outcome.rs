@@ -95,6 +95,7 @@ impl Reply {
             Some(answer::Kind::Page(page)) => Reply::Page(Page {
                 messages: page.messages.into_iter().map(|message| Message::from_wire(message, 0)).collect(),
                 end: page.end.unwrap_or_default(),
+                generation: page.generation,
             }),
             Some(answer::Kind::Channel(info)) => Reply::Channel(Box::new(own(info))),
             Some(answer::Kind::Listing(listing)) => Reply::Listing {

@@ -98,7 +98,7 @@ pub fn asked(operation: &Operation, group: Option<&Name>) -> Option<Vec<Line>> {
         Operation::Read(_, start, limit) | Operation::ReadSome(_, start, limit) => {
             let start = match start {
                 Start::Oldest => ReadStart::Oldest,
-                Start::From(position) => ReadStart::From(position),
+                Start::From(position) | Start::Next { position, .. } => ReadStart::From(position),
                 Start::Since(time) => ReadStart::SinceMs(time),
                 Start::Last(count) => ReadStart::Last(count),
             };

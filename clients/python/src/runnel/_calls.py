@@ -28,7 +28,7 @@ def as_paused(answer: pb.Answer) -> Paused:
 
 
 def as_page(items: list[Message], answer: pb.Answer) -> Page:
-    return Page(items.copy(), position_from(answer.page.end))
+    return Page(items.copy(), position_from(answer.page.end), answer.page.generation)
 
 
 def as_channel(answer: pb.Answer) -> ChannelInfo:

@@ -32,7 +32,18 @@ from ._refusals import refuses_through_future
 from ._streams import Appended, Followed, Mode, Outgoing, Producer
 from ._threads import callable_from_any_thread
 from ._tls import Tls, TlsOption
-from ._values import ChannelInfo, Location, Message, Page, Paused, Position, Stats, held_from, position_from
+from ._values import (
+    ChannelInfo,
+    Location,
+    Message,
+    Page,
+    PageStart,
+    Paused,
+    Position,
+    Stats,
+    held_from,
+    position_from,
+)
 from ._writer import Writer
 from .history import EPOCH_NS, History
 from .wire import runnel_pb2 as pb
@@ -374,6 +385,7 @@ class Client:
         last: int | None = None,
         limit: int | None = None,
         may_end_early: bool = False,
+        generation: int | None = None,
         topic: str = DEFAULT,
         timeout: float | None = None,
     ) -> asyncio.Future[Page]:
@@ -384,6 +396,9 @@ class Client:
         Args:
             may_end_early: A slow disk gives what it has read in half a second, and at least one message.
                 Only the page's `next_start` then tells whether there is more.
+            generation: That of the page from which the position `start` comes. The read is then refused with
+                `NOT_HELD` if a restore or a salvage has undone what came before it.
+                A `next_start` brings its own.
         """
         read = pb.Read(last=None if last is None else limits.integer("last", last))
         # `may_end_early` keeps a page within its timeout on any disk. It is off because a caller who asks for
@@ -399,6 +414,10 @@ class Client:
         elif start is not None:
             # The field's name is a keyword in Python.
             limits.put_position(getattr(read, "from"), start)
+            if generation is None and isinstance(start, PageStart):
+                generation = start.generation
+            if generation is not None:
+                read.generation = limits.integer("a generation", generation)
         return self._ask(
             pb.Call(read=read), functools.partial(as_page, self._engine.items), channel, topic, None, timeout
         )
@@ -410,13 +429,16 @@ class Client:
         start: Position | datetime | None = None,
         *,
         last: int | None = None,
+        generation: int | None = None,
         topic: str = DEFAULT,
     ) -> AsyncGenerator[Iterable[Message], None]:
         """Like `read`, but goes on page by page until it has reached the channel's end."""
         while True:
-            page = await self.read(channel, start, last=last, may_end_early=True, topic=topic)
+            page = await self.read(
+                channel, start, last=last, may_end_early=True, generation=generation, topic=topic
+            )
             yield page.messages
-            start, last = page.next_start, None
+            start, last, generation = page.next_start, None, None
             if start is None:
                 return
 

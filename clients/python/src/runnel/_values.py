@@ -34,6 +34,15 @@ class Position(NamedTuple):
         return Position(self.life, self.seq + 1)
 
 
+class PageStart(Position):
+    """Where a page ended, with its generation, since a salvage gives positions to other messages."""
+
+    generation: int | None = None
+
+    def __repr__(self) -> str:
+        return repr(Position(*self))
+
+
 @dataclass(slots=True)
 class Message:
     """One message of a channel."""
@@ -112,12 +121,16 @@ class Page:
 
     messages: list[Message]
     end: Position
+    # Store it with any of these positions that you store, and give both to a later `read` or `replay`.
+    generation: int = 0
 
     @property
     def next_start(self) -> Position | None:
         """Where the next page starts, or `None` if this one reaches the end."""
         if self.messages and self.messages[-1].position < self.end:
-            return self.messages[-1].position.next()
+            start = PageStart(*self.messages[-1].position.next())
+            start.generation = self.generation
+            return start
         return None
 
 

@@ -107,7 +107,8 @@ impl Story {
             let body = body::make(KEY, SendNumber(seq as u32 - 1), 20);
             Message { position: at(1, seq), time: 0, body, headers: vec![], round: 0 }
         };
-        let (page, before) = (Page { messages: seqs.iter().map(message).collect(), end }, self.call());
+        let (page, before) =
+            (Page { messages: seqs.iter().map(message).collect(), end, generation: 0 }, self.call());
         self.ledger.replayed(&page, 10, KEY, &before, self.now, &RULES)
     }
 }

@@ -45,8 +45,7 @@ impl Machine {
             (operation.destination().filter(|_| writing.is_some() || !self.config.independent_sends))
                 .map(|channel| ChannelKey::new(&channel.topic, &channel.name));
         let is_pipelined = pipeline.is_some();
-        let call = operation.into_call(self.config.window).map(|mut wire| {
-            self.page_ends.continue_with(&mut wire);
+        let call = operation.into_call(self.config.window).map(|wire| {
             let waits_until = match wire.kind {
                 Some(Kind::Follow(follow)) => {
                     Some(now + Duration::from_millis(follow.wait.min(MAX_WAIT).into()))
@@ -218,9 +217,6 @@ impl Machine {
             }
             (_, answer) if call.is_pipelined => self.handle_send_answer(now, call, answer),
             (_, answer) => {
-                if let Some(answer::Kind::Page(page)) = &answer {
-                    self.page_ends.note(&call.wire, page);
-                }
                 let outcome = Reply::from_wire(answer);
                 self.note_renewal(now, &call);
                 match &outcome {

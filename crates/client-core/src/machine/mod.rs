@@ -11,7 +11,6 @@ mod calls;
 mod holds;
 mod hosts;
 mod merging;
-mod page_ends;
 mod pools;
 mod room;
 mod routing;
@@ -143,7 +142,6 @@ pub struct Machine {
     /// The holds that are loans.
     loans: BTreeMap<HoldId, Terms>,
     quarantine: Quarantine,
-    page_ends: page_ends::PageEnds,
 }
 
 impl Machine {
@@ -185,7 +183,6 @@ impl Machine {
             holds: Slab::new(),
             members: BTreeMap::new(),
             quarantine: Quarantine::default(),
-            page_ends: Default::default(),
             last_member: 0,
             loans: BTreeMap::new(),
         };

@@ -195,7 +195,7 @@ pub async fn read(args: Read, connection: &Connection) -> Result<()> {
             }
             left = left.saturating_sub(page.messages.len() as u64);
             match page.next_start() {
-                Some(next @ Start::From(position)) if left > 0 && position <= end => start = next,
+                Some(next @ Start::Next { position, .. }) if left > 0 && position <= end => start = next,
                 _ => return Ok(()),
             }
         }

@@ -378,10 +378,8 @@ async fn the_page_after_one_that_a_salvage_has_undone_is_refused() {
     operate(&cluster, "cluster wait").await.ok();
     cluster.stop(A, PATIENCE).unwrap();
     send(4).await;
-    let after_page = async |limit| {
-        let page = client.read("paged", Start::Oldest, limit).await.unwrap();
-        Start::From(page.messages.last().unwrap().position.next())
-    };
+    let after_page =
+        async |limit| client.read("paged", Start::Oldest, limit).await.unwrap().next_start().unwrap();
     let (kept, undone) = (after_page(1).await, after_page(5).await);
     cluster.kill_all();
     cluster.start_node(A).unwrap();
@@ -390,5 +388,9 @@ async fn the_page_after_one_that_a_salvage_has_undone_is_refused() {
 
     assert_refused(client.read("paged", undone, 0).await, Code::NotHeld);
     assert_eq!(client.read("paged", kept, 0).await.unwrap().messages.len(), 6);
+    // Other readers of the same client neither inherit that refusal nor lift it.
+    let Start::Next { position, .. } = undone else { panic!("{undone:?}") };
+    assert_eq!(client.read("paged", Start::From(position), 0).await.unwrap().messages.len(), 2);
     assert_eq!(client.read("paged", after_page(5).await, 0).await.unwrap().messages.len(), 2);
+    assert_refused(client.read("paged", undone, 0).await, Code::NotHeld);
 }
