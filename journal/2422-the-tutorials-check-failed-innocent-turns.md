@@ -7,6 +7,6 @@
 **Fix.** A turn with two failures records whether another such turn shares its process, before either handler can kill it. `turn.failures` counts a later death only if none did. The cost is that a poison message with such company is parked after four deaths, and not failed after three.
 Strict isolation would have brought back [561](561-isolated-turns-stood-still.md). Blaming the turn that began last is wrong for a message that kills slowly.
 
-**Test.** `test_a_third_failure_counts_for_a_handler_only_if_no_other_suspect_ran_beside_it`.
+**Test.** `test_a_third_failure_counts_for_a_handler_only_if_no_other_turn_ran_beside_it`.
 
-**Still open** is `an-earlier-death-lets-a-poison-message-fail-others`, here and in [2423](2423-a-crashing-handler-parked-innocent-turns.md). A turn that has lost a server before is a suspect sooner than the poison message. Blame is sure only in a process with no other turn at all, and emptying a server for each suspect would hold up all its users.
+That left `an-earlier-death-lets-a-poison-message-fail-others`, which [2328](2328-an-earlier-death-let-a-poison-message-fail-others.md) fixes.

@@ -665,3 +665,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2501](2501-a-waiting-producer-paid-for-each-try.md) A waiting producer paid for each try.
 - [2502](2502-busy-members-passed-for-idle.md) A large pool's busy members passed for idle ones.
 - [2326](2326-readers-of-one-client-shared-a-pages-generation.md) Readers of one client shared a page's generation.
+- [2327](2327-a-death-parked-a-job-that-had-not-caused-it.md) A death parked a job that had not caused it.
+- [2328](2328-an-earlier-death-let-a-poison-message-fail-others.md) An earlier death let a poison message fail others.

@@ -386,8 +386,9 @@ async def test_a_step_that_is_cancelled_while_it_is_stored_keeps_that_result(
     assert (turn["text"], amounts) == ("900", [90])
 
 
-@pytest.mark.parametrize(("names", "blamed"), [("a", 3), ("ab", 2)])
-async def test_a_third_failure_counts_for_a_handler_only_if_no_other_suspect_ran_beside_it(
+# `C` has not failed, like a poison message that has only just come.
+@pytest.mark.parametrize(("names", "blamed"), [("a", 3), ("ab", 2), ("aC", 2)])
+async def test_a_third_failure_counts_for_a_handler_only_if_no_other_turn_ran_beside_it(
     names: str, blamed: int, client: runnel.Client, topic: str, spawn: Spawn
 ) -> None:
     turns, seen = await Turns.open(client, topic, max_attempts=0), dict[str, int]()
@@ -406,10 +407,10 @@ async def test_a_third_failure_counts_for_a_handler_only_if_no_other_suspect_ran
     for times, expected in ((2, 2), (1, blamed)):
         for name in names:
             await turns.send(name, "?", id="a")
-        await asyncio.gather(*(fail(name, times) for name in names))
+        await asyncio.gather(*(fail(name, times) for name in names if name != "C"))
         seen.clear()
         serving = spawn(turns.serve(answer, deadline=PATIENCE))
         await until(lambda: len(seen) == len(names))
-        assert set(seen.values()) == {expected}
+        assert seen == {name: 0 if name == "C" else expected for name in names}
         serving.cancel()
         await asyncio.wait([serving])

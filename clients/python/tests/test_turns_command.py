@@ -263,6 +263,33 @@ async def test_only_a_204_lets_a_request_in(
     assert [turn["id"] for turn in await turns.read("a&b")] == ["204"]
 
 
+async def test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    turns, together = await Turns.open(client, topic, max_attempts=2), asyncio.Event()
+    names: list[str] = []
+
+    async def handle(request: web.BaseRequest) -> web.Response:
+        names.append(name := (await request.json())["conversation"])
+        is_done = name == "innocent" and together.is_set()
+        if name == "poison":
+            together.set()
+        elif len(names) == 2:
+            await turns.send("poison", "?")
+            await together.wait()
+        return web.Response(text=DONE if is_done else "")
+
+    async def ends() -> list[str]:
+        found = [(await turns.read(name))[0]["status"] for name in ("poison", "innocent")]
+        return [*found] if set(found) <= {"parked", "completed"} else []
+
+    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
+        await turns.send("innocent", "?")
+        await until(together.is_set)
+        await until(ends)
+        assert await ends() == ["parked", "completed"]
+
+
 async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(
     cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:

@@ -141,6 +141,8 @@ function offer(name: string, shard = 1, member = 1n): EventKind {
       isolated: false,
       lastAttempt: false,
       overdue: false,
+      solitude: 0,
+      anotherDrains: false,
     },
   };
 }

@@ -9,6 +9,8 @@ pub struct Ledger {
     /// Each with its member's place, from when the application got it until it let go.
     pub loans: Vec<(u32, Span)>,
     pub waits: Vec<Wait>,
+    /// The long times in which some channel may have had its last attempt, or waited for it.
+    pub last_attempts: Vec<Span>,
 }
 
 /// A channel that could have been lent for longer than patience, on a healed cluster.
@@ -32,5 +34,6 @@ impl Ledger {
         }
         self.loans.extend(other.loans);
         self.waits.extend(other.waits);
+        self.last_attempts.extend(other.last_attempts);
     }
 }

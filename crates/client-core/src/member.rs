@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use runnel_proto::{Error, ShardId, wire};
+use runnel_proto::{Error, ShardId};
 
 use super::agenda::{CallNumber, HoldId, MemberId};
 use crate::pool::{Lent, Pool};
@@ -91,17 +91,6 @@ impl Isolation {
     }
 }
 
-/// What keeps other messages from killing a client that has a last attempt. All of its members share it.
-#[derive(Debug, Default)]
-pub(crate) struct Quarantine {
-    /// By then a message that kills at once has had time to, if it came with the latest borrow.
-    pub settles_at: Option<Instant>,
-    /// The offer of a last attempt, which is answered at `settles_at`.
-    pub waiting: Option<wire::Offer>,
-    /// Another channel has been taken since the latest last attempt, so there is no use in putting off more.
-    pub is_broken: bool,
-}
-
 /// What a hold has if it is a loan.
 #[derive(Debug)]
 pub(crate) struct Terms {
@@ -109,6 +98,8 @@ pub(crate) struct Terms {
     /// In milliseconds, as last asked for.
     pub deadline: u32,
     pub isolation: Isolation,
+    /// It was running when its client gave up making room for a last attempt.
+    pub has_outlasted_drain: bool,
     /// When it was granted, or its last commit or extend ended, in whatever way.
     renewed: Instant,
     /// The commits and extends that are awaited.
@@ -120,7 +111,7 @@ pub(crate) struct Terms {
 impl Terms {
     pub fn new(now: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
         let (deadline, tended) = (pool.deadline, pool.keeps_alive.then_some(now));
-        Terms { member, deadline, isolation, renewed: now, renewals: 0, tended }
+        Terms { member, deadline, isolation, has_outlasted_drain: false, renewed: now, renewals: 0, tended }
     }
 
     pub fn begin_renewal(&mut self, now: Instant) {

@@ -202,6 +202,7 @@ mod tag {
     pub const ABANDON: u8 = 180;
     pub const ACQUIT: u8 = 181;
     pub const ABANDON_IN_DOUBT: u8 = 182;
+    pub const ABANDON_SHARED: u8 = 183;
 }
 
 impl Origin {
@@ -275,6 +276,7 @@ impl<'a> Command<'a> {
                 out.number(match self {
                     Command::Abandon(.., Evidence::Certain) => tag::ABANDON,
                     Command::Abandon(.., Evidence::Doubtful) => tag::ABANDON_IN_DOUBT,
+                    Command::Abandon(.., Evidence::Shared) => tag::ABANDON_SHARED,
                     _ => tag::RECALL,
                 });
                 out.number(key.topic.0);
@@ -436,12 +438,13 @@ impl<'a> Command<'a> {
             tag::DESCRIBE_DIFF => return Ok(Command::DescribeDiff(reader.string()?)),
             tag::TOPICS_DIFF => return Ok(Command::TopicsDiff(reader.string()?)),
             tag::DESCRIBE => return Ok(Command::Describe(reader.string()?)),
-            tag::RECALL | tag::ABANDON | tag::ABANDON_IN_DOUBT => {
+            tag::RECALL | tag::ABANDON | tag::ABANDON_IN_DOUBT | tag::ABANDON_SHARED => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
                 let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
                 return Ok(match tag {
                     tag::RECALL => Command::Recall(key, group, token),
                     tag::ABANDON => Command::Abandon(key, group, token, Evidence::Certain),
+                    tag::ABANDON_SHARED => Command::Abandon(key, group, token, Evidence::Shared),
                     _ => Command::Abandon(key, group, token, Evidence::Doubtful),
                 });
             }
@@ -763,6 +766,7 @@ mod tests {
                 Command::Recall(key, GroupId(small), Token(a)),
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Certain),
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Doubtful),
+                Command::Abandon(key, GroupId(small), Token(a), Evidence::Shared),
                 Command::Acquit(key, GroupId(small), Position::new(a, b), Token(a)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),

@@ -76,6 +76,7 @@ impl Writer {
             ref on_behalf_of,
             lease_condition: None,
             timeout: 0,
+            shared_loan: 0,
             kind: Some(call::Kind::Send(Send { ref body, ref headers })),
         } = call
         else {

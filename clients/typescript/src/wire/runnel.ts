@@ -493,6 +493,7 @@ export interface Call {
   onBehalfOf: Uint8Array;
   leaseCondition: LeaseCondition | undefined;
   timeout: number;
+  sharedLoan: bigint;
   kind:
     | { $case: "send"; value: Send }
     | { $case: "commit"; value: Position }
@@ -874,6 +875,8 @@ export interface Offer {
   isolated: boolean;
   lastAttempt: boolean;
   overdue: boolean;
+  solitude: number;
+  anotherDrains: boolean;
 }
 
 export interface Loan {
@@ -2784,6 +2787,7 @@ function createBaseCall(): Call {
     onBehalfOf: new Uint8Array(0),
     leaseCondition: undefined,
     timeout: 0,
+    sharedLoan: 0n,
     kind: undefined,
   };
 }
@@ -2840,6 +2844,12 @@ export const Call: MessageFns<Call> = {
     }
     if (message.timeout !== 0) {
       writer.uint32(10800).uint32(message.timeout);
+    }
+    if (message.sharedLoan !== 0n) {
+      if (BigInt.asUintN(64, message.sharedLoan) !== message.sharedLoan) {
+        throw new globalThis.Error("value provided for field message.sharedLoan of type uint64 too large");
+      }
+      writer.uint32(1464).uint64(message.sharedLoan);
     }
     switch (message.kind?.$case) {
       case "send":
@@ -3032,6 +3042,14 @@ export const Call: MessageFns<Call> = {
             }
 
             message.timeout = reader.uint32();
+            continue;
+          }
+          case 183: {
+            if (tag !== 1464) {
+              break;
+            }
+
+            message.sharedLoan = reader.uint64() as bigint;
             continue;
           }
           case 8: {
@@ -5735,6 +5753,8 @@ function createBaseOffer(): Offer {
     isolated: false,
     lastAttempt: false,
     overdue: false,
+    solitude: 0,
+    anotherDrains: false,
   };
 }
 
@@ -5772,6 +5792,12 @@ export const Offer: MessageFns<Offer> = {
     }
     if (message.overdue !== false) {
       writer.uint32(1456).bool(message.overdue);
+    }
+    if (message.solitude !== 0) {
+      writer.uint32(1464).uint32(message.solitude);
+    }
+    if (message.anotherDrains !== false) {
+      writer.uint32(1472).bool(message.anotherDrains);
     }
     return writer;
   },
@@ -5851,6 +5877,22 @@ export const Offer: MessageFns<Offer> = {
             }
 
             message.overdue = reader.bool();
+            continue;
+          }
+          case 183: {
+            if (tag !== 1464) {
+              break;
+            }
+
+            message.solitude = reader.uint32();
+            continue;
+          }
+          case 184: {
+            if (tag !== 1472) {
+              break;
+            }
+
+            message.anotherDrains = reader.bool();
             continue;
           }
         }

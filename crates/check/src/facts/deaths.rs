@@ -17,6 +17,8 @@ const DEATHS_TO_BACK_OFF: usize = 2;
 const DEATHS_TO_PARK: usize = 3;
 /// How long a doubtful death holds a channel back before it is parked.
 const DOUBT_MS: u64 = 600_000;
+/// A last attempt has its worker to itself for at least this long.
+const SOLITUDE_MS: u64 = 5_000;
 
 /// One death that may have been counted.
 struct Death {
@@ -72,6 +74,17 @@ impl<'d, 'a> Deaths<'d, 'a> {
             .count()
     }
 
+    /// The most deaths before `moment` that can have parked nothing, because their loans lasted long enough to be shared.
+    pub fn most_shared(&self, moment: Micros) -> u32 {
+        let run = self.channel.run;
+        let loans =
+            self.channel.holds.iter().filter(|hold| hold.group == self.group.name && hold.member.is_some());
+        let held = loans.map(|loan| Span::new(loan.attach.span.start, loan.let_go_at(run)));
+        let is_long =
+            |held: &Span| held.start + millis(SOLITUDE_MS) <= held.end.min(moment) + run.clock_tolerance;
+        held.filter(|held| is_long(held) && self.may_isolate(*held)).count() as u32
+    }
+
     /// Whether a back-off is long enough to be the one with which a doubtful death puts off a parking.
     pub fn may_await_parking(&self, paused: &Paused) -> bool {
         let began = millis(paused.retry_at_ms) - millis(DOUBT_MS) + self.channel.run.cluster_tolerance;
@@ -81,6 +94,17 @@ impl<'d, 'a> Deaths<'d, 'a> {
     /// Whether the group's loans may have been isolated in the span.
     pub fn may_isolate(&self, span: Span) -> bool {
         self.most_counted(span) >= DEATHS_TO_BACK_OFF
+    }
+
+    /// The part of a span in which the group's next loan may have been its last attempt.
+    pub fn last_attempts(&self, span: Span) -> Option<Span> {
+        let leads_there = |death: &&Death| {
+            span.start <= death.cleared_by
+                && self.may_isolate(Span::at(death.span.start))
+                && self.retry().is_none_or(|retry| retry.parks(self.most_attempts(death)))
+        };
+        let first = self.possible.iter().filter(leads_there).map(|death| death.span.start).min()?;
+        (first < span.end).then(|| Span::new(first.max(span.start), span.end))
     }
 
     /// The times at which a death may have had the channel backing off or parked.

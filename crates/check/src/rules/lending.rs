@@ -29,7 +29,8 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
     let given_up =
         channel.steps.iter().filter(is_unknown).map(|step| Span::new(step.span.start, moment(step.call.end)));
     let held: Spans<Span> = held.chain(given_up).map(|span| (span, span)).collect();
-    if holds.clone().any(|hold| hold.member.is_some()) {
+    let has_loans = holds.clone().any(|hold| hold.member.is_some());
+    if has_loans {
         tally.exercised(Promise::Lending);
     }
 
@@ -42,6 +43,9 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
         let mut span = Span::new(entry.span.end, until);
         if span.end - span.start <= run.patience {
             continue;
+        }
+        if has_loans {
+            tally.ledger.last_attempts.extend(deaths.last_attempts(span));
         }
         let paused = group.pauses.suspensions.touching(span).chain(group.pauses.backoffs.touching(span));
         let mut busy: Vec<Span> =
@@ -64,7 +68,7 @@ pub fn note_waits<'a>(channel: &Channel<'a>, group: &Group<'a>, tally: &mut Tall
 
 /// Judges what all channels have left in the ledger.
 pub fn conclude(run: &Run, tally: &mut Tally) {
-    let Ledger { mut loans, waits } = std::mem::take(&mut tally.ledger);
+    let Ledger { mut loans, waits, last_attempts } = std::mem::take(&mut tally.ledger);
     loans.sort_unstable();
     let mut idle: Vec<(&Member, Span)> = Vec::new();
     for member in &run.members.all {
@@ -79,9 +83,14 @@ pub fn conclude(run: &Run, tally: &mut Tally) {
         let sat_idle = |(member, idle): &&(&Member, Span)| {
             let both = Span::new(span.start.max(idle.start), span.end.min(idle.end));
             // An isolated channel waits for a client that has no other isolated loan, which any loan may be.
+            // Any channel waits while a client drains for a last attempt, or runs one.
             let is_clients = |place: u32| run.members.all[place as usize].join.client == member.join.client;
-            let rivals = if *may_be_isolated { &loans[..] } else { &[] };
-            let rivals = rivals.iter().filter(|(place, _)| is_clients(*place)).map(|(_, span)| *span);
+            let exclusive = if *may_be_isolated { &[both][..] } else { &last_attempts };
+            let rivals = exclusive.iter().flat_map(|time| {
+                let own = loans.iter().filter(|(place, _)| is_clients(*place));
+                let own = own.filter(|(_, loan)| loan.start <= time.end && time.start <= loan.end);
+                own.map(|(_, loan)| Span::new(loan.start.max(time.start), loan.end.min(time.end)))
+            });
             let busy = run.disturbances(&member.join.client, name, both).chain(rivals);
             member.covers(topic, group, name) && both.clear_stretch(run.patience, busy).is_some()
         };

@@ -12,6 +12,7 @@ mod holds;
 mod hosts;
 mod merging;
 mod pools;
+mod quarantine;
 mod room;
 mod routing;
 mod sends;
@@ -38,7 +39,7 @@ use super::config::Config;
 use super::connection::{Haste, SWEEP, Sweeps};
 use super::connections::Connections;
 use super::hold::Hold;
-use super::member::{Member, Quarantine, Terms};
+use super::member::{Member, Terms};
 use super::pipelines::Pipelines;
 use super::salt::Salt;
 use super::session::{Session, State};
@@ -141,7 +142,7 @@ pub struct Machine {
     last_member: u64,
     /// The holds that are loans.
     loans: BTreeMap<HoldId, Terms>,
-    quarantine: Quarantine,
+    quarantine: quarantine::Quarantine,
 }
 
 impl Machine {
@@ -182,7 +183,7 @@ impl Machine {
             retries_before_closing: 0,
             holds: Slab::new(),
             members: BTreeMap::new(),
-            quarantine: Quarantine::default(),
+            quarantine: quarantine::Quarantine::default(),
             last_member: 0,
             loans: BTreeMap::new(),
         };

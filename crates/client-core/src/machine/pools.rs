@@ -4,7 +4,6 @@
 //! has room, in its turn, so no shard is left out for good. The application hears only of loans that it got.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use runnel_proto::wire::{self, answer, request};
 use runnel_proto::{Code, Error, ShardId};
@@ -19,9 +18,6 @@ use crate::pool::{Lent, Pool};
 use crate::reach::Reach;
 use crate::session::{Session, State};
 use crate::time::Instant;
-
-/// A last attempt begins no sooner than this after the client's latest other borrow.
-const SETTLING: Duration = Duration::from_secs(1);
 
 /// These methods panic if given a member that has left.
 impl Machine {
@@ -201,25 +197,16 @@ impl Machine {
 
     pub(super) fn handle_offer(&mut self, now: Instant, offer: wire::Offer) {
         let (id, shard, window) = (MemberId(offer.member), ShardId(offer.shard), self.config.window);
+        let is_taker =
+            self.live_member(id).is_some_and(|member| member.reach.covers(shard) && member.free() > 0);
+        let has_isolated = is_taker && self.keeps_apart(now, &offer);
         let number = self.session(shard).next_number();
-        let isolation = Isolation::new(offer.isolated, offer.last_attempt);
-        let has_isolated = self.must_keep_apart(isolation, offer.overdue);
-        let is_unsettled = self.quarantine.settles_at.is_some_and(|at| now < at);
         let leave = match self.live_member(id) {
             Some(member) if !member.reach.covers(shard) => !member.belongs_in(shard),
             Some(_) if has_isolated => false,
-            Some(member) if member.free() > 0 && offer.last_attempt && is_unsettled => {
-                self.quarantine.is_broken = false;
-                return self.quarantine.waiting = Some(offer);
-            }
-            Some(member) if member.free() > 0 => {
-                member.borrowing(now, (shard, number), isolation);
+            Some(member) if is_taker => {
+                member.borrowing(now, (shard, number), Isolation::new(offer.isolated, offer.last_attempt));
                 let borrow = member.pool.borrow(&offer, window);
-                self.quarantine.is_broken = !offer.last_attempt;
-                // A last attempt that is waiting already must not be put off for ever.
-                if !offer.last_attempt && self.quarantine.waiting.is_none() {
-                    self.quarantine.settles_at = Some(now + SETTLING);
-                }
                 return self.enqueue(now, shard, Call::new(borrow, None));
             }
             Some(member) => {
@@ -233,21 +220,6 @@ impl Machine {
         };
         let wire::Offer { shard, member, channel, offer, .. } = offer;
         self.pass(wire::Pass { shard, member, channel, offer, leave, has_isolated });
-    }
-
-    /// Whether an offer has to be declined for the sake of an isolated loan that the client has or expects.
-    /// The rules are the client's and not a member's, because all of a client's members die together.
-    fn must_keep_apart(&self, offered: Isolation, is_overdue: bool) -> bool {
-        if offered == Isolation::Ordinary && (is_overdue || self.quarantine.is_broken) {
-            return false;
-        }
-        let expected = self.members.values().filter_map(Member::expected_isolation);
-        let waiting = self.quarantine.waiting.iter().map(|_| Isolation::LastAttempt);
-        match self.loans.values().map(|terms| terms.isolation).chain(expected).chain(waiting).max() {
-            Some(Isolation::LastAttempt) => true,
-            Some(Isolation::Isolated) => offered != Isolation::Ordinary && !is_overdue,
-            Some(Isolation::Ordinary) | None => false,
-        }
     }
 
     /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
@@ -300,10 +272,8 @@ impl Machine {
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
         let asked = asked.filter(|&asked| now - asked < self.config.borrow_timeout);
         if let Some(answer::Kind::Held(held)) = answer {
-            // The answer may be late, or the channel may have become isolated since the offer.
             let isolation = Isolation::new(held.isolated, held.last_attempt);
-            let is_last_attempt = |terms: &Terms| terms.isolation == Isolation::LastAttempt;
-            let asked = asked.filter(|_| !(held.isolated && self.loans.values().any(is_last_attempt)));
+            let asked = asked.filter(|_| self.may_begin(&held));
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
             let Some(asked) = asked else {
@@ -318,6 +288,9 @@ impl Machine {
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));
             self.loans.insert(hold, terms);
+            if isolation == Isolation::LastAttempt {
+                self.begin_last_attempt(now, hold);
+            }
             self.announce_member(id);
         }
         self.tell_of_room(now, id);
@@ -346,6 +319,7 @@ impl Machine {
 
     /// A hold has been let go of, which makes room if it was a loan.
     pub(super) fn free_room(&mut self, now: Instant, hold: HoldId) {
+        self.end_last_attempt(hold);
         if let Some(Terms { member: id, .. }) = self.loans.remove(&hold)
             && let Some(member) = self.live_member(id)
         {
@@ -361,12 +335,6 @@ impl Machine {
     }
 
     pub(super) fn sweep_members(&mut self, now: Instant) {
-        if self.quarantine.settles_at.is_some_and(|at| at <= now)
-            && let Some(offer) = self.quarantine.waiting.take()
-            && self.session(ShardId(offer.shard)).is_open()
-        {
-            self.handle_offer(now, offer);
-        }
         for id in self.live_members() {
             let member = self.members.get_mut(&id).expect("it is live");
             member.lose_patience(now, |shard, number| self.sessions[&shard].awaits(number));
@@ -415,7 +383,7 @@ impl Machine {
     }
 
     /// An earlier join may have reached the shard ahead of a `Pass`, so it does not stand in for this one.
-    fn ask_to_join(&mut self, now: Instant, id: MemberId, shard: ShardId) {
+    pub(super) fn ask_to_join(&mut self, now: Instant, id: MemberId, shard: ShardId) {
         let member = self.member(id);
         match member.head_start {
             _ if !member.belongs_in(shard) => return,

@@ -117,7 +117,6 @@ impl Machine {
         moves: impl Fn(&wire::Call) -> bool,
     ) {
         *self.sessions.get_or_begin(child) = self.session(parent).fork();
-        self.quarantine.waiting.take_if(|offer| offer.shard == parent.0);
 
         for id in self.session(parent).holds.all() {
             if moves(&self.hold(id).call(Kind::Detach(wire::Empty {}))) {

@@ -244,52 +244,40 @@ fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
     assert_eq!(stage.take_all(hold), ["1 in round 0"]);
 }
 
+fn is_borrowed(stage: &mut Stage, offer: &wire::Offer) -> bool {
+    stage.requests();
+    stage.tell(1, event::Kind::Offer(offer.clone()));
+    stage.requests().iter().any(|request| request.contains("attach"))
+}
+
 #[test]
-fn a_last_attempt_waits_for_earlier_borrows_and_puts_off_later_ones() {
+fn a_last_attempt_begins_alone_and_gets_company_only_once_its_shard_knows() {
     let mut stage = Stage::new(config());
     stage.machine.join(stage.now, Pool::new()).unwrap();
     stage.settle();
     stage.opened(1, 1, SESSION);
     stage.answer(1, 2, done());
-    let is_borrowed = |stage: &mut Stage, offer: &wire::Offer| {
-        stage.requests();
-        stage.tell(1, event::Kind::Offer(offer.clone()));
-        stage.requests().iter().any(|request| request.contains("attach"))
-    };
     let ordinary = wire::Offer { shard: 1, member: 1, channel: "chat".into(), ..wire::Offer::default() };
     let overdue = wire::Offer { overdue: true, ..ordinary.clone() };
     let isolated = wire::Offer { isolated: true, ..overdue.clone() };
-    let last = wire::Offer { channel: "last".into(), isolated: true, last_attempt: true, ..ordinary.clone() };
+    let last =
+        wire::Offer { channel: "last".into(), last_attempt: true, solitude: 1_000, ..isolated.clone() };
 
     assert_eq!([&ordinary, &last].map(|offer| is_borrowed(&mut stage, offer)), [true, false]);
     assert_eq!([&ordinary, &isolated].map(|offer| is_borrowed(&mut stage, offer)), [false, false]);
-    stage.wait(750);
-    assert_eq!(stage.requests(), NOTHING);
-    stage.wait(500);
-    assert_eq!(stage.requests(), ["node 1: #4 attach last"]);
-    // Once an overdue channel has been taken, there is no use in putting off ordinary ones.
-    let offers = [&overdue, &ordinary, &isolated];
-    assert_eq!(offers.map(|offer| is_borrowed(&mut stage, offer)), [true, true, false]);
-    stage.answer(1, 4, refused(Code::NotAvailable));
+    stage.answer(1, 3, refused(Code::NotAvailable));
+    assert_eq!([&last, &overdue].map(|offer| is_borrowed(&mut stage, offer)), [true, false]);
+    let granted = wire::Held { token: 5, isolated: true, last_attempt: true, ..wire::Held::default() };
+    stage.answer(1, 4, wire::answer::Kind::Held(granted));
+    assert!(!is_borrowed(&mut stage, &overdue));
     stage.wait(1_000);
-    assert!(is_borrowed(&mut stage, &last));
-}
-
-#[test]
-fn a_last_attempt_may_begin_exactly_one_second_after_the_latest_borrow() {
-    for (gap, is_borrowed) in [(999, false), (1_000, true)] {
-        let mut stage = Stage::new(config());
-        stage.machine.join(stage.now, Pool::new()).unwrap();
-        stage.settle();
-        stage.opened(1, 1, SESSION);
-        stage.answer(1, 2, done());
-        let ordinary = wire::Offer { shard: 1, member: 1, channel: "chat".into(), ..wire::Offer::default() };
-        stage.tell(1, event::Kind::Offer(ordinary.clone()));
-        stage.wait(gap);
-        let last = wire::Offer { channel: "last".into(), isolated: true, last_attempt: true, ..ordinary };
-        stage.tell(1, event::Kind::Offer(last));
-        assert_eq!(stage.requests().iter().any(|it| it.ends_with("attach last")), is_borrowed, "{gap} ms");
-    }
+    assert!(!is_borrowed(&mut stage, &ordinary));
+    stage.tell(1, event::Kind::Offer(overdue.clone()));
+    assert!(stage.requests().contains(&"node 1: #5 join".to_owned()));
+    assert!(!is_borrowed(&mut stage, &overdue));
+    stage.answer(1, 5, done());
+    let offers = [&overdue, &ordinary, &isolated, &last];
+    assert_eq!(offers.map(|offer| is_borrowed(&mut stage, offer)), [true, true, false, false]);
 }
 
 #[test]

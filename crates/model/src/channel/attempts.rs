@@ -7,7 +7,7 @@
 //! 2. After the second it backs off, and its loans are **isolated**: a worker prefers to have one such loan at a time.
 //!    That separates the message that kills workers from those that have merely shared two workers with it.
 //! 3. Only the death of an isolated loan's worker can park the channel, and the first death is not held against it.
-//!    That loan is the **last attempt**. Its worker takes no other isolated loan, and puts off new ordinary ones.
+//!    That loan is the **last attempt**. It runs alone in its worker, or else its death parks nothing.
 //!
 //! Only an operator ends a parking. So while one of the deaths may yet turn out to have been a cut, the channel is not
 //! parked, but backs off for as long as that worker could come back.
@@ -27,13 +27,15 @@ const WORKER_DIED: &str = "the worker died or froze, or it lost its connection a
 /// How long a doubtful death can keep a channel from being parked. A session outlasts its connection by as much.
 const BACKOFF_BEFORE_PARKING: LogTime = 600_000;
 
-/// Why the leader takes a worker for dead.
+/// What the leader knows of a worker's death, for one of its loans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Evidence {
     /// It has closed its connection, or it is silent although its machine answers.
     Certain,
     /// It is silent, and may only be cut off.
     Doubtful,
+    /// Either of those, but the worker had said that it runs other loans beside this last attempt.
+    Shared,
 }
 
 impl Record {
@@ -102,7 +104,7 @@ impl Record {
         }
         cursor.doubtful_deaths =
             cursor.doubtful_deaths.saturating_add((evidence == Evidence::Doubtful).into());
-        if cursor.is_last_attempt(topic) {
+        if cursor.is_last_attempt(topic) && evidence != Evidence::Shared {
             if cursor.doubtful_deaths == 0 {
                 cursor.parked = true;
             } else {
@@ -220,6 +222,7 @@ impl Cursor {
     /// How long the channel waits for a worker that can keep it apart, before it is offered as overdue.
     ///
     /// The wait doubles with each death, so a job that keeps dying beside a poison message in the end outlasts that one's wait.
+    /// A last attempt is left alone for as long, so a message that kills slowly is in the end alone when it does.
     pub fn patience(&self) -> Duration {
         TIMEOUT * (1 << self.worker_deaths.saturating_sub(DEATHS_BEFORE_ISOLATION).min(16))
     }

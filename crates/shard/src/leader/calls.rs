@@ -186,6 +186,9 @@ impl Leading<'_> {
         if token != Token(0) {
             self.recall_if_late(reply_to.connection, call)?;
         }
+        if call.shared_loan != 0 {
+            self.parts.bindings.note_shared_loan(reply_to.session, call.shared_loan);
+        }
         let reason;
         let change = match kind {
             call::Kind::Send(send) => return self.send(reply_to, call, send),

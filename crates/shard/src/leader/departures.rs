@@ -55,7 +55,6 @@ struct Vanished {
 
 struct Departure {
     dead_at: Instant,
-    evidence: Evidence,
     loans: Vec<LostLoan>,
 }
 
@@ -64,13 +63,13 @@ struct LostLoan {
     channel: Box<[u8]>,
     group: GroupId,
     token: Token,
-    /// False if the loan began after the connection had closed, so that its message cannot have killed the worker.
-    was_granted: bool,
+    /// `None` if the loan began after the connection had closed, so that its message cannot have killed the worker.
+    evidence: Option<Evidence>,
 }
 
 impl LostLoan {
-    fn new(key: Key, group: GroupId, token: Token, was_granted: bool) -> LostLoan {
-        LostLoan { topic: key.topic, channel: key.name.into(), group, token, was_granted }
+    fn new(key: Key, group: GroupId, token: Token, evidence: Option<Evidence>) -> LostLoan {
+        LostLoan { topic: key.topic, channel: key.name.into(), group, token, evidence }
     }
 }
 
@@ -102,7 +101,7 @@ impl Departures {
     /// Call when a borrow is applied. If its worker has left meanwhile, the loan will end with that worker's others.
     pub fn add_unseen_loan(&mut self, session: SessionId, key: Key, group: GroupId, token: Token) {
         if let Some(departure) = self.awaited.get_mut(&session) {
-            departure.loans.push(LostLoan::new(key, group, token, false));
+            departure.loans.push(LostLoan::new(key, group, token, None));
         }
     }
 }
@@ -124,14 +123,14 @@ impl Departures {
     pub fn begin_grace<'a>(
         &mut self,
         session: SessionId,
-        loans: impl Iterator<Item = &'a Hold>,
-        evidence: Evidence,
+        loans: impl Iterator<Item = (&'a Hold, Evidence)>,
         cx: &mut LeaderContext,
     ) {
-        let loans =
-            loans.map(|hold| LostLoan::new(cx.state.table.key(hold.slot), hold.group, hold.token, true));
+        let loans = loans.map(|(hold, evidence)| {
+            LostLoan::new(cx.state.table.key(hold.slot), hold.group, hold.token, Some(evidence))
+        });
         let dead_at = cx.now + cx.view.config.reconnect_grace;
-        self.awaited.insert(session, Departure { dead_at, evidence, loans: loans.collect() });
+        self.awaited.insert(session, Departure { dead_at, loans: loans.collect() });
         cx.timers.arm(Timer::DeadWorkers);
     }
 
@@ -203,17 +202,17 @@ impl Departures {
             return;
         }
         let dead = self.awaited.extract_if(.., |_, departure| departure.dead_at <= now);
-        for (session, Departure { dead_at, evidence, loans }) in dead.collect::<Vec<_>>() {
+        for (session, Departure { dead_at, loans }) in dead.collect::<Vec<_>>() {
             let mut loans = loans.into_iter();
             while cx.has_room_for_upkeep()
-                && let Some(LostLoan { topic, channel, group, token, was_granted }) = loans.next()
+                && let Some(LostLoan { topic, channel, group, token, evidence }) = loans.next()
             {
                 let key = Key { topic, name: &channel };
                 cx.charge_upkeep(cx.upkeep_bytes(key));
-                cx.proposals.push(end_of_loan(key, group, token, was_granted.then_some(evidence)), now);
+                cx.proposals.push(end_of_loan(key, group, token, evidence), now);
             }
             if loans.len() > 0 {
-                self.awaited.insert(session, Departure { dead_at, evidence, loans: loans.collect() });
+                self.awaited.insert(session, Departure { dead_at, loans: loans.collect() });
             }
         }
     }

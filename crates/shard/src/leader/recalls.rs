@@ -90,7 +90,9 @@ impl Leading<'_> {
             self.parts.bindings.of(hold.connection).expect("a hold ends with its binding");
         let may_judge = !binding.is_back(&self.cx.local.clients) && !self.may_be_at_fault();
         let length = self.parts.holds.loans().length(id);
-        let death = judge_overrun(hold, length, &self.parts.pools, &self.cx).filter(|_| may_judge);
+        let death = judge_overrun(hold, length, &self.parts.pools, &self.cx)
+            .filter(|_| may_judge)
+            .map(|evidence| binding.evidence_against(hold.token, evidence));
         let end = end_of_loan(self.cx.state.table.key(hold.slot), hold.group, hold.token, death);
         self.cx.proposals.push(end, self.cx.now);
         self.cx.local.counters.overruns += 1;
@@ -162,7 +164,9 @@ impl Leading<'_> {
             && !binding.is_back(&self.cx.local.clients)
             && (holds.loans_of(connection).next().is_some() || pools.has_members_on(connection))
         {
-            departures.begin_grace(session, holds.loans_of(connection), evidence, &mut self.cx);
+            let loans =
+                holds.loans_of(connection).map(|it| (it, binding.evidence_against(it.token, evidence)));
+            departures.begin_grace(session, loans, &mut self.cx);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use runnel_model::channel::Evidence;
 use runnel_model::channel::Terms;
 use runnel_model::ids::GroupId;
 use runnel_proto::wire::append::Mode;
@@ -88,7 +89,7 @@ impl Cursor {
     }
 
     /// Counts the death of the worker that has this loan, if it still does.
-    pub fn abandon(&mut self, token: u64, is_doubtful: bool, topic: &Topic, now: u64) {
+    pub fn abandon(&mut self, token: u64, evidence: Evidence, topic: &Topic, now: u64) {
         if self.hold.take_if(|hold| hold.token == token && matches!(hold.owner, Owner::Loan(..))).is_none() {
             return;
         }
@@ -96,11 +97,14 @@ impl Cursor {
         if self.deaths == 0 {
             (self.first_death, self.doubts, self.awaits_parking) = (token, 0, false);
         }
-        (self.deaths, self.doubts) = (self.deaths + 1, self.doubts + u32::from(is_doubtful));
+        (self.deaths, self.doubts) =
+            (self.deaths + 1, self.doubts + u32::from(evidence == Evidence::Doubtful));
         if self.deaths >= 2 {
             paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
         }
-        let was_last = self.deaths >= 3 && (1..=paused.attempts).contains(&topic.max_attempts);
+        let was_last = evidence != Evidence::Shared
+            && self.deaths >= 3
+            && (1..=paused.attempts).contains(&topic.max_attempts);
         paused.parked |= was_last && self.doubts == 0;
         if was_last && self.doubts > 0 {
             (self.awaits_parking, paused.retry_at) = (true, now + 600_000);

@@ -147,7 +147,7 @@ impl Replay {
                 self.amend(key, coverage, |channel| {
                     let Some(cursor) = channel.cursors.get_mut(&group.0) else { return };
                     let before = cursor.deaths;
-                    cursor.abandon(token.0, is_doubtful, &channel.topic, now);
+                    cursor.abandon(token.0, evidence, &channel.topic, now);
                     counts = cursor.deaths > before;
                 });
                 self.doubted.extend((counts && is_doubtful).then_some(token.0));

@@ -127,8 +127,12 @@ fn a_client_has_one_last_attempt_at_a_time_and_overdue_ordinary_loans_beside_it(
         world.run_until("the next is not put off", millis(400), |world| loans(world).len() == 3);
         let isolated = loans(world)[0];
         commit_all(world, isolated);
-        world.run_until("the other isolated one is lent", seconds(2), |world| loans(world).len() == 4);
+        world.run_for(seconds(3));
+        assert_eq!(loans(world).len(), 3, "a last attempt has begun beside other loans");
         loans(world)[1..].iter().for_each(|&loan| commit_all(world, loan));
+        world.run_until("the other isolated one is lent", seconds(2), |world| loans(world).len() == 4);
+        let second = loans(world)[3];
+        commit_all(world, second);
     });
 }
 
@@ -252,23 +256,115 @@ fn a_last_attempt_that_waits_for_another_is_charged_nothing_and_goes_to_the_next
     });
 }
 
-/// A death cannot be traced to one of a worker's messages, so each may be charged.
 #[test]
-fn a_bystander_that_a_poison_message_has_parked_keeps_its_message_until_it_is_resumed() {
+fn a_poison_message_that_no_other_worker_takes_parks_no_bystander() {
+    for has_failover in [false, true] {
+        let setup = if has_failover { |seed| Setup::plain(3, seed) } else { modelled };
+        play_on(setup, |world, client| {
+            reach_last_attempt(world, client);
+            let (member, worker) = hire(world);
+            await_loans(world, worker, 1, seconds(10));
+            let poison = Subject::new("default", "poison");
+            send_to(world, client, &poison);
+            await_loans(world, worker, 2, seconds(10));
+            if has_failover {
+                world.leave_pool(worker);
+                world.kill(A);
+                world.run_for(seconds(10));
+            }
+            world.kill_client(member);
+            world.run_for(seconds(1));
+            let Paused { attempts, parked, .. } = paused(world, client, &chat());
+            assert_eq!((attempts, parked), (3, false));
+            assert_eq!(paused(world, client, &poison), Paused { attempts: 1, ..Paused::default() });
+            assert_a_new_worker_finishes(world, client, &[chat(), poison]);
+        });
+    }
+}
+
+#[test]
+fn a_poison_message_that_was_there_first_and_kills_slowly_parks_no_bystander() {
     play(3, |world, client| {
         reach_last_attempt(world, client);
-        let (member, worker) = hire(world);
-        await_loans(world, worker, 1, seconds(10));
         let poison = Subject::new("default", "poison");
         send_to(world, client, &poison);
-        await_loans(world, worker, 2, seconds(10));
+        let (member, worker) = hire(world);
+        let loan = await_loans(world, worker, 1, seconds(1));
+        assert_eq!(*world.hold(loan).subject(), poison);
+        world.run_for(seconds(20));
         world.kill_client(member);
         world.run_for(seconds(1));
-        assert!(paused(world, client, &chat()).attempts <= 3, "a death was charged twice");
-        assert_eq!(paused(world, client, &poison), Paused { attempts: 1, ..Paused::default() });
+        assert_eq!(paused(world, client, &chat()), Paused { attempts: 2, ..Paused::default() });
+    });
+}
 
-        resume(world, client, &chat());
-        assert_a_new_worker_finishes(world, client, &[chat(), poison]);
+/// Sends a job each second to so many workers, until `chat`, which kills its worker after `fuse`, is parked.
+/// Gives how many its last attempts have killed, and the longest time in which no job began.
+fn park_in_a_busy_pool(
+    world: &mut World,
+    client: ClientId,
+    count: usize,
+    job: Duration,
+    fuse: Duration,
+) -> (u32, Duration) {
+    let hire = |world: &mut World| {
+        let client = world.add_client();
+        let terms = Terms { room: 200, deadline: seconds(100), ..Terms::new("default", GROUP) };
+        (client, world.join_pool(client, terms), Vec::new())
+    };
+    reach_last_attempt(world, client);
+    let mut workers = Vec::from_iter((0..count).map(|_| hire(world)));
+    let (mut deaths, mut last_begun, mut longest_gap) = (0, Duration::ZERO, Duration::ZERO);
+    for step in 0..400 {
+        let now = seconds(step);
+        send_to(world, client, &Subject::new("default", &format!("job{step}")));
+        world.run_for(seconds(1));
+        if paused(world, client, &chat()).parked {
+            workers.into_iter().for_each(|(member, ..)| world.close_client(member));
+            return (deaths, longest_gap);
+        }
+        for hired in &mut workers {
+            let (loans, known) = (world.worker(hired.1).loans.clone(), hired.2.len());
+            if loans[known..].iter().any(|&loan| *world.hold(loan).subject() != chat()) {
+                last_begun = now;
+            }
+            hired.2.resize(loans.len(), now);
+            for (loan, began) in loans.into_iter().zip(hired.2.clone()) {
+                let is_poison = *world.hold(loan).subject() == chat();
+                if is_poison && now == began + fuse {
+                    world.kill_client(hired.0);
+                    (deaths, *hired) = (deaths + 1, hire(world));
+                    break;
+                } else if !is_poison && now == began + job {
+                    commit_all(world, loan);
+                }
+            }
+        }
+        longest_gap = longest_gap.max(now - last_begun);
+    }
+    panic!("the poison message has killed {deaths} more workers, and is not parked");
+}
+
+#[test]
+fn one_worker_of_a_busy_pool_drains_for_a_last_attempt_and_the_others_go_on() {
+    play_so_often(3, modelled, |world, client| {
+        let (deaths, gap) = park_in_a_busy_pool(world, client, 2, seconds(20), seconds(1));
+        assert!(deaths == 1 && gap <= seconds(3), "{deaths} deaths, and no job began for {gap:?}");
+    });
+}
+
+#[test]
+fn the_only_worker_of_a_busy_pool_drains_for_a_last_attempt() {
+    play_so_often(2, modelled, |world, client| {
+        let (deaths, gap) = park_in_a_busy_pool(world, client, 1, seconds(15), seconds(1));
+        assert!(deaths == 1 && gap <= seconds(20), "{deaths} deaths, and no job began for {gap:?}");
+    });
+}
+
+#[test]
+fn a_message_that_slowly_kills_the_only_worker_of_a_busy_pool_is_left_alone_for_ever_longer() {
+    play_so_often(2, modelled, |world, client| {
+        assert_eq!(park_in_a_busy_pool(world, client, 1, seconds(2), seconds(14)).0, 3);
     });
 }
 

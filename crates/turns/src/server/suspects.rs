@@ -1,12 +1,12 @@
 //! Keeps a poison message's deaths from being held against the turns that ran beside it.
 //!
-//! A suspect is a turn that has failed twice. A turn that dies only with a poison message has failed no more often than that
-//! one, so a suspect is to blame for a death only if no other suspect shared its process. The transcript says whether one did.
+//! A suspect is a turn that has failed twice. It is to blame for a death only if no other turn shared its process,
+//! and its transcript says whether one did.
 //!
-//! The broker keeps last attempts apart if their workers die. It does not if only their separate handler does, so that
+//! A pool gives a last attempt a client of its own if workers die. It does not if only their separate handler does, so that
 //! is done here: a shared last attempt counts no failure, and is made again alone.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use runnel_client_core::{Channel, Operation, Outcome};
@@ -20,113 +20,173 @@ use crate::transcript::Turn;
 use crate::watched::{Watched, lock};
 
 const SUSPECT_FAILURES: u32 = 2;
-/// A process that is dying may still accept a connection, so no last attempt follows another's failure sooner than this.
+/// A process that is dying may still accept a connection, so a turn that has failed counts as running for this long.
 const DYING: Duration = Duration::from_secs(1);
+/// How long a new turn waits for one that wants to run alone. That doubles whenever it has proved too short.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Those that one client is running.
-pub type Suspects = Watched<BTreeMap<u64, Suspect>>;
+/// The turns of one client, by their numbers.
+pub type Suspects = Watched<Company>;
+
+#[derive(Default)]
+pub struct Company {
+    running: BTreeSet<u64>,
+    /// The turns that wait to run alone, or do so.
+    loners: BTreeSet<u64>,
+    /// While the first of those keeps new turns out: how long they put up with that.
+    patience: Option<Duration>,
+    kept_out: BTreeSet<u64>,
+    /// The turn beside which no other has run.
+    unaccompanied: Option<u64>,
+    /// The suspect that began alone, while its transcript has yet to say otherwise.
+    passes_for_alone: Option<Suspect>,
+}
+
+impl Company {
+    fn run(&mut self, number: u64) {
+        self.unaccompanied = self.running.is_empty().then_some(number);
+        self.running.insert(number);
+    }
+
+    fn let_all_in(&mut self) {
+        self.patience = None;
+        std::mem::take(&mut self.kept_out).into_iter().for_each(|number| self.run(number));
+    }
+}
 
 #[derive(Clone)]
-pub struct Suspect {
+struct Suspect {
+    number: u64,
     conversation: Channel,
     id: String,
     failures: u32,
-    runs_alone: bool,
-    has_company: bool,
-    /// Whether it began alone, and its transcript has yet to say otherwise.
-    passes_for_alone: bool,
 }
 
-/// A turn's place among the suspects, which it leaves when this is dropped.
+/// A turn's place among those of its client, which it leaves when this is dropped.
 pub(super) struct Suspicion {
     all: Suspects,
     number: u64,
+    suspect: Option<Suspect>,
     /// Whether the death of its separate handler would park it.
     is_last: bool,
 }
 
 /// The failures that a handler is told of.
 pub(super) fn blamed(turn: &Turn, failures: u32) -> u32 {
-    let alone =
-        turn.company.range(SUSPECT_FAILURES..).filter(|&(&at, &is_shared)| at < failures && !is_shared);
+    let alone = turn.company.range(SUSPECT_FAILURES..).filter(|&(&at, &shared)| at < failures && shared == 0);
     failures.min(SUSPECT_FAILURES) + alone.count() as u32
 }
 
 impl Suspicion {
-    /// Waits until the turn may run. Gives nothing if it is no suspect.
-    pub async fn admit(
-        server: &Server,
-        name: &str,
-        turn: &Turn,
-        failures: u32,
-    ) -> Outcome<Option<Suspicion>> {
+    /// Waits until the turn may run.
+    pub async fn admit(server: &Server, name: &str, turn: &Turn, failures: u32) -> Outcome<Suspicion> {
         let (topic, mut is_last) = (&server.topic, false);
         if server.settings.has_separate_handler {
             let cluster = topic.io.cluster(Operation::Ready).await?;
             let max_attempts = cluster.topic(topic.name.as_bytes()).map_or(0, |it| it.max_attempts);
             is_last = max_attempts != 0 && failures >= max_attempts - 1;
         }
-        if failures < SUSPECT_FAILURES && !is_last {
-            return Ok(None);
-        }
-        let runs_alone = is_last && turn.company.get(&failures) == Some(&true);
         let (all, number) = (lock(&topic.registry).suspects.clone(), topic.io.new_number());
-        all.until(|all| all.values().all(|other| !runs_alone && !other.runs_alone).then_some(())).await;
-        all.update(|all| {
-            all.values_mut().for_each(|other| other.has_company = true);
-            let (conversation, id, has_company) = (topic.channel(name), turn.id.clone(), !all.is_empty());
-            all.insert(
-                number,
-                Suspect {
-                    conversation,
-                    id,
-                    failures,
-                    runs_alone,
-                    has_company,
-                    passes_for_alone: !has_company,
-                },
-            );
+        let suspect = (failures >= SUSPECT_FAILURES || is_last).then(|| Suspect {
+            number,
+            conversation: topic.channel(name),
+            id: turn.id.clone(),
+            failures,
         });
-        Ok(Some(Suspicion { all, number, is_last }))
+        let place = Suspicion { all, number, suspect, is_last };
+        match turn.company.get(&failures) {
+            Some(&shared @ 1..) if is_last => {
+                place.run_alone(FIRST_PATIENCE * (1 << (shared - 1).min(16))).await
+            }
+            _ => place.run_beside_others(&topic.io).await,
+        }
+        Ok(place)
+    }
+
+    async fn run_beside_others(&self, io: &Io) {
+        let Some(patience) = self.all.with(|all| all.patience) else {
+            return self.all.with(|all| all.run(self.number));
+        };
+        self.all.with(|all| all.kept_out.insert(self.number));
+        let is_let_in = || self.all.until(|all| all.running.contains(&self.number).then_some(()));
+        let has_begun = |all: &mut Company| all.loners.first().is_some_and(|it| all.running.contains(it));
+        let had_begun = self.all.with(has_begun);
+        let mut outcome = io.within(patience, is_let_in()).await;
+        // A turn that has waited for the others to end still gets its whole time alone.
+        if let Some(solitude) = self.all.with(|all| all.patience.filter(|_| !had_begun && has_begun(all))) {
+            outcome = io.within(solitude, is_let_in()).await;
+        }
+        if outcome.is_none() {
+            self.all.update(Company::let_all_in);
+        }
+    }
+
+    /// Keeps new turns out until no other runs, and then for `solitude` at least.
+    async fn run_alone(&self, solitude: Duration) {
+        self.all.with(|all| all.loners.insert(self.number));
+        self.all.until(|all| (all.loners.first() == Some(&self.number)).then_some(())).await;
+        for round in 0_u32.. {
+            self.all.with(|all| all.patience = Some(FIRST_PATIENCE * (1 << round.min(16))));
+            let earlier = self.all.with(|all| all.running.clone());
+            self.all.until(|all| all.running.is_disjoint(&earlier).then_some(())).await;
+            if self.all.with(|all| all.running.is_empty()) {
+                break;
+            }
+        }
+        self.all.with(|all| {
+            all.patience = Some(solitude);
+            all.run(self.number);
+        });
     }
 
     /// Completes the turn's `start`. Its handler may kill the process at once, so the other suspect's record comes first.
     pub async fn declare(&self, io: &Io, start: Object) -> Outcome<Object> {
-        let (own, first) = self.all.with(|all| {
-            let first = all.iter().find(|&(&number, other)| number != self.number && other.passes_for_alone);
-            (all[&self.number].clone(), first.map(|(&number, other)| (number, other.clone())))
-        });
-        if let Some((number, other)) = first {
+        let other = self.all.with(|all| all.passes_for_alone.clone()).filter(|it| it.number != self.number);
+        if let Some(other) = other {
             let record = Object::of_type("shared").with("id", other.id).with("failures", other.failures);
             let append =
                 Append { mode: Mode::Existing.into(), messages: vec![outgoing(record)], ..Append::default() };
             match io.append(other.conversation, append).await {
                 Err(failure) if failure.error().is_transient() => return Err(failure),
-                _ => self.all.with(|all| _ = all.entry(number).and_modify(|it| it.passes_for_alone = false)),
+                _ => self.all.with(|all| _ = all.passes_for_alone.take_if(|it| it.number == other.number)),
             }
         }
-        Ok(start.with("failures", own.failures).with_flag("shared", own.has_company))
+        let Some(own) = &self.suspect else { return Ok(start) };
+        if !self.has_company() {
+            self.all.with(|all| all.passes_for_alone = Some(own.clone()));
+        }
+        Ok(start.with("failures", own.failures).with_flag("shared", self.has_company()))
+    }
+
+    fn has_company(&self) -> bool {
+        self.all.with(|all| all.unaccompanied != Some(self.number))
     }
 
     /// Whether a failure would park the turn, although another may be to blame.
     pub fn is_excused(&self) -> bool {
-        self.is_last && self.all.with(|all| all[&self.number].has_company)
+        self.is_last && self.has_company()
     }
 
     /// Keeps the place for a while after a failure.
     pub fn linger(self, io: &Io) {
-        if self.is_last {
-            let pause = io.sleep(DYING);
-            io.spawn(async move {
-                pause.await;
-                drop(self);
-            });
-        }
+        let pause = io.sleep(DYING);
+        io.spawn(async move {
+            pause.await;
+            drop(self);
+        });
     }
 }
 
 impl Drop for Suspicion {
     fn drop(&mut self) {
-        self.all.update(|all| all.remove(&self.number));
+        self.all.update(|all| {
+            all.running.remove(&self.number);
+            all.kept_out.remove(&self.number);
+            all.passes_for_alone.take_if(|it| it.number == self.number);
+            if all.loners.first() == Some(&self.number) {
+                all.let_all_in();
+            }
+            all.loners.remove(&self.number);
+        });
     }
 }

@@ -272,7 +272,7 @@ impl Worker<'_> {
                         let admitted =
                             Suspicion::admit(self.server, name, &turn, self.failures()).map_ok(Some);
                         match race(admitted, self.loan.news_after(position).map_ok(|()| None)).await? {
-                            Some(suspicion) => self.suspicion = suspicion,
+                            Some(suspicion) => self.suspicion = Some(suspicion),
                             None => {
                                 self.conversation.catch_up().await?;
                                 continue;

@@ -76,8 +76,8 @@ pub struct Turn {
     /// How much of the answer is in the conversation's own records. The rest is only in an output.
     pub recorded: Mark,
     pub attempt: u32,
-    /// For each count of failures at which it has run as a suspect, whether another suspect shared its server.
-    pub company: BTreeMap<u32, bool>,
+    /// For each count of failures at which it has run as a suspect, how often another turn shared its server.
+    pub company: BTreeMap<u32, u32>,
     pub resumed: Option<Resumed>,
     pub until: Option<u64>,
     pub wait: Option<Wait>,
@@ -141,7 +141,7 @@ impl Turn {
     }
 
     pub(super) fn note_company(&mut self, failures: u32, is_shared: bool) {
-        *self.company.entry(failures).or_default() |= is_shared;
+        *self.company.entry(failures).or_default() += u32::from(is_shared);
     }
 
     /// Takes the usage so far from a step or from a record of the output, which are read in no fixed order.

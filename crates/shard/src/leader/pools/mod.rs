@@ -6,6 +6,7 @@
 //! What must not happen is that a channel is forgotten: each is either in its pools' [`Waiting`], or
 //! will be met by a sweep of the index's unread channels.
 
+mod drainer;
 mod members;
 mod waiting;
 
@@ -28,6 +29,7 @@ use super::sweep::Sweep;
 use super::timer_queue::Timer;
 use crate::state::SlotId;
 use crate::timer::Due;
+use drainer::Drainer;
 use members::{MemberId, Members};
 use waiting::{Age, Candidate, Isolation, Now, Waiting};
 
@@ -60,6 +62,7 @@ struct Pool {
     /// The subject of its first member.
     founder: SubjectId,
     members: Members,
+    drainer: Drainer,
     waiting: Waiting,
     /// The offers of the last [`OFFER_TIMEOUT`].
     offers: VecDeque<Offered>,
@@ -266,6 +269,7 @@ impl Pools {
                 scope: scope.clone(),
                 founder,
                 members: Members::default(),
+                drainer: Drainer::default(),
                 waiting: Waiting::new(cx.view.config.pool_channels),
                 offers: VecDeque::new(),
                 sweep: None,
@@ -404,7 +408,7 @@ impl Pools {
                 let takes = |id, kind| pool.members.takes(id, kind, now.instant);
                 let has_work = |&id: &MemberId| pool.waiting.has_any(|kind| takes(id, kind));
                 let Some(id) = pool.members.in_turn().find(has_work) else { break };
-                let Some((channel, candidate, overdue_at)) =
+                let Some((channel, candidate, ready_at)) =
                     pool.waiting.offer(*offers + 1, |kind| takes(id, kind))
                 else {
                     break;
@@ -418,6 +422,9 @@ impl Pools {
                     channel: channel.clone(),
                     at: cx.now,
                 });
+                let last_attempt = candidate.isolation == Isolation::LastAttempt;
+                let waited = cx.now.since(ready_at);
+                let client = || cx.local.clients.all.get(&id.connection).and_then(|it| it.client);
                 let offer = Offer {
                     shard: cx.shard.0,
                     member: id.number,
@@ -425,8 +432,10 @@ impl Pools {
                     token: candidate.token.0,
                     offer: *offers,
                     isolated: candidate.isolation != Isolation::Ordinary,
-                    last_attempt: candidate.isolation == Isolation::LastAttempt,
-                    overdue: now.instant >= overdue_at,
+                    last_attempt,
+                    overdue: waited >= candidate.patience,
+                    solitude: if last_attempt { candidate.patience.as_millis() as u32 } else { 0 },
+                    another_drains: last_attempt && !pool.drainer.asks(client(), waited, cx.now),
                 };
                 cx.local.clients.send(id.connection, event::Kind::Offer(offer));
             }

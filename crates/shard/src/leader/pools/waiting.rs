@@ -247,7 +247,7 @@ impl Waiting {
         Isolation::ALL.into_iter().any(|kind| !self.ready[kind as usize].is_empty() && takes(kind))
     }
 
-    /// The channel that has waited longest of the kinds that `takes` accepts, what is known of it, and when it is overdue.
+    /// The channel that has waited longest of the kinds that `takes` accepts, what is known of it, and since when it is ready.
     pub fn offer(
         &mut self,
         offer: u64,
@@ -260,7 +260,7 @@ impl Waiting {
             .remove_entry();
         let (candidate, stage) = self.all.get_mut(&name).expect("it is listed");
         *stage = Stage::Offered { place, offer };
-        Some((name, *candidate, place.since + candidate.patience))
+        Some((name, *candidate, place.since))
     }
 
     /// Puts a channel back where it was, unless something has happened to it since that offer. Says whether it did.
