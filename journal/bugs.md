@@ -667,3 +667,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2326](2326-readers-of-one-client-shared-a-pages-generation.md) Readers of one client shared a page's generation.
 - [2327](2327-a-death-parked-a-job-that-had-not-caused-it.md) A death parked a job that had not caused it.
 - [2328](2328-an-earlier-death-let-a-poison-message-fail-others.md) An earlier death let a poison message fail others.
+- [2329](2329-a-follow-of-the-end-skipped-messages.md) A follow of the end skipped messages.

@@ -93,7 +93,7 @@ export interface Appended {
 
 /** The timeout counts from the end of the wait. */
 export interface FollowOptions extends CallOptions {
-  /** Without it, from the oldest message that is held. `"end"` is found afresh after a failover. */
+  /** Without it, from the oldest message that is held. */
   after?: Position | "end" | undefined;
   /** That of the answer which gave `after`. With it, a position that a restore or a salvage has undone gets `NOT_HELD`. */
   generation?: number | undefined;

@@ -1,6 +1,6 @@
 //! One unanswered call, and what can honestly be said of it if no answer comes.
 
-use runnel_proto::wire::{self, call::Kind};
+use runnel_proto::wire::{self, call::Kind, follow::Start};
 use runnel_proto::{Error, ShardId, Token, limits};
 
 use super::agenda::{Agenda, CallId, CallNumber, Ending, Timer, WriterId};
@@ -88,8 +88,27 @@ impl Call {
             self.wire.timeout = left.clamp(1, u32::MAX.into()) as u32;
         }
         if let (Some(Kind::Follow(follow)), Some(until)) = (&mut self.wire.kind, self.waits_until) {
-            follow.wait = until.saturating_duration_since(now).as_nanos().div_ceil(1_000_000) as u32;
+            let left = until.saturating_duration_since(now).as_nanos().div_ceil(1_000_000) as u32;
+            follow.wait = if matches!(follow.start, Some(Start::AtEnd(_))) { 0 } else { left };
         }
+    }
+
+    /// Has a follow wait at the end that it has just been told of, and says whether it does.
+    ///
+    /// It does not wait until it knows that position, because a new leader would find a later end, and skip what lies between.
+    pub fn wait_at_end(&mut self, now: Instant, answer: &wire::Followed) -> bool {
+        let Some(Kind::Follow(follow)) = &mut self.wire.kind else { return false };
+        let is_news = answer.form.as_ref().is_some_and(|form| form.closed)
+            || follow.await_creation && answer.end.is_some()
+            || !answer.messages.is_empty();
+        if !matches!(follow.start, Some(Start::AtEnd(_))) || is_news || self.waits_until <= Some(now) {
+            return false;
+        }
+        follow.start = Some(Start::After(answer.after.unwrap_or_default()));
+        follow.generation = Some(answer.generation);
+        follow.goes_on |= answer.end.is_some();
+        self.is_sent = false;
+        true
     }
 
     pub fn token(&self) -> Token {

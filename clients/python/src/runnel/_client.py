@@ -459,7 +459,7 @@ class Client:
         """Reads without a hold, and can wait for something to read. The timeout counts from the wait's end.
 
         Args:
-            after: Without it, from the oldest message that is held. "end" is found afresh after a failover.
+            after: Without it, from the oldest message that is held.
             generation: That of the answer which gave `after`. With it, a position that a restore or a salvage
                 has undone is refused with `NOT_HELD`.
             wait: For so long, at most 30 s, until there is a message or the channel is closed or gone.

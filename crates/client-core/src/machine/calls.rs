@@ -192,7 +192,7 @@ impl Machine {
 
     pub(super) fn handle_answer(&mut self, now: Instant, answer: wire::Answer) {
         let (shard, number) = (ShardId(answer.shard), CallNumber(answer.number));
-        let Some(call) = self.withdraw(shard, number) else {
+        let Some(mut call) = self.withdraw(shard, number) else {
             if let Some(attach) = self.session(shard).abandoned.remove(&number)
                 && let Some(answer::Kind::Held(held)) = answer.kind
             {
@@ -202,6 +202,12 @@ impl Machine {
             }
             return;
         };
+        if let Some(answer::Kind::Followed(followed)) = &answer.kind
+            && self.phase == Phase::Running
+            && call.wait_at_end(now, followed)
+        {
+            return self.route(now, call);
+        }
         match (&call.wire.kind, answer.kind) {
             (Some(Kind::Attach(wire::Attach { loan: Some(loan), .. })), answer) => {
                 self.handle_borrowed(now, MemberId(loan.member), &call, answer)

@@ -2,11 +2,10 @@
 
 use runnel_client_core::{CallId, Config, LeaseOperation, Operation};
 use runnel_proto::limits::MAX_AWAITED;
-use runnel_proto::wire::Follow;
-use runnel_proto::wire::call;
+use runnel_proto::wire::{Empty, Follow, Followed, answer, call, follow::Start};
 use runnel_proto::{Code, Token};
 
-use crate::stage::{DEADLINE_MS, SESSION, Stage, config, refused, sent};
+use crate::stage::{DEADLINE_MS, SESSION, Stage, at, config, refused, sent};
 
 fn follow(stage: &mut Stage) -> CallId {
     stage.call(Operation::Follow("chat".into(), Follow { wait: 5_000, ..Follow::default() }))
@@ -61,4 +60,22 @@ fn a_lease_s_detach_ends_with_its_deadline_and_its_refusals_end_no_hold() {
     stage.requests();
     stage.elect(2, 2);
     assert_eq!(stage.requests(), ["node 2: open", "node 2: #4 reattach round 0 after 0"]);
+}
+
+#[test]
+fn a_follow_of_the_end_waits_at_the_same_position_after_a_failover() {
+    let mut stage = Stage::new(config());
+    let asked = Follow { start: Some(Start::AtEnd(Empty {})), wait: 5_000, ..Follow::default() };
+    let call = stage.call(Operation::Follow("chat".into(), asked));
+    let sent = |stage: &mut Stage| stage.calls().pop().and_then(|call| call.kind);
+    stage.opened(1, 1, SESSION);
+    assert_eq!(sent(&mut stage), Some(call::Kind::Follow(Follow { wait: 0, ..asked })));
+    let end = Followed { after: Some(at(7)), end: Some(at(7)), generation: 3, ..Followed::default() };
+    stage.answer(1, 1, answer::Kind::Followed(end.into()));
+    stage.wait(1_000);
+    stage.elect(2, 2);
+    let waiting =
+        Follow { start: Some(Start::After(at(7))), generation: Some(3), goes_on: true, wait: 4_000, ..asked };
+    assert_eq!(sent(&mut stage), Some(call::Kind::Follow(waiting)));
+    assert_eq!(stage.outcome(call), "waiting");
 }
