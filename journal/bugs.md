@@ -668,3 +668,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2327](2327-a-death-parked-a-job-that-had-not-caused-it.md) A death parked a job that had not caused it.
 - [2328](2328-an-earlier-death-let-a-poison-message-fail-others.md) An earlier death let a poison message fail others.
 - [2329](2329-a-follow-of-the-end-skipped-messages.md) A follow of the end skipped messages.
+- [2330](2330-a-withdrawn-key-stayed-valid.md) A withdrawn key stayed valid.

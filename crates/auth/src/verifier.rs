@@ -1,6 +1,7 @@
 //! Turns tokens into grants, by the keys in a file that may change.
 //!
-//! A file that can't be used changes nothing: the keys from before stay, and the log and [`KeyFile`] say so.
+//! A file that can't be used may have been meant to withdraw any key. So the keys from before stay only for long enough to
+//! mend it, and the log and [`KeyFile`] say so.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -21,11 +22,13 @@ use crate::{Grants, KeySet, Problem, Realm};
 pub const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// How far ahead of this node's time an issuer's clock may be, for `nbf`. Expiry gets no such grace.
 const LEEWAY_MILLIS: u64 = 60_000;
+/// For so many looks at a file that can't be used, the earlier keys stay. A node looks once a second.
+const REFUSED_LOOKS: u64 = 300;
 
 /// What has become of the file of keys as it was last seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeyFile {
-    /// It can't be used, so earlier keys are in force.
+    /// It can't be used, so earlier keys are in force, or none.
     pub is_refused: bool,
     /// The signing keys that were skipped in the file that is in force.
     pub skipped_keys: usize,
@@ -39,6 +42,8 @@ pub struct Verifier {
     file: Mutex<KeyFile>,
     /// What the last look at the file gave, good or bad.
     seen: Mutex<Result<Vec<u8>, Problem>>,
+    /// How many looks in a row have found a file that can't be used.
+    refused_looks: AtomicU64,
     opened: Instant,
     /// The time of day at the moment `opened`, in milliseconds since the Unix epoch, or 0 until the node has told the time.
     time_at_opening: AtomicU64,
@@ -60,6 +65,7 @@ impl Verifier {
             keys: RwLock::default(),
             file: Mutex::default(),
             seen: Mutex::new(seen),
+            refused_looks: AtomicU64::new(0),
             opened: Instant::now(),
             time_at_opening: AtomicU64::new(0),
         };
@@ -83,6 +89,7 @@ impl Verifier {
             tracing::warn!(file = %self.path.display(), "{problem}");
         }
         *self.keys.write() = Arc::new(set.usable());
+        self.refused_looks.store(0, Ordering::Relaxed);
         *self.file.lock() = KeyFile { is_refused: false, skipped_keys: skipped.len() };
     }
 
@@ -102,6 +109,17 @@ impl Verifier {
 
     /// Looks at the file again, and says whether it has taken other keys. A running node does this.
     pub fn reload(&self) -> bool {
+        let has_changed = self.take_changed_file();
+        let is_over =
+            self.key_file().is_refused && self.refused_looks.fetch_add(1, Ordering::Relaxed) == REFUSED_LOOKS;
+        if is_over {
+            tracing::error!(file = %self.path.display(), "refusing all access tokens until the file of keys is mended");
+            *self.keys.write() = Arc::default();
+        }
+        has_changed || is_over
+    }
+
+    fn take_changed_file(&self) -> bool {
         let (mut seen, now) = (self.seen.lock(), read(&self.path));
         if *seen == now {
             return false;
@@ -115,7 +133,7 @@ impl Verifier {
                 true
             }
             Err(problem) => {
-                tracing::error!(%file, "keeping the old token keys, since the file can't be used: {problem}");
+                tracing::error!(%file, "keeping the old token keys for five minutes at most, since the file can't be used: {problem}");
                 self.file.lock().is_refused = true;
                 false
             }

@@ -146,6 +146,21 @@ fn a_bad_file_keeps_the_old_keys_and_a_good_one_withdraws_them() {
 }
 
 #[test]
+fn no_key_outlasts_five_minutes_of_a_file_that_cannot_be_used() {
+    let (old, new) = (Signer::generate(), Signer::generate());
+    let (file, verifier) = verifier_of(&keys_of(&old));
+    for _ in 0..2 {
+        let grants = verifier.verify(&token_of(&old)).unwrap();
+        std::fs::write(&file, keys_of(&new) + ",").unwrap();
+        assert!((0..300).all(|_| !verifier.reload() && verifier.confirm(&grants).is_ok()));
+        assert!(verifier.reload() && verifier.key_file().is_refused);
+        assert!(verifier.confirm(&grants).is_err() && verifier.verify(&token_of(&old)).is_err());
+        std::fs::write(&file, keys_of(&old)).unwrap();
+        assert!(verifier.reload());
+    }
+}
+
+#[test]
 fn a_token_expires_by_the_time_that_the_node_has_told() {
     let signer = Signer::generate();
     let ((_file, verifier), token) = (verifier_of(&keys_of(&signer)), token_of(&signer));

@@ -201,13 +201,14 @@ impl Public {
         read(&self.token_keys).with_context(|| format!("reading {}", self.token_keys.display()))
     }
 
-    /// In one step, since nodes may be reading it.
+    /// In one step, since nodes may be reading it. They may read a symbolic link's target, so the link stays.
     fn write(&self, keys: &KeySet) -> Result<()> {
-        let draft = self.token_keys.with_added_extension("new");
+        let path = fs::canonicalize(&self.token_keys).unwrap_or_else(|_| self.token_keys.clone());
+        let draft = path.with_added_extension("new");
         let written = fs::File::create(&draft).and_then(|file| fill(file, &keys.to_json()));
         written
-            .and_then(|()| fs::rename(&draft, &self.token_keys))
-            .with_context(|| format!("writing {}", self.token_keys.display()))
+            .and_then(|()| fs::rename(&draft, &path))
+            .with_context(|| format!("writing {}", path.display()))
     }
 }
 

@@ -129,6 +129,15 @@ async fn keys_rotate_under_traffic() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_removed_through_a_link_leaves_the_file_that_nodes_read() {
+    let guarded = Guarded::start(1, &[]);
+    std::os::unix::fs::symlink(guarded.keys_file(), guarded.folder.path().join("link.json")).unwrap();
+    let id = guarded.signer.id();
+    run(&mut command(&guarded, &format!("token remove-key --token-keys link.json {id}"))).await.ok();
+    assert!(!fs::read_to_string(guarded.keys_file()).unwrap().contains(id));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commands_take_a_token_from_a_flag_a_variable_or_a_file() {
     let guarded = Guarded::start(1, &[]);
     let of = |words: &str| command(&guarded, words);
