@@ -669,3 +669,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2328](2328-an-earlier-death-let-a-poison-message-fail-others.md) An earlier death let a poison message fail others.
 - [2329](2329-a-follow-of-the-end-skipped-messages.md) A follow of the end skipped messages.
 - [2330](2330-a-withdrawn-key-stayed-valid.md) A withdrawn key stayed valid.
+- [2331](2331-the-browser-example-displaced-a-newer-tab.md) The browser example displaced a newer tab.

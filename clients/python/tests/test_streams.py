@@ -102,6 +102,22 @@ async def test_a_page_of_another_origin_holds_its_one_channel(
         assert await third.evaluate("send('Hello').then((answer) => answer.status)") == 403
 
 
+async def test_a_repeat_of_a_page_s_first_read_displaces_no_newer_tab(
+    site: str, browser: BrowserContext, tmp_path: Path
+) -> None:
+    node = Node(tmp_path)
+    url = f"{site}/?node=https://127.0.0.1:{node.http}&channel=alice/chat&token={node.token(OWN)}"
+    async with node.running():
+        first, second = await browser.new_page(), await browser.new_page()
+        async with first.expect_request(lambda request: "live=sse" in request.url) as read:
+            await first.goto(url)
+        await expect(first.locator("p")).to_have_text([BODY])
+        await second.goto(url)
+        await first.get_by_text(STOPPED).wait_for()
+        repeat = "(url) => fetch(url).then((answer) => answer.status)"
+        assert await first.evaluate(repeat, (await read.value).url) == 409
+
+
 async def test_the_description_is_valid_and_answers_are_as_it_says(node: Node) -> None:
     api = json.loads(node.ask("GET /v1/openapi.json", None)[1])
     OpenAPIV31SpecValidator(api).validate()
