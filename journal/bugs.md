@@ -670,3 +670,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2329](2329-a-follow-of-the-end-skipped-messages.md) A follow of the end skipped messages.
 - [2330](2330-a-withdrawn-key-stayed-valid.md) A withdrawn key stayed valid.
 - [2331](2331-the-browser-example-displaced-a-newer-tab.md) The browser example displaced a newer tab.
+- [2332](2332-a-token-function-that-hung-was-never-asked-again.md) A token function that hung was never asked again.
+- [2333](2333-threads-under-gevent-leaked-files-or-never-ran.md) Threads under gevent leaked files or never ran.

@@ -49,6 +49,26 @@ async def test_a_plain_function_s_late_answer_counts(monkeypatch: pytest.MonkeyP
     assert (await bearer.provide(), len(calls)) == ("0", 1)
 
 
+async def test_a_plain_function_that_hangs_is_called_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    has_hung, may_end = threading.Event(), threading.Event()
+
+    def provide() -> str:
+        if has_hung.is_set():
+            return "second"
+        has_hung.set()
+        may_end.wait()
+        return "first"
+
+    bearer = Bearer(provide)
+    for _ in range(3):
+        with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+            patch.setattr("runnel._bearer.PATIENCE", 0.01)
+            await bearer.provide()
+    await until(has_hung.is_set)
+    assert await bearer.provide() == "second"
+    may_end.set()
+
+
 async def test_a_function_that_was_cancelled_is_asked_again(stage: Stage) -> None:
     troubles = [asyncio.CancelledError()]
 
@@ -83,3 +103,30 @@ def test_a_plain_function_has_a_real_thread_under_gevent(cluster: Cluster) -> No
     command = [sys.executable, "-c", GEVENT_SCRIPT]
     ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
     assert (ran.returncode, ran.stdout) == (0, "refused\n"), ran.stderr
+
+
+GEVENT_SOCKET_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all()
+import asyncio, gevent
+from runnel._bearer import Bearer
+
+hubs = []
+bearer = Bearer(lambda: str(hubs.append(gevent.get_hub())))
+for _ in range(3):
+    asyncio.run(bearer.provide())
+print(len(set(hubs)))
+"""
+GEVENT_LOOKUP_SCRIPT = """
+import gevent.monkey; gevent.monkey.patch_all(select=False)
+import os, runnel.blocking
+
+with runnel.blocking.Client(os.environ["RUNNEL_SERVERS"].replace("127.0.0.1", "localhost")) as client:
+    print(client.send("found-by-name", "a").seq)
+"""
+
+
+@pytest.mark.parametrize("script", [GEVENT_SOCKET_SCRIPT, GEVENT_LOOKUP_SCRIPT], ids=["token", "lookup"])
+def test_blocking_work_has_one_real_thread_under_gevent(script: str, cluster: Cluster) -> None:
+    command = [sys.executable, "-c", script]
+    ran = subprocess.run(command, env=cluster.environment(), capture_output=True, text=True, timeout=PATIENCE)
+    assert (ran.returncode, ran.stdout) == (0, "1\n"), ran.stderr

@@ -10,7 +10,7 @@ import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from ._spawning import reporting_to_loop, start_daemon
+from ._spawning import DaemonThread, patching_gevent, reporting_to_loop
 
 Provider = Callable[[], str | Awaitable[str]]
 # The token, the path of a file that something else keeps fresh, or a function that gives one.
@@ -18,6 +18,9 @@ TokenOption = str | os.PathLike[str] | Provider | None
 
 # A provider that takes longer has failed, and is asked again.
 PATIENCE = 10.0
+# A plain function cannot be cancelled, so its call is awaited so many times before another runs beside it.
+# That doubles with each call that is given up, so few threads are lost and a slow function can end.
+FIRST_WAITS = 3
 
 
 def source_of(option: TokenOption) -> str | Provider:
@@ -34,8 +37,10 @@ class Bearer:
 
     def __init__(self, source: str | Provider) -> None:
         self._source = source
-        # The call of a plain function whose answer has not been taken. No second one runs beside it.
+        # The call of a plain function whose answer has not been taken.
         self._call: asyncio.Future[object] | None = None
+        self._thread: DaemonThread | None = None
+        self._waits, self._most_waits = 0, FIRST_WAITS
 
     async def provide(self) -> str:
         source = self._source
@@ -55,13 +60,17 @@ class Bearer:
         return token.strip()
 
     async def _call_in_thread(self, source: Provider) -> object:
+        if self._call and not self._call.done() and self._waits >= self._most_waits:
+            self._call, self._thread, self._most_waits = None, None, 2 * self._most_waits
         if self._call is None:
             run, outcome = reporting_to_loop(functools.partial(contextvars.copy_context().run, source), "it")
             # The error of a call that has been given up is of no interest.
             outcome.add_done_callback(asyncio.Future.exception)
-            start_daemon(run, "runnel-token")
-            self._call = outcome
-        call = self._call
+            thread = self._thread or DaemonThread("runnel-token")
+            thread.run(run)
+            # Only gevent's sockets need the same thread again, so no other client keeps one idle.
+            self._call, self._waits, self._thread = outcome, 0, thread if patching_gevent() else None
+        call, self._waits = self._call, self._waits + 1
         try:
             return await _answer_of(call)
         finally:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import concurrent.futures
 import contextlib
 import hashlib
 import ipaddress
@@ -11,7 +10,6 @@ import os
 import re
 import socket
 import ssl
-import threading
 import time
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, cast
@@ -19,6 +17,7 @@ from typing import TYPE_CHECKING, cast
 from . import _records as records
 from ._addresses import race
 from ._errors import Refused
+from ._spawning import DaemonThread, reporting_to_loop
 from ._tls import Tls, explain
 from .wire.codes import Code
 
@@ -59,7 +58,7 @@ class Dialer:
 
     tls: Tls | None = None
     # The names that are being looked up. Attempts share a lookup, so a slow resolver gets one thread a name.
-    _lookups: dict[str, concurrent.futures.Future[list[str]]] = field(default_factory=dict, init=False)
+    _lookups: dict[str, asyncio.Future[object]] = field(default_factory=dict, init=False)
     # The answers of slow lookups, each with the end of its life.
     _kept: dict[str, tuple[list[str], float]] = field(default_factory=dict, init=False)
 
@@ -81,25 +80,21 @@ class Dialer:
             return addresses
         lookup = self._lookups.get(host)
         if lookup is None or lookup.done():
-            lookup = concurrent.futures.Future()
-            # A future that is running stays as it is when one of the attempts is cancelled.
-            lookup.set_running_or_notify_cancel()
-            threading.Thread(
-                target=self._resolve, args=(host, lookup), name="runnel-lookup", daemon=True
-            ).start()
+            run, lookup = reporting_to_loop(lambda: self._resolve(host), "the lookup")
+            # All the attempts that wait for it may be given up, and then its error is of no interest.
+            lookup.add_done_callback(asyncio.Future.exception)
+            DaemonThread("runnel-lookup").run(run)
             self._lookups[host] = lookup
-        return await asyncio.wrap_future(lookup)
+        await asyncio.wait([lookup])
+        return cast("list[str]", lookup.result())
 
-    def _resolve(self, host: str, lookup: concurrent.futures.Future[list[str]]) -> None:
+    def _resolve(self, host: str) -> list[str]:
         began = time.monotonic()
-        try:
-            found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
-        except Exception as error:
-            return lookup.set_exception(error)
+        found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
         addresses = list(dict.fromkeys(str(address[0]) for *_, address in found))
         if time.monotonic() - began >= SLOW_LOOKUP:
             self._kept[host] = (addresses, time.monotonic() + ANSWER_LIFETIME)
-        lookup.set_result(addresses)
+        return addresses
 
 
 class Connection(asyncio.BufferedProtocol):

@@ -6,6 +6,7 @@ with the application's greenlets, because gevent's sockets work only on the thre
 
 from __future__ import annotations
 
+import _queue  # gevent replaces `queue.SimpleQueue` with one that real threads cannot share.
 import asyncio
 import atexit
 import contextlib
@@ -50,12 +51,31 @@ def sender_to_hub(gevent: Any) -> Callable[[Callable[[], object]], None]:
     return _senders[hub]
 
 
-def start_daemon(run: Callable[[], None], name: str) -> None:
-    """Runs a function on a real daemon thread, which nobody joins."""
-    if patching_gevent():
-        sys.modules["gevent.monkey"].get_original("_thread", "start_new_thread")(run, ())
-    else:
-        threading.Thread(target=run, name=name, daemon=True).start()
+class DaemonThread:
+    """A real thread that nobody joins. It runs functions in their order, and ends once this object has gone.
+
+    Under gevent a socket belongs to one thread, so a function that keeps one must always run there.
+    """
+
+    def __init__(self, name: str) -> None:
+        self._work: _queue.SimpleQueue[Callable[[], None] | None] = _queue.SimpleQueue()
+        if patching_gevent():
+            sys.modules["gevent.monkey"].get_original("_thread", "start_new_thread")(_run_all, (self._work,))
+        else:
+            threading.Thread(target=_run_all, args=(self._work,), name=name, daemon=True).start()
+        weakref.finalize(self, self._work.put, None).atexit = False
+
+    def run(self, function: Callable[[], None]) -> None:
+        self._work.put(function)
+
+
+def _run_all(work: _queue.SimpleQueue[Callable[[], None] | None]) -> None:
+    while run := work.get():
+        run()
+        del run
+    if gevent := patching_gevent():
+        # Nothing else closes the files of a thread's hub.
+        gevent.get_hub().destroy(destroy_loop=True)
 
 
 def start_loop_thread(run: Callable[[], None]) -> Callable[[], object]:
