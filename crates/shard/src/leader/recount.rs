@@ -8,7 +8,6 @@
 //! Afterwards no living channel is in an era from before the recount, so a topic that has many can forget those.
 //! If changes outrun the recounts all the same, the control group refuses those that would leave more eras.
 
-use bytes::Bytes;
 use runnel_model::channel::{Eras, Key};
 use runnel_model::command::{Command, EVERY_GROUP};
 use runnel_model::ids::TopicId;
@@ -28,8 +27,13 @@ const PER_TICK: usize = 500;
 const ERAS_PER_RECORD: usize = 16;
 /// With more eras than this in some shard, a topic takes no change that would leave another until its recount has ended.
 const MAX_ERAS: usize = 128;
+/// A topic takes a tick or two however small it is, so up to this many whose limits are at risk are counted at once.
+const MAX_URGENT: usize = 32;
+/// Fewer are, if each would otherwise get fewer records than this in a tick.
+const MIN_SHARE: usize = 8;
 
 struct Recount {
+    is_urgent: bool,
     topic: TopicId,
     /// Of the description that called for it.
     version: u64,
@@ -42,10 +46,10 @@ struct Recount {
 
 #[derive(Default)]
 pub struct Recounts {
-    present: Option<Recount>,
+    /// At most one of these is not urgent.
+    present: Vec<Recount>,
     /// The last topic that has had an ordinary turn, and the last that has had an urgent one.
     last_topics: [u32; 2],
-    was_urgent: bool,
     topics_with_excess_eras: Vec<u32>,
 }
 
@@ -56,7 +60,7 @@ impl Recounts {
     }
 
     pub fn due(&self, summary: &Summary) -> Due {
-        if self.present.is_some() {
+        if !self.present.is_empty() {
             return Due::EveryTick;
         }
         Due::lazy_if(summary.topics.iter().any(|eras| eras.stats.recount != 0))
@@ -67,66 +71,77 @@ impl Recounts {
         let topics = cx.state.summary.topics.iter();
         let excess = topics.filter(|eras| eras.count() > MAX_ERAS && eras.stats.recount != 0);
         self.topics_with_excess_eras = excess.map(|eras| eras.topic().id).collect();
-        let Some(topic) = self.choose_recount(cx) else { return self.present = None };
-        let most_per_record =
-            unread_key_bytes(&[0; MAX_NAME_BYTES], cx.state.summary.group_count(topic).max(1));
-        // Three nodes' leaders may each do this before they see the others' records, and a debt counts twice.
-        let fitting = (cx.quotas.room.headroom() / most_per_record / 8).clamp(1, PER_TICK as u64) as usize;
-        let eras = cx.state.summary.eras(topic).map_or(1, Eras::count);
-        let count = fitting.div_ceil(cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD));
-        if let Some(Recount { sweep, unsaved, .. }) = &mut self.present
-            && !sweep.is_over()
-            && cx.view.load == Load::Normal
-            && !cx.rate_limit.is_in_force()
-        {
-            if unsaved.is_empty() {
-                sweep.ask(count, cx);
-            }
-            for name in unsaved.split_off(unsaved.len().saturating_sub(count)) {
-                rewrite(Key { topic, name: &name }, cx);
+        self.present.retain(|Recount { topic, version, sweep, .. }| {
+            // To begin again with every change would never let the eras be forgotten.
+            let must_end_first = !sweep.is_over() && has_many_eras(*topic, cx);
+            cx.state.summary.eras(*topic).is_some_and(|eras| eras.stats.recount == *version || must_end_first)
+        });
+        self.begin_recounts(cx);
+        let sharers = self.present.iter().filter(|it| !it.sweep.is_over()).count();
+        for Recount { topic, sweep, unsaved, .. } in &mut self.present {
+            if !sweep.is_over() && cx.view.load == Load::Normal && !cx.rate_limit.is_in_force() {
+                let count = records_per_tick(*topic, cx).div_ceil(sharers);
+                if unsaved.is_empty() {
+                    sweep.ask(count, cx);
+                }
+                for name in unsaved.split_off(unsaved.len().saturating_sub(count)) {
+                    rewrite(Key { topic: *topic, name: &name }, cx);
+                }
             }
         }
     }
 
-    /// Goes on with the present recount or begins the next, and gives its topic. Topics take turns, so that one which
-    /// keeps changing holds up no other.
-    fn choose_recount(&mut self, cx: &mut LeaderContext) -> Option<TopicId> {
-        let summary = &cx.state.summary;
-        if let Some(Recount { topic, version, sweep, .. }) = &self.present
-            && let Some(eras) = summary.eras(*topic)
-            // To begin again with every change would never let the eras be forgotten.
-            && (eras.stats.recount == *version || !sweep.is_over() && has_many_eras(*topic, cx))
-        {
-            return Some(*topic);
+    fn begin_recounts(&mut self, cx: &LeaderContext) {
+        let known = self.present.len();
+        for is_urgent in [true, false] {
+            for eras in self.next_topics(is_urgent, cx) {
+                let (topic, version, era) = (TopicId(eras.topic().id), eras.stats.recount, eras.number());
+                let sweep = Sweep::of_saved(topic, cx.state);
+                self.present.push(Recount { is_urgent, topic, version, era, sweep, unsaved: Vec::new() });
+                self.last_topics[usize::from(is_urgent)] = topic.0;
+            }
         }
-        let next = |is_urgent: bool| {
-            // A limit is passed unseen for as long as a topic that is in use is counted short, and a full one stays full.
-            let is_at_risk = |eras: &Eras| {
-                (eras.stats.channels(summary.time) != 0 || eras.stats.full != Default::default())
-                    && cx.view.cluster.topic_with_id(eras.topic().id).is_some_and(|it| it.has_total_limit())
-            };
-            let due = summary
-                .topics
-                .iter()
-                .filter(|eras| eras.stats.recount != 0 && (!is_urgent || is_at_risk(eras)));
-            due.min_by_key(|eras| eras.topic().id <= self.last_topics[usize::from(is_urgent)])
+        if known == self.present.len() {
+            return;
+        }
+        for (key, record) in cx.state.table.unsaved(false) {
+            if let Some(recount) = self.present[known..].iter_mut().find(|it| it.topic == key.topic)
+                && cx.state.summary.owns(key)
+                && is_uncounted(key, &record, cx)
+            {
+                recount.unsaved.push(key.name.into());
+            }
+        }
+    }
+
+    /// The topics whose recounts can begin now. They take turns, so that one which keeps changing holds up no other.
+    fn next_topics<'c>(&self, is_urgent: bool, cx: &'c LeaderContext) -> Vec<&'c Eras> {
+        let (summary, last) = (&cx.state.summary, self.last_topics[usize::from(is_urgent)]);
+        // A limit is passed unseen for as long as a topic that is in use is counted short, and a full one stays full.
+        let is_at_risk = |eras: &Eras| {
+            (eras.stats.channels(summary.time) != 0 || eras.stats.full != Default::default())
+                && cx.view.cluster.topic_with_id(eras.topic().id).is_some_and(|it| it.has_total_limit())
         };
-        let urgent = if self.was_urgent { None } else { next(true) };
-        let eras = urgent.or_else(|| next(false))?;
-        self.was_urgent = urgent.is_some();
-        self.last_topics[usize::from(self.was_urgent)] = eras.topic().id;
-        let (topic, version, era) = (TopicId(eras.topic().id), eras.stats.recount, eras.number());
-        let (sweep, records) = Sweep::begin(topic, Bytes::new(), None, cx.state);
-        let uncounted = records.iter().filter(|&(key, bytes)| is_uncounted(key, bytes, cx));
-        let unsaved = uncounted.map(|(key, _)| key.name.into()).collect();
-        self.present = Some(Recount { topic, version, era, sweep, unsaved });
-        Some(topic)
+        let is_due = |eras: &&Eras| {
+            eras.stats.recount != 0
+                && (!is_urgent || is_at_risk(eras))
+                && self.present.iter().all(|it| it.topic.0 != eras.topic().id)
+        };
+        let most = |eras: &Eras| match is_urgent {
+            true => (records_per_tick(TopicId(eras.topic().id), cx) / MIN_SHARE).clamp(1, MAX_URGENT),
+            false => 1,
+        };
+        let (earlier, later) =
+            summary.topics.split_at(summary.topics.partition_point(|it| it.topic().id <= last));
+        let running = self.present.iter().filter(|it| it.is_urgent == is_urgent).count();
+        let due = later.iter().chain(earlier).filter(is_due).zip(running..);
+        due.map_while(|(eras, ahead)| (ahead < most(eras)).then_some(eras)).collect()
     }
 
     /// Takes a page of a sweep, if it is for this.
     pub fn take_page(&mut self, job: JobId, page: &Records, cx: &mut LeaderContext) {
-        if let Some(Recount { topic, version, era, sweep, .. }) = &mut self.present
-            && sweep.awaits(job)
+        if let Some(Recount { topic, version, era, sweep, .. }) =
+            self.present.iter_mut().find(|it| it.sweep.awaits(job))
         {
             let (page, _) = sweep.take(page, cx);
             let end = sweep.is_over().then_some((*topic, *version, *era));
@@ -144,6 +159,15 @@ impl Recounts {
             }
         }
     }
+}
+
+/// How many of a topic's records this leader may look at in a tick, if it counts no other topic.
+fn records_per_tick(topic: TopicId, cx: &LeaderContext) -> usize {
+    let most_per_record = unread_key_bytes(&[0; MAX_NAME_BYTES], cx.state.summary.group_count(topic).max(1));
+    // Three nodes' leaders may each do this before they see the others' records, and a debt counts twice.
+    let fitting = (cx.quotas.room.headroom() / most_per_record / 8).clamp(1, PER_TICK as u64) as usize;
+    let eras = cx.state.summary.eras(topic).map_or(1, Eras::count);
+    fitting.div_ceil(cx.view.leaders.max(1) * eras.div_ceil(ERAS_PER_RECORD))
 }
 
 fn has_many_eras(topic: TopicId, cx: &LeaderContext) -> bool {

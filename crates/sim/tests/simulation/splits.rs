@@ -261,6 +261,15 @@ fn a_node_that_returns_is_ready_only_once_it_has_caught_up_and_a_split_makes_no_
 
 #[test]
 fn a_split_lifts_no_limit_of_a_topic() {
+    split_among_limited_topics(false);
+}
+
+#[test]
+fn a_split_lifts_no_limit_although_all_topics_are_in_use() {
+    split_among_limited_topics(true);
+}
+
+fn split_among_limited_topics(are_all_in_use: bool) {
     let mut world = World::ready(Setup::plain(3, 0));
     let client = world.add_client();
     let takes = |world: &mut World, topic: u32, name: u32| {
@@ -278,6 +287,12 @@ fn a_split_lifts_no_limit_of_a_topic() {
     assert!((1..99).all(|name| takes(&mut world, nearly_full, name)));
     world.run_for(seconds(3));
     world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+    if are_all_in_use {
+        world.run_for(seconds(1) / 2);
+        for (topic, name) in (0..nearly_full).flat_map(|topic| (0..4).map(move |name| (topic, name))) {
+            world.send(client, &Subject::new(&format!("tenant-{topic}"), &name.to_string()), 100);
+        }
+    }
     let mut taken = 0;
     for name in 100..200 {
         assert!(!takes(&mut world, full, name));
