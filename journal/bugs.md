@@ -674,3 +674,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2333](2333-threads-under-gevent-leaked-files-or-never-ran.md) Threads under gevent leaked files or never ran.
 - [2334](2334-a-waiting-producer-used-up-its-rate.md) A waiting producer used up its rate.
 - [2335](2335-a-nearly-full-topic-waited-for-a-thousand-recounts.md) A nearly full topic waited for a thousand recounts.
+- [2336](2336-loans-that-were-borrowed-ahead-starved-their-channels.md) Loans that were borrowed ahead starved their channels.

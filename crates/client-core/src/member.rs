@@ -17,6 +17,8 @@ use crate::time::Instant;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// After so long without room, a member tells the shards that count on it.
 const LONG_BUSY: Duration = Duration::from_secs(1);
+/// Withheld room comes back once the application has taken so many loans in time.
+const WITHHELD_FOR_LOANS: u32 = 256;
 
 /// When each of some calls was made.
 type Asked = BTreeMap<(ShardId, CallNumber), Instant>;
@@ -46,6 +48,10 @@ pub(crate) struct Member {
     counted_in: BTreeSet<ShardId>,
     /// Since when it has had no room at every look.
     full_since: Option<Instant>,
+    /// Room that is not used, because loans that were borrowed ahead for it have overrun before the application took them.
+    withheld: u32,
+    /// How many loans the application has taken since the last of those.
+    taken_in_time: u32,
     borrows: Asked,
     late_borrows: Asked,
     /// The latest borrow of an isolated channel.
@@ -153,6 +159,8 @@ impl Member {
             postponed,
             counted_in: BTreeSet::new(),
             full_since: None,
+            withheld: 0,
+            taken_in_time: 0,
             borrows,
             late_borrows,
             isolated_borrow,
@@ -161,7 +169,30 @@ impl Member {
 
     /// How many more offers it can take.
     pub fn free(&self) -> u32 {
-        self.pool.room.saturating_sub(self.loans + self.borrows.len() as u32)
+        self.pool.room.saturating_sub(self.withheld).saturating_sub(self.loans + self.borrows.len() as u32)
+    }
+
+    /// A loan has overrun untaken, which has cost its channel its turn. If that happened in each round, the channel would starve.
+    pub fn borrow_less(&mut self) {
+        let taken = self.loans.saturating_sub(self.waiting.len() as u32 + 1);
+        (self.withheld, self.taken_in_time) = (self.pool.room - taken.clamp(1, self.pool.room), 0);
+    }
+
+    /// The application has taken a loan. Says whether room is still withheld.
+    pub fn note_taken(&mut self) -> bool {
+        self.taken_in_time = self.taken_in_time.saturating_add(1);
+        self.withheld > 0
+    }
+
+    /// The application wants a loan, and none waits. Says whether that has given room back.
+    pub fn note_demand(&mut self) -> bool {
+        let most = match self.taken_in_time {
+            ..WITHHELD_FOR_LOANS => self.pool.room.saturating_sub(self.loans + 1),
+            _ => 0,
+        };
+        let is_too_much = self.withheld > most;
+        self.withheld = self.withheld.min(most);
+        is_too_much
     }
 
     pub fn belongs_in(&self, shard: ShardId) -> bool {

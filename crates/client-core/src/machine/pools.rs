@@ -39,14 +39,21 @@ impl Machine {
     pub fn take_loan(&mut self, now: Instant, id: MemberId) -> Result<Option<(HoldId, Lent)>, Error> {
         self.member(id).announced = false;
         while let Some((hold, lent)) = self.member(id).waiting.pop_front() {
-            if self.lost(hold).is_some() {
+            if let Some(lost) = self.lost(hold) {
+                if lost.code() == Code::LoanOverrun {
+                    self.member(id).borrow_less();
+                }
                 self.release(now, hold);
                 continue;
             }
-            if !self.member(id).waiting.is_empty() {
+            // Only by asking again can the application show that it has a use for withheld room.
+            if self.member(id).note_taken() || !self.member(id).waiting.is_empty() {
                 self.announce_member(id);
             }
             return Ok(Some((hold, lent)));
+        }
+        if self.member(id).note_demand() {
+            self.tell_of_room(now, id);
         }
         self.member(id).ended.clone().map_or(Ok(None), Err)
     }

@@ -244,6 +244,27 @@ fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
     assert_eq!(stage.take_all(hold), ["1 in round 0"]);
 }
 
+#[test]
+fn after_a_loan_has_overrun_untaken_a_member_borrows_only_what_its_application_asks_for() {
+    let mut stage = Stage::new(config());
+    let member = stage.machine.join(stage.now, Pool::new()).unwrap();
+    stage.settle();
+    stage.opened(1, 1, SESSION);
+    stage.answer(1, 2, done());
+    let offer = wire::Offer { shard: 1, member: 1, channel: "chat".into(), ..wire::Offer::default() };
+    assert!(is_borrowed(&mut stage, &offer));
+    stage.answer(1, 3, held(5, 0));
+    stage.interrupt(1, Some(Code::LoanOverrun));
+    assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
+    assert_eq!([(); 2].map(|()| is_borrowed(&mut stage, &offer)), [true, false]);
+
+    stage.answer(1, 4, held(6, 0));
+    assert!(stage.machine.take_loan(stage.now, member).unwrap().is_some());
+    assert!(!is_borrowed(&mut stage, &offer));
+    assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
+    assert_eq!([(); 2].map(|()| is_borrowed(&mut stage, &offer)), [true, false]);
+}
+
 fn is_borrowed(stage: &mut Stage, offer: &wire::Offer) -> bool {
     stage.requests();
     stage.tell(1, event::Kind::Offer(offer.clone()));
