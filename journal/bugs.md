@@ -675,3 +675,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2334](2334-a-waiting-producer-used-up-its-rate.md) A waiting producer used up its rate.
 - [2335](2335-a-nearly-full-topic-waited-for-a-thousand-recounts.md) A nearly full topic waited for a thousand recounts.
 - [2336](2336-loans-that-were-borrowed-ahead-starved-their-channels.md) Loans that were borrowed ahead starved their channels.
+- [2337](2337-an-authority-with-other-line-ends-was-never-dropped.md) An authority with other line ends was never dropped.
+- [2338](2338-a-misspelt-false-turned-insecure-on.md) A misspelt false turned insecure on.

@@ -13,7 +13,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use clap::builder::FalseyValueParser;
+use clap::builder::{BoolishValueParser, TypedValueParser};
 use runnel_auth::{Realm, Verifier};
 use runnel_client::{Client, Tls};
 use runnel_model::config::PerConnection;
@@ -68,7 +68,7 @@ pub struct Settings {
     // disk that knows of no other node may be a copy from before the cluster grew, and would acknowledge what is then lost.
     // Turn it on for a node that is to stay the only one (journal 1330).
     /// This is the cluster's only node: it serves at once, and admits no other. Implied without --join and --peers
-    #[arg(long, env = "RUNNEL_ALONE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "RUNNEL_ALONE", value_parser = parse_switch)]
     pub alone: bool,
     /// The cluster's id, as `runnel cluster status` shows it. The node then starts on no other cluster's folder, and joins
     /// no other
@@ -141,7 +141,7 @@ pub struct Settings {
     // every machine. No journal entry is about this flag: 120 has the cost of TLS, and 160 an attack on such
     // nodes.
     /// Listen beyond loopback without TLS and tokens
-    #[arg(long, env = "RUNNEL_INSECURE", help_heading = "Security", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "RUNNEL_INSECURE", help_heading = "Security", value_parser = parse_switch)]
     pub insecure: bool,
     // This limits each client to the rights in its token. The gain was not measured. Verifying a token costs
     // 45 to 117 µs, and checking a send 13 to 403 ns (journal 123). It is off because it needs keys that only
@@ -498,6 +498,13 @@ pub fn raise_open_file_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum }) {
         tracing::warn!(%error, "the limit on open files stays at {current}");
     }
+}
+
+/// An empty variable is off. Text that is neither on nor off is refused, since these switches lift safeguards.
+fn parse_switch(text: &str) -> Result<bool, &'static str> {
+    let text = if text.trim().is_empty() { "false" } else { text.trim() };
+    let parsed = BoolishValueParser::new().parse_ref(&clap::Command::default(), None, text.as_ref());
+    parsed.map_err(|_| "give true or false")
 }
 
 #[cfg(test)]

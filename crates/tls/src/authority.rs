@@ -29,7 +29,7 @@ use crate::{Error, Files, NODE_NAME, pem};
 pub const AUTHORITY_LIFE: Duration = Duration::from_hours(20 * 365 * 24);
 /// A certificate is valid from so long ago, for machines whose clocks are behind.
 const BACKDATED: Duration = Duration::from_hours(24);
-const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
+const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
 /// So that a node can be asked about itself from its own machine.
 const OWN_MACHINE: [&str; 2] = ["localhost", "127.0.0.1"];
 /// The library's default, P-384, costs a node more at each handshake.
@@ -136,7 +136,7 @@ impl Authority {
     /// Stops trusting all but the newest authority, unless a node's certificate depends on them.
     pub fn drop_older(&self) -> Result<(), Error> {
         let all = text(&self.certificate_file())?;
-        let newest = all.split_inclusive(END_OF_CERTIFICATE).next().unwrap_or_default();
+        let newest = all.split_inclusive(END_OF_CERTIFICATE).next().unwrap_or_default().to_owned() + "\n";
         let roots = pem::roots(&self.certificate_file(), newest.as_bytes())?;
         let algorithms = crate::provider().signature_verification_algorithms.all;
         for node in self.nodes()? {
@@ -160,7 +160,7 @@ impl Authority {
                     )
                 })?;
         }
-        self.trust(newest)
+        self.trust(&newest)
     }
 
     fn trust(&self, certificates: &str) -> Result<(), Error> {
@@ -199,6 +199,8 @@ fn parameters(name: &str, life: Duration) -> CertificateParams {
 }
 
 fn write(file: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    // Nodes may read a symbolic link's target, so the link stays.
+    let file = &fs::canonicalize(file).unwrap_or_else(|_| file.to_owned());
     let draft = file.with_added_extension("new");
     // One that a crash has left could have another mode.
     let _ = fs::remove_file(&draft);

@@ -139,8 +139,11 @@ async fn beyond_loopback_a_node_must_be_secured_or_be_told_that_it_need_not() {
         for listen in ["0.0.0.0:7400", "[::]:7400", "192.0.2.1:7400"] {
             run(&mut serve(&format!("--listen {listen}"))).await.failed(1, "--insecure");
         }
-        for no in ["", "0", "false"] {
+        for no in ["", "0", "false", "false\r"] {
             run(serve("--listen 0.0.0.0:7400").env("RUNNEL_INSECURE", no)).await.failed(1, "--insecure");
+        }
+        for variable in ["RUNNEL_INSECURE", "RUNNEL_ALONE"] {
+            run(serve("--listen 0.0.0.0:7400").env(variable, "\"false\"")).await.failed(2, "true or false");
         }
         run(&mut serve("--http 0.0.0.0:7480")).await.failed(1, "--insecure");
         run(&mut serve("--tls-cert node.pem")).await.failed(1, "--tls-key");

@@ -222,6 +222,11 @@ async fn certificates_and_the_authority_rotate_under_traffic() {
         async |words: &str| run(&mut runnel(&format!("certs {words} --dir {}", certs.display()))).await;
 
     for (step, words) in ["renew", "new-authority", "renew", "drop-old-authority"].into_iter().enumerate() {
+        if words == "drop-old-authority" {
+            let text = fs::read_to_string(certs.join("ca.pem")).unwrap();
+            fs::write(certs.join("edited"), text.replace('\n', "\r\n")).unwrap();
+            fs::rename(certs.join("edited"), certs.join("ca.pem")).unwrap();
+        }
         certs_command(words).await.ok();
         for node in cluster.nodes() {
             until(words, async || log(&cluster, node).matches("have changed").count() > step).await;
