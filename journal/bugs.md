@@ -677,3 +677,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2336](2336-loans-that-were-borrowed-ahead-starved-their-channels.md) Loans that were borrowed ahead starved their channels.
 - [2337](2337-an-authority-with-other-line-ends-was-never-dropped.md) An authority with other line ends was never dropped.
 - [2338](2338-a-misspelt-false-turned-insecure-on.md) A misspelt false turned insecure on.
+- [2339](2339-a-joined-file-lost-its-second-authority.md) A joined file lost its second authority.
+- [2340](2340-a-node-took-up-anothers-certificate.md) A node took up another's certificate.

@@ -255,7 +255,12 @@ impl Settings {
         ) {
             (None, None, None) => Ok(None),
             (Some(certificate), Some(key), Some(authority)) => {
-                Ok(Some(Credentials::follow(Files { certificate, key, authority, node_name })?))
+                let credentials = Credentials::follow(Files { certificate, key, authority, node_name })?;
+                let mut addresses = [&self.advertise, &self.listen].into_iter().flatten();
+                if let Some((host, _)) = addresses.find_map(|address| address.rsplit_once(':')) {
+                    credentials.keep_name(host.trim_matches(['[', ']']));
+                }
+                Ok(Some(credentials))
             }
             _ => anyhow::bail!("TLS needs --tls DIR, or all of --tls-cert, --tls-key and --tls-ca"),
         }

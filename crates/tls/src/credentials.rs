@@ -5,7 +5,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
@@ -63,6 +63,8 @@ type Contents = [Vec<u8>; 3];
 pub struct Credentials {
     files: Files,
     node_name: ServerName<'static>,
+    /// The name by which clients reach this node.
+    host: OnceLock<ServerName<'static>>,
     current: RwLock<Arc<Loaded>>,
     has_refused_files: AtomicBool,
 }
@@ -82,14 +84,24 @@ impl Credentials {
         let node_name = ServerName::try_from(files.node_name.clone())
             .map_err(|_| Error::new(files.node_name.as_ref(), "the node name must be a DNS name"))?;
         let current = RwLock::new(Arc::new(Loaded::new(&files, files.read()?, &node_name)?));
-        let credentials =
-            Arc::new(Credentials { files, node_name, current, has_refused_files: false.into() });
+        let credentials = Arc::new(Credentials {
+            files,
+            node_name,
+            host: OnceLock::new(),
+            current,
+            has_refused_files: false.into(),
+        });
         let followed = Arc::downgrade(&credentials);
         let thread = std::thread::Builder::new().name("certificates".into());
         thread
             .spawn(|| watch(followed))
             .map_err(|error| Error::new(&credentials.files.certificate, error))?;
         Ok(credentials)
+    }
+
+    /// Refuses from now on any renewal that loses this host's name, as another node's certificate would.
+    pub fn keep_name(&self, host: &str) {
+        _ = ServerName::try_from(host.to_owned()).map(|name| self.host.set(name));
     }
 
     /// For accepting one connection of Runnel's protocol. A caller may show a certificate, and need not.
@@ -152,6 +164,14 @@ impl Credentials {
 
     fn take_up(&self, contents: Contents) -> Result<(), Error> {
         let loaded = Loaded::new(&self.files, contents, &self.node_name)?;
+        if let Some(host) = self.host.get()
+            && has_name(&self.current.read().own.cert[0], host)
+            && !has_name(&loaded.own.cert[0], host)
+        {
+            let problem =
+                format!("it lacks this node's name {}; if that is meant, restart the node", host.to_str());
+            return Err(Error::new(&self.files.certificate, problem));
+        }
         *self.current.write() = Arc::new(loaded);
         tracing::info!("the TLS files have changed; new connections use them");
         Ok(())

@@ -21,9 +21,19 @@ pub fn text(file: &Path) -> Result<String, Error> {
 pub fn certificates(file: &Path, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, Error> {
     match CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
         Ok(certificates) if certificates.is_empty() => Err(Error::new(file, "it holds no PEM certificate")),
+        Ok(certificates) if certificates.len() < beginnings(pem) => Err(Error::new(
+            file,
+            "each BEGIN CERTIFICATE must start its line, with no byte-order mark before it",
+        )),
         Ok(certificates) => Ok(certificates),
         Err(_) => Err(Error::new(file, "its PEM is malformed, or half written")),
     }
+}
+
+/// How many certificates were meant. The parser passes over any that does not start its line, as after a careless `cat`.
+fn beginnings(pem: &[u8]) -> usize {
+    let is_meant = |line: &&str| line.contains("-----BEGIN CERTIFICATE-----") && !line.starts_with('#');
+    String::from_utf8_lossy(pem).lines().filter(is_meant).count()
 }
 
 pub fn key(file: &Path, pem: &[u8]) -> Result<PrivateKeyDer<'static>, Error> {

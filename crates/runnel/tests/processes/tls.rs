@@ -252,6 +252,18 @@ async fn certificates_and_the_authority_rotate_under_traffic() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_does_not_take_up_another_node_s_certificate() {
+    let cluster = Cluster::start_with(1, |options| options.tls = true);
+    let files = Files::in_folder(&cluster.certificates_of(NODE));
+    let names = ["other.example.com".into(), NODE_NAME.into()];
+    let (certificate, key) = Authority::open(&cluster.certificates()).unwrap().issue(&names, DAY).unwrap();
+    fs::write(files.certificate, certificate).unwrap();
+    fs::write(files.key, key).unwrap();
+    until("the refusal", async || log(&cluster, NODE).contains("lacks this node's name")).await;
+    cluster.client().await.send("chat", "hello").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn bad_files_leave_the_old_ones_in_use_and_no_key_reaches_the_log() {
     let mut cluster = Cluster::start_with(1, |options| options.tls = true);
     cluster.kill(NODE).unwrap();
@@ -277,6 +289,7 @@ async fn bad_files_leave_the_old_ones_in_use_and_no_key_reaches_the_log() {
         (vec![(&key, text(&key).replace('\n', ""))], "node.key: it holds no whole"),
         (vec![(&certificate, text(&key))], "node.pem: it holds no PEM certificate"),
         (vec![(&authority, String::new())], "ca.pem: it holds no PEM certificate"),
+        (vec![(&authority, format!("{0}\u{feff}{0}", text(&authority)))], "must start its line"),
         (vec![(&key, web_key.clone())], "is not a usable key"),
         (vec![(&authority, text(&foreign.certificate_file()))], "does not vouch for it"),
         (vec![(&certificate, web), (&key, web_key.clone())], "not a node's certificate"),
