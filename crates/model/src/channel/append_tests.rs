@@ -298,6 +298,17 @@ fn one_producer_too_many_waits_until_another_has_long_been_idle() {
     assert_eq!([0, 1, 2].map(|id| channel.verdict(by(id, 0, 1))), [Repeated, Gap, Added]);
 }
 
+/// This bug is open, and is among the known issues.
+#[test]
+#[should_panic(expected = "a repeat was taken as new")]
+fn a_forgotten_producer_s_repeat_is_not_stored_again() {
+    let mut channel = Channel::of(streams());
+    (0..MAX_PRODUCERS).for_each(|id| assert!(is_accepted(channel.verdict(by(id, 0, 0)))));
+    channel.exists_at(2 + PRODUCER_PATIENCE);
+    _ = channel.append(by(MAX_PRODUCERS, 0, 0));
+    assert_ne!(channel.verdict(by(0, 0, 0)), Added, "a repeat was taken as new");
+}
+
 #[test]
 fn limits_take_all_of_an_append_or_none_and_never_stop_a_close() {
     let mut channel = Channel::of(Topic { max_unread_messages: 5, ..with_group() });
