@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -42,6 +43,9 @@ type Config struct {
 	// History gets one Write for each of this client's lines of a history. docs/history.md describes the
 	// lines that the application adds. The client waits for each Write, and closes if one fails.
 	History io.Writer
+
+	// authorities has what $RUNNEL_TLS_CA held when it was last sound.
+	authorities *atomic.Pointer[x509.CertPool]
 }
 
 // complete fills in the defaults, and checks the result.
@@ -76,6 +80,7 @@ func (c *Config) complete() error {
 			return string(text), err
 		}
 	}
+	c.authorities = new(atomic.Pointer[x509.CertPool])
 	_, err := c.security()
 	return err
 }
@@ -91,11 +96,11 @@ func (c *Config) security() (*tls.Config, error) {
 		return settings, nil
 	}
 	text, err := os.ReadFile(file)
-	if err != nil {
-		return nil, refusal(wire.Code_BAD_REQUEST, "RUNNEL_TLS_CA: %v", err)
+	if roots := x509.NewCertPool(); err == nil && roots.AppendCertsFromPEM([]byte(trimmed(string(text)))) {
+		c.authorities.Store(roots)
 	}
-	if settings.RootCAs = x509.NewCertPool(); !settings.RootCAs.AppendCertsFromPEM([]byte(trimmed(string(text)))) {
-		return nil, refusal(wire.Code_BAD_REQUEST, "RUNNEL_TLS_CA: %s holds no PEM certificate", file)
+	if settings.RootCAs = c.authorities.Load(); settings.RootCAs == nil {
+		return nil, refusal(wire.Code_BAD_REQUEST, "RUNNEL_TLS_CA: %v", cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", file)))
 	}
 	return settings, nil
 }

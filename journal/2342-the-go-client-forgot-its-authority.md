@@ -1,0 +1,9 @@
+# The Go client forgot its authority
+
+**Found by** an independent test of the libraries: `go-forgets-its-authority`.
+
+**Cause.** It read the authority's file for each connection, and failed if that had become unusable. The other libraries keep the last sound one, as is promised.
+
+**Fix.** It keeps that too.
+
+**Test.** `TestAClientKeepsItsLastSoundAuthority`.
