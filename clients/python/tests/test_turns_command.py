@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import json
+import shlex
 import subprocess
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -370,3 +371,26 @@ async def test_being_let_into_a_conversation_gives_no_right_to_reply(
             http = await stack.enter_async_context(serving(app))
         # A reply that is let in finds no waiting turn.
         assert await post(http, f"{url}/c/reply", {"id": "a", "name": "approval", "value": True}) == status
+
+
+async def test_the_guide_s_requests_get_their_refund(go_handler: str, cluster: Cluster, topic: str) -> None:
+    guide = (ROOT / "docs/turns-any-language.md").read_text()
+    async with (
+        running(go_handler, "-listen=127.0.0.1:0") as handler,
+        command(cluster, topic, handler.url) as server,
+    ):
+        message, reply, events = (
+            [*shlex.split(line.replace("127.0.0.1:7500/chat", server.url)), "-sSfN", "--noproxy", "*"]
+            for line in guide.splitlines()
+            if line.startswith("curl ")
+        )
+        await asyncio.to_thread(subprocess.run, message, check=True)
+        watcher = await asyncio.create_subprocess_exec(*events, stdout=subprocess.PIPE)
+        try:
+            assert watcher.stdout is not None
+            await asyncio.wait_for(watcher.stdout.readuntil(b'"approval"'), PATIENCE)
+            await asyncio.to_thread(subprocess.run, reply, check=True)
+            await asyncio.wait_for(watcher.stdout.readuntil(b"way."), PATIENCE)
+        finally:
+            await Program(watcher, "").kill()
+        assert (await handler.kill()).count('Refunded order "7"') == 1

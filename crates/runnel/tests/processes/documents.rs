@@ -9,13 +9,23 @@ use std::process::Command;
 
 use runnel_client::{Code, Failure};
 
+use crate::harness::bucket::{BUCKET, Bucket};
 use crate::harness::isolation::isolated;
 use crate::harness::program::{Running, run, runnel};
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// The commands that are run, by how they begin.
-const RUN: [&str; 8] =
-    ["send", "tail", "consume", "read", "channel", "topic", "cluster status", "cluster set"];
+const RUN: [&str; 9] = [
+    "send",
+    "tail",
+    "consume",
+    "read",
+    "channel",
+    "topic",
+    "cluster status",
+    "cluster set",
+    "cluster prune-bucket",
+];
 /// The folders of the repository that commands name.
 const FOLDERS: [&str; 6] = ["clients/", "compare/", "deploy/", "examples/", "scenarios/", "scripts/"];
 
@@ -57,8 +67,8 @@ fn commands() -> Vec<String> {
     lines().into_iter().filter_map(arguments).collect()
 }
 
-fn dev(folder: &Path) -> Running {
-    let mut dev = Running::start(runnel("dev").env("TMPDIR", folder));
+fn dev(command: &mut Command, folder: &Path) -> Running {
+    let mut dev = Running::start(command.env("TMPDIR", folder));
     dev.read_until("Ctrl-C");
     dev
 }
@@ -82,24 +92,21 @@ async fn every_command_parses_and_names_files_that_exist() {
 async fn the_commands_for_a_cluster_on_this_machine_succeed() {
     isolated(async |_| {
         let folder = tempfile::tempdir().unwrap();
-        let _dev = dev(folder.path());
+        let bucket = Bucket::start().await;
+        let _dev = dev(bucket.introduce_to(&mut runnel("dev")), folder.path());
         run(&mut runnel("topic set default --add-group audit")).await.ok();
         for command in
             commands().into_iter().filter(|command| RUN.iter().any(|start| command.starts_with(start)))
         {
-            // This cluster has no bucket. The tests of cold history set one.
-            if command.contains("--bucket") {
-                continue;
-            }
             // The documents' own position would be in a life that this channel never had.
             let position = run(&mut runnel("send chat-1 waiting")).await.ok();
-            let mut command = command.replace("7-42", position.trim());
+            let mut command = command.replace("7-42", position.trim()).replace("my-bucket", BUCKET);
             if (command.starts_with("tail") || command.starts_with("consume")) && !command.contains(" -n ") {
                 command += " -n 1";
             } else if command.starts_with("channel delete") {
                 command += " --force";
             }
-            let ended = run(&mut runnel(&command)).await;
+            let ended = run(bucket.introduce_to(&mut runnel(&command))).await;
             assert_eq!(ended.status, Some(0), "runnel {command}\n{}", ended.stderr);
         }
     })
@@ -116,8 +123,8 @@ async fn the_requests_with_curl_succeed() {
     }"#;
     isolated(async |_| {
         let folder = tempfile::tempdir().unwrap();
-        let _dev = dev(folder.path());
-        // Port 7500 is that of `runnel turns serve`, which needs a handler and has its own tests.
+        let _dev = dev(&mut runnel("dev"), folder.path());
+        // Port 7500 is that of `runnel turns serve`, whose requests Python's tests run with their handler.
         let is_request = |block: &String| {
             block.contains("curl ") && !block.contains(".example") && !block.contains(":7500/")
         };
@@ -194,7 +201,7 @@ async fn the_rust_of_the_clients_readme() -> Result<(), Box<dyn std::error::Erro
 async fn the_rust_runs() {
     isolated(async |_| {
         let folder = tempfile::tempdir().unwrap();
-        let _dev = dev(folder.path());
+        let _dev = dev(&mut runnel("dev"), folder.path());
         the_rust_of_the_readme_and_of_errors().await.unwrap();
         the_rust_of_the_clients_readme().await.unwrap();
     })
