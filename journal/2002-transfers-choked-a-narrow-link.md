@@ -12,7 +12,7 @@
 The same rebuild then took 60 s. At 0.5 MB/s all 140 shards came within 180 s, though `cluster wait` did not end until the link was mended. I did not find out why.
 Fewer pulls at once would have cost a large rebuild more readings of its senders' logs (entry 1842).
 
-**Still open.** An independent test of the fix found that at 4 Mbit/s from all senders together only 5 of 60 transfers end in five minutes, and at 8 Mbit/s half of 200 (`transfers-still-choke-a-narrow-link`).
+**What was left,** until [2503](2503-repeated-pulls-still-choked-a-link.md). An independent test of the fix found that at 4 Mbit/s from all senders together only 5 of 60 transfers end in five minutes, and at 8 Mbit/s half of 200 (`transfers-still-choke-a-narrow-link`).
 Pulls are still repeated until the first chunk comes, and a sender forgets an export whose chunk waits for over 30 s. A node should probably begin no more transfers while chunks take seconds.
 
 **Test.** `many_transfers_over_one_narrow_link_all_end`. Without the fix none of its 60 transfers ends, after 6,188 pulls.

@@ -687,6 +687,10 @@ pub struct Chunk {
     /// In the store's format.
     #[prost(bytes = "bytes", tag = "4")]
     pub data: Bytes,
+    /// If not 0, this is only a reminder that the chunk has been pulled so many times, or the receipt for one. A receipt has
+    /// no data, and follows the chunk on its link.
+    #[prost(uint32, tag = "5")]
+    pub reminder: u32,
 }
 
 /// The fields of the `raft` crate's message that are used here.

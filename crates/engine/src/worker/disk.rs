@@ -166,14 +166,15 @@ impl Worker {
                 }
             }
             Done::Exported(job, data) => {
-                if let (shard, Purpose::Export { to, transfer, number }) = finish(cx.local, job) {
+                if let (shard, Purpose::Export { to, transfer, number, reminder }) = finish(cx.local, job) {
                     cx.send(
                         to,
                         Kind::Chunk(Chunk {
                             shard: shard.0,
                             transfer,
                             number,
-                            data: data.unwrap_or_default(),
+                            reminder: if data.is_some() { reminder } else { 0 },
+                            data: data.filter(|_| reminder == 0).unwrap_or_default(),
                         }),
                     );
                 }

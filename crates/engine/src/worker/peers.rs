@@ -89,7 +89,7 @@ fn pull_arrived(replica: Option<&Shard>, from: NodeId, pull: Chunk, cx: &mut Con
         // The pull is repeated.
         Some(replica) if replica.withholds_transfer(from, cx) => {}
         Some(replica) => {
-            let Some(job) = cx.local.jobs.expect_export(replica.shard, from, transfer, number) else {
+            let Some(job) = cx.local.jobs.expect_export(from, &pull) else {
                 return;
             };
             cx.local.jobs.push(Job::Export(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use runnel_cluster::peer::Chunk;
 use runnel_model::cold::{ColdJob, ColdWork};
 use runnel_model::config::STALL;
 use runnel_model::ids::{ConnectionId, Map, ReplicaId, SubjectId};
@@ -33,6 +34,7 @@ pub enum Purpose {
         to: NodeId,
         transfer: u64,
         number: u64,
+        reminder: u32,
     },
     Import,
     /// A step of a replica's repair of its missing messages.
@@ -94,7 +96,7 @@ pub struct Jobs {
     /// How many are for followers, which are rate-limited so that catching up does not crowd out clients.
     pub for_followers: usize,
     /// The chunks that are being made, each as the node that pulls, the transfer and the chunk's number.
-    exports: Vec<(NodeId, u64, u64)>,
+    exports: Vec<(NodeId, u64, u64, bool)>,
     leaders_reads: usize,
     /// Whether one of the leaders' reads has ended or paused since the last tick.
     has_progressed: bool,
@@ -150,25 +152,27 @@ impl Jobs {
     fn count(&mut self, purpose: Purpose) {
         self.for_followers += usize::from(matches!(purpose, Purpose::Follower(_)));
         self.leaders_reads += usize::from(purpose.is_leaders_read());
-        if let Purpose::Export { to, transfer, number } = purpose {
-            self.exports.push((to, transfer, number));
+        if let Purpose::Export { to, transfer, number, reminder } = purpose {
+            self.exports.push((to, transfer, number, reminder != 0));
         }
     }
 
     fn uncount(&mut self, purpose: Purpose) {
         self.for_followers -= usize::from(matches!(purpose, Purpose::Follower(_)));
         self.leaders_reads -= usize::from(purpose.is_leaders_read());
-        if let Purpose::Export { to, transfer, number } = purpose {
-            self.exports.retain(|export| *export != (to, transfer, number));
+        if let Purpose::Export { to, transfer, number, reminder } = purpose {
+            self.exports.retain(|export| *export != (to, transfer, number, reminder != 0));
         }
     }
 
     /// The same for a chunk, unless it has a job already. A repeated pull would only keep a second thread waiting.
-    pub fn expect_export(&mut self, shard: ShardId, to: NodeId, transfer: u64, number: u64) -> Option<JobId> {
-        if self.exports.contains(&(to, transfer, number)) {
+    pub fn expect_export(&mut self, to: NodeId, pull: &Chunk) -> Option<JobId> {
+        let &Chunk { shard, transfer, number, reminder, .. } = pull;
+        let is_under_way = |is_reminder| self.exports.contains(&(to, transfer, number, is_reminder));
+        if is_under_way(false) || is_under_way(reminder != 0) {
             return None;
         }
-        Some(self.expect(shard, Purpose::Export { to, transfer, number }))
+        Some(self.expect(ShardId(shard), Purpose::Export { to, transfer, number, reminder }))
     }
 
     /// The same for a client's read.
@@ -338,7 +342,9 @@ mod tests {
     #[test]
     fn a_pull_that_is_repeated_while_its_chunk_is_being_made_gets_no_second_job() {
         let mut jobs = Jobs::default();
-        let pull = |jobs: &mut Jobs, number| jobs.expect_export(ShardId(1), NodeId(2), 7, number);
+        let pull = |jobs: &mut Jobs, number| {
+            jobs.expect_export(NodeId(2), &Chunk { shard: 1, transfer: 7, number, ..Chunk::default() })
+        };
         let first = pull(&mut jobs, 0).unwrap();
         assert!(pull(&mut jobs, 0).is_none() && pull(&mut jobs, 1).is_some());
         jobs.finish(first);

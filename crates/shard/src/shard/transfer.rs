@@ -3,6 +3,9 @@
 //!
 //! The replica pulls the other's last checkpoint chunk by chunk into a new space. Until the last one
 //! is durable nothing else changes, so a transfer can be dropped at any point.
+//!
+//! On a narrow link a chunk may wait for minutes behind others, and a second copy would only lengthen that queue. So a
+//! replica that waits sends reminders, which keep the export alive. It pulls again only when a receipt comes without the chunk.
 
 use std::time::Duration;
 
@@ -25,7 +28,7 @@ use crate::consensus::Vote;
 use crate::context::{Context, LastChunk, NodeEvent, PullState, Purpose};
 use crate::state::State;
 
-/// A pull that is not answered is repeated after this long, or longer if chunks are slow to come.
+/// How often the sender is reminded of a pull that it has not answered.
 const REPEAT: Duration = Duration::from_millis(500);
 /// A transfer that makes no progress for this long is dropped.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,9 +42,8 @@ pub struct Transfer {
     retry_at: Instant,
     /// The last one did not fit, so the wait also ends when the disk is no longer nearly full.
     awaits_room: bool,
-    /// Twice the time that the last chunk took, or that the next has taken so far. Each repeated pull brings another
-    /// copy of its chunk, and on a narrow link those would crowd out the next chunk.
-    repeat_after: Duration,
+    /// How many pulls in a row have been dropped for their silence. One chunk may take longer than [`TIMEOUT`].
+    timeouts: u32,
 }
 
 struct Pull {
@@ -54,9 +56,12 @@ struct Pull {
     noted: Option<Address>,
     chunk: u64,
     importing: Option<JobId>,
-    /// When to ask for the chunk, or to ask again.
+    /// When to ask for the chunk, or to remind its sender.
     ask_at: Instant,
-    /// When the chunk was first asked for.
+    /// How often chunks have been pulled, and whether the last of those pulls may yet be answered.
+    pulls: u32,
+    is_awaited: bool,
+    /// When the chunk was last pulled.
     asked_at: Option<Instant>,
     progress_at: Instant,
     /// The leader's estimate of the transfer's size, and how much has come.
@@ -89,7 +94,7 @@ impl Transfer {
         }
     }
 
-    /// A chunk is not overdue while those ahead of it are still coming. To ask for it again, or to begin anew, would only
+    /// A chunk is not overdue while those ahead of it are still coming. To begin anew would only
     /// lengthen the queue, until no transfer could end.
     fn wait_behind(&mut self, last: LastChunk) {
         if let Some(pull) = &mut self.pull
@@ -98,20 +103,25 @@ impl Transfer {
             && last.asked_at.is_none_or(|theirs| theirs <= asked_at + REPEAT)
         {
             pull.progress_at = pull.progress_at.max(last.arrived_at);
-            pull.ask_at =
-                pull.ask_at.max(last.arrived_at + (2 * last.arrived_at.since(asked_at)).min(TIMEOUT / 2));
         }
     }
 
-    /// The pull, if it is time to ask for its chunk, which then counts as asked for.
-    fn take_due_pull(&mut self, now: Instant) -> Option<&Pull> {
+    /// The pull or reminder that it is time to send, and to whom.
+    fn take_due_pull(&mut self, shard: ShardId, now: Instant) -> Option<(NodeId, Chunk)> {
         let pull = self
             .pull
             .as_mut()
             .filter(|pull| pull.importing.is_none() && !pull.is_paused && now >= pull.ask_at)?;
-        self.repeat_after = self.repeat_after.max(2 * (now - *pull.asked_at.get_or_insert(now)));
-        pull.ask_at = now + self.repeat_after.clamp(REPEAT, TIMEOUT / 2);
-        Some(pull)
+        let is_reminder = std::mem::replace(&mut pull.is_awaited, true);
+        if !is_reminder {
+            (pull.pulls, pull.asked_at) = (pull.pulls + 1, Some(now));
+        }
+        pull.ask_at = now + REPEAT;
+        let reminder = if is_reminder { pull.pulls } else { 0 };
+        Some((
+            pull.from,
+            Chunk { shard: shard.0, transfer: pull.id, number: pull.chunk, data: Bytes::new(), reminder },
+        ))
     }
 
     /// 0 if no transfer is under way.
@@ -204,9 +214,13 @@ impl Shard {
         transfer.needed.take_if(|(_, at)| now >= *at + SILENCE);
         let source = transfer.source();
         // A transfer outlives a change of leader, for as long as its source goes on answering.
-        let patience =
-            |pull: &Pull| if source.is_some_and(|node| node != pull.from) { 2 * REPEAT } else { TIMEOUT };
-        transfer.pull.take_if(|pull| pull.importing.is_none() && now >= pull.progress_at + patience(pull));
+        let patience = |pull: &Pull| match source {
+            Some(node) if node != pull.from => 2 * REPEAT,
+            _ => TIMEOUT * (1 << transfer.timeouts.min(3)),
+        };
+        let is_silent =
+            |pull: &mut Pull| pull.importing.is_none() && now >= pull.progress_at + patience(pull);
+        transfer.timeouts += u32::from(transfer.pull.take_if(is_silent).is_some());
         if transfer.awaits_room && !cx.view.health.nearly_full {
             (transfer.awaits_room, transfer.retry_at) = (false, now);
         }
@@ -222,6 +236,8 @@ impl Shard {
                 chunk: 0,
                 importing: None,
                 ask_at: now,
+                pulls: 0,
+                is_awaited: false,
                 asked_at: None,
                 progress_at: now,
                 estimated_bytes: size,
@@ -241,10 +257,8 @@ impl Shard {
     pub(super) fn pull(&mut self, cx: &mut Context, log: &mut impl Log) {
         let Some(pull) = &mut self.transfer.pull else { return };
         pull.noted.get_or_insert_with(|| Note::default().append(cx.quotas.next_space(), log));
-        if let Some(pull) = self.transfer.take_due_pull(cx.now) {
-            let ask =
-                Chunk { shard: self.shard.0, transfer: pull.id, number: pull.chunk, data: Bytes::new() };
-            cx.send(pull.from, Kind::Pull(ask));
+        if let Some((from, pull)) = self.transfer.take_due_pull(self.shard, cx.now) {
+            cx.send(from, Kind::Pull(pull));
         }
     }
 
@@ -259,12 +273,18 @@ impl Shard {
         };
         let may_have_last_copy = !self.has_vote() && !self.repair.is_damaged;
         let pull = self.transfer.pull.as_mut().filter(is_next);
+        if chunk.reminder != 0 {
+            if let Some(pull) = pull.filter(|pull| pull.pulls == chunk.reminder) {
+                (pull.is_awaited, pull.ask_at, pull.progress_at) = (false, cx.now, cx.now);
+            }
+            return;
+        }
         let asked_at = pull.as_ref().and_then(|pull| pull.asked_at);
         cx.quotas.note_chunk(from, LastChunk { asked_at, arrived_at: cx.now });
         let Some(pull) = pull else { return };
         match pull.noted.filter(|_| !chunk.data.is_empty()) {
             Some(noted) => {
-                self.transfer.repeat_after = 2 * (cx.now - pull.asked_at.take().unwrap_or(cx.now));
+                (pull.asked_at, pull.is_awaited) = (None, false);
                 pull.received_bytes += chunk.data.len() as u64;
                 cx.quotas.room.count_bytes(chunk.data.len() as u64);
                 pull.ask_at = if is_planned(self.shard, cx.view.node, &cx.view.cluster) {
@@ -417,20 +437,22 @@ mod tests {
         replica.tend_transfer(&mut fixture.context());
         for number in 0..10 {
             for _ in 0..80 {
-                pulls += usize::from(replica.transfer.take_due_pull(fixture.now).is_some());
+                let due = replica.transfer.take_due_pull(ShardId(1), fixture.now);
+                pulls += usize::from(due.is_some_and(|(_, pull)| pull.reminder == 0));
                 fixture.now += runnel_model::config::TICK;
             }
             let pull = replica.transfer.pull.as_mut().unwrap();
             pull.noted = Some(Address::default());
-            let chunk = Chunk { shard: 1, transfer: pull.id, number, data: Bytes::from_static(b"x") };
+            let chunk =
+                Chunk { shard: 1, transfer: pull.id, number, data: Bytes::from_static(b"x"), reminder: 0 };
             replica.chunk_arrived(NodeId(1), chunk, &mut fixture.context());
             let job = replica.transfer.pull.as_ref().unwrap().importing.unwrap();
             replica.imported(job, Ok(None), &mut fixture.context());
         }
-        assert_eq!(pulls, 12);
+        assert_eq!(pulls, 10);
     }
 
-    /// 60 shards pull five chunks each over one link, which carries a chunk in 300 ms. It loses the answer to one pull.
+    /// 60 shards pull five chunks each over one link, which carries a chunk in 2 s. It loses the answer to one pull.
     #[test]
     fn many_transfers_over_one_narrow_link_all_end() {
         let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 60);
@@ -438,25 +460,28 @@ mod tests {
         let mut replicas =
             Vec::from_iter((1..=60).map(|id| Shard::empty(ShardId(id), &mut fixture.context())));
         let (mut link, mut pulls) = (std::collections::VecDeque::new(), 0);
-        for tick in 1..20_000 {
+        for tick in 1..26_000 {
             replicas.retain(|replica| replica.transfer.pull.as_ref().is_none_or(|pull| pull.chunk < 5));
             for replica in &mut replicas {
                 replica.out_of_reach(NodeId(1), 9, &mut fixture.context());
                 replica.tend_transfer(&mut fixture.context());
-                if let Some(pull) = replica.transfer.take_due_pull(fixture.now) {
-                    let (shard, data) = (replica.shard.0, Bytes::from_static(b"x"));
-                    pulls += 1;
-                    link.extend((pulls != 70).then_some(Chunk {
-                        shard,
-                        transfer: pull.id,
-                        number: pull.chunk,
-                        data,
-                    }));
+                match replica.transfer.take_due_pull(replica.shard, fixture.now) {
+                    Some((_, pull @ Chunk { reminder: 0, .. })) => {
+                        pulls += 1;
+                        link.extend(
+                            (pulls != 70).then_some(Chunk { data: Bytes::from_static(b"x"), ..pull }),
+                        );
+                    }
+                    reminder => link.extend(reminder.map(|(_, receipt)| receipt)),
                 }
             }
-            if let Some(chunk) = link.pop_front_if(|_| tick % 12 == 0)
-                && let Some(replica) = replicas.iter_mut().find(|replica| replica.shard.0 == chunk.shard)
+            let mut has_carried_one = tick % 80 == 0;
+            while let Some(chunk) =
+                link.pop_front_if(|it| it.reminder != 0 || std::mem::take(&mut has_carried_one))
             {
+                let Some(replica) = replicas.iter_mut().find(|it| it.shard.0 == chunk.shard) else {
+                    continue;
+                };
                 replica.transfer.pull.iter_mut().for_each(|pull| pull.noted = Some(Address::default()));
                 replica.chunk_arrived(NodeId(1), chunk, &mut fixture.context());
                 if let Some(job) = replica.transfer.pull.as_ref().and_then(|pull| pull.importing) {
@@ -467,7 +492,7 @@ mod tests {
             fixture.context().quotas.recount_pulls(Default::default());
         }
         assert_eq!(replicas.len(), 0, "these have not ended after {pulls} pulls");
-        assert!(pulls < 2 * 60 * 5, "{pulls} pulls");
+        assert_eq!(pulls, 60 * 5 + 1);
     }
 
     #[test]
