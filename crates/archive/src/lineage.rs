@@ -3,7 +3,7 @@
 //! A shard's backups are on one **branch** for as long as each has all that happened before the last. A restore, a salvage and
 //! folders that were put back each begin another, which remembers how far it shares the earlier ones. That is counted in lives,
 //! which rise along a history. So for any two backups there may be a life up to which both have seen every birth, and a
-//! channel of such a life that one of them lacks has died there. If the other has used the channel since they parted, it is
+//! channel of such a life that one of them lacks has died there. If the other has used or suspended the channel since they parted, it is
 //! an earlier state that has died, perhaps by expiring. That, and the absence of any other channel, says nothing.
 
 use std::ops::Range;
@@ -26,6 +26,8 @@ pub struct Kinship {
     pub has_last_entry: bool,
     /// The shard can't have come from the parent's state.
     pub has_diverged: bool,
+    /// The shard has had so many leaders since that it would no longer show a divergence.
+    pub is_too_distant: bool,
     /// They are in different generations. A salvage or the parent's uncommitted entries then explain a divergence.
     pub is_other_generation: bool,
 }
@@ -43,6 +45,7 @@ impl Kinship {
             shown_time: self.shown_time.min(earlier.shown_time),
             has_last_entry: self.has_last_entry && earlier.has_last_entry,
             has_diverged: self.has_diverged || earlier.has_diverged,
+            is_too_distant: self.is_too_distant || earlier.is_too_distant,
             is_other_generation: self.is_other_generation || earlier.is_other_generation,
         }
     }
@@ -118,6 +121,7 @@ pub fn trace(
         let Some((parent, kinship)) = parent else { continue };
         let may_have_lost = has_gone_back
             || kinship.has_diverged
+            || kinship.is_too_distant && cluster.backed_up_at != parent.backup.taken_at
             || !kinship.has_last_entry && parent.was_salvaged_since(cluster, shard.shard);
         if parent.is_of(cluster) && !may_have_lost {
             (shard.branch, shard.forks) = (parent.shard.branch, parent.shard.forks.clone());

@@ -12,6 +12,7 @@ use crate::codec::Malformed;
 use crate::cold::LastPack;
 use crate::early_dates::EarlyDates;
 use crate::ids::{GroupId, LogTime, SessionId, TopicId};
+use crate::landmarks::Landmark;
 
 /// When the verdicts take up more than this, the older half is dropped.
 const MAX_VERDICT_BYTES: usize = 256 << 10;
@@ -79,6 +80,9 @@ pub struct Summary {
     /// reaches can tell which of its entries are committed.
     #[prost(message, repeated, tag = "19")]
     pub ended_terms: Vec<LogEnd>,
+    /// When the latest terms began, oldest first.
+    #[prost(message, repeated, tag = "40")]
+    pub landmarks: Vec<Landmark>,
     /// Every offset that was given out before this generation is refused. It is 0 if there is no such generation.
     #[prost(uint64, tag = "27")]
     pub offsets_void_before: u64,
@@ -204,6 +208,7 @@ impl Summary {
             early_dates: self.early_dates.clone(),
             generations: self.generations.clone(),
             ended_terms: self.ended_terms.clone(),
+            landmarks: self.landmarks.clone(),
             splits: self.splits.clone(),
             topics: Vec::new(),
             cluster: None,

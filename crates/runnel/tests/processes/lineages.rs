@@ -94,6 +94,53 @@ async fn the_death_of_a_channel_s_earlier_state_says_nothing_of_its_later_messag
     assert_eq!(history.bodies("chat").await, ["earlier", "later"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_death_of_a_channel_says_nothing_of_a_backup_in_which_it_has_since_been_suspended() {
+    let mut history = History::begin();
+    history.send(&["chat"], "hello").await;
+    let monday = history.back_up().await;
+    history.run("channel suspend chat --for 1d").await.ok();
+    let tuesday = history.back_up().await;
+    history.restore(&format!("--backup {monday}")).await;
+    // The archive can't tell this from an expiry.
+    history.run("channel delete chat --force").await.ok();
+    history.run("cluster erase --archive archive").await.failed(1, &tuesday);
+    history.restore(&format!("--backup {tuesday}")).await;
+    assert_eq!(history.bodies("chat").await, ["hello"]);
+}
+
+/// The channel `lost` is backed up by `command` in a run that is then undone. The next run leaves no channel that shows it.
+async fn go_back_without_a_trace(command: &str) -> (History, String) {
+    let mut history = History::begin();
+    history.send(&["kept"], "hello").await;
+    history.copy_folders("copy");
+    history.send(&["lost"], "hello").await;
+    if command.contains("undone-1") {
+        history.copy_folders("undone");
+    }
+    let undone = history.run(command).await.json()["backup"].as_str().unwrap().to_owned();
+    history.put_folders_back("copy");
+    history.send(&["brief"; 40], "hello").await;
+    history.run("channel delete brief --force").await.ok();
+    (history, undone)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn going_back_is_seen_with_two_archives_after_a_backup_of_folders_and_after_many_elections() {
+    for (source, restarts) in [("", 0), ("undone-1", 0), ("", 34)] {
+        let (mut history, undone) =
+            go_back_without_a_trace(&format!("backup --json --to archive {source}")).await;
+        for _ in 0..restarts {
+            history.cluster.restart(A).unwrap();
+            history.send(&["kept"], "again").await;
+        }
+        history.run("backup --to other").await.ok();
+        history.back_up().await;
+        history.restore(&format!("--backup {undone}")).await;
+        assert_eq!(history.channels().await, ["kept", "lost"], "{source:?}, {restarts} restarts");
+    }
+}
+
 /// Two of three nodes lose their disks.
 async fn salvage_from_the_first(history: &mut History) {
     history.cluster.kill_all();

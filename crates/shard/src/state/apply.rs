@@ -237,6 +237,7 @@ impl State {
             }
         }
         self.summary.time = self.summary.time.max(time);
+        self.summary.note_landmark(entry.header.term, entry.header.index);
         self.latest = self.summary.time;
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
         for (at, command) in entry.commands.iter().enumerate() {
