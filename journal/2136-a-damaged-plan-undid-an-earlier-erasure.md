@@ -6,4 +6,4 @@
 
 **Fix.** Such a restore is refused, and names the plan.
 
-**Test.** `selection::tests`.
+**Test.** That of 2143, whose fix has replaced this one.

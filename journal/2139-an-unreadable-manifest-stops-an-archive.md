@@ -1,9 +1,12 @@
-# One unreadable manifest stops an archive (open)
+# One unreadable manifest stopped an archive
 
 **How it showed.** An independent test of the fixes of backups found it, with the case `one-unreadable-old-manifest-stops-all-backups`. Backups, checks and restores all ended with 1, and named the file.
 
-**Cause.** Every command reads all manifests, and only damage is passed over.
+**Cause.** Every command reads all manifests, and only damage was passed over.
 
-**Fix.** None yet. An error that may pass must not count as damage, since a prune would act on that.
+**Fix.** A command needs only the backup that it works on, and those after it. So a manifest that can't be read is listed as `unreadable` if a later one can, and fails just the commands that begin at or before it.
+It does not count as damage, since the error may pass: a prune would then have removed files that it shares, and two nodes of a restore could select differently. An erasure names it.
 
-**Test.** The case, which is expected to fail.
+**Cost.** None.
+
+**Test.** `damaged_archives::an_unreadable_old_manifest_stops_only_what_needs_it`.

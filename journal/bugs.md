@@ -505,8 +505,12 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2136](2136-a-damaged-plan-undid-an-earlier-erasure.md) A damaged plan undid an erasure of format 6.
 - [2137](2137-a-prune-undid-an-erasure-in-an-outdated-backup.md) A prune undid an erasure in an outdated backup.
 - [2138](2138-a-second-archive-hides-going-back.md) A second archive hid that folders were put back.
-- [2139](2139-an-unreadable-manifest-stops-an-archive.md) One unreadable manifest stops an archive (open).
+- [2139](2139-an-unreadable-manifest-stops-an-archive.md) One unreadable manifest stopped an archive.
 - [2140](2140-an-expiry-hid-a-suspended-channel.md) An expiry on another branch hid a suspended channel.
+- [2141](2141-lost-records-blocked-complete-backups.md) A later backup's lost records blocked backups that were called complete.
+- [2142](2142-an-earlier-erasure-missed-a-passed-over-backup.md) An erasure of format 6 missed a backup that a restore had passed over.
+- [2143](2143-a-copied-plan-undid-an-erasure.md) A copied plan undid an erasure of format 6.
+- [2144](2144-an-interrupted-prune-undid-an-erasure.md) An interrupted prune undid an erasure in an outdated backup.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

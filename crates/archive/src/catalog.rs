@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::archive::{BACKUPS, backup_number, backup_of, damage_mark, manifest_file};
 use crate::format::Manifest;
-use crate::{Archive, Error, READING_THREADS, lineage, selection, with_threads};
+use crate::{Archive, Error, READING_THREADS, lineage, with_threads};
 
 /// What is known of a finished backup without reading its messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +19,10 @@ pub enum State {
     Outdated,
     /// Its manifest is damaged, one of its files is missing, or the last check has found damage.
     Damaged,
-    /// A restore needs a later backup to tell what has been deleted since, and that one's manifest is damaged.
+    /// The system has refused to read its manifest, which may pass.
+    Unreadable,
+    /// A restore needs another backup to tell what has been deleted since, and that one can't. Only
+    /// [`list`](crate::list) finds this out.
     Blocked,
 }
 
@@ -40,6 +43,8 @@ pub struct Catalog {
     pub backups: Vec<Listed>,
     /// Every file of a backup, finished or not, with its size.
     pub(crate) files: BTreeMap<String, u64>,
+    /// The place of the last backup that is unreadable, and what the system has said.
+    unreadable: Option<(usize, String)>,
 }
 
 impl Listed {
@@ -75,23 +80,27 @@ impl Catalog {
         let files = archive.objects.sizes(BACKUPS)?;
         let mut names = folders(&files);
         names.retain(|name| files.contains_key(&manifest_file(name)));
-        let mut backups: Vec<Listed> = with_threads(READING_THREADS, || {
-            names.par_iter().map(|name| Listed::read(archive, name, &files)).collect::<Result<_, _>>()
-        })?;
+        let read: Vec<_> = with_threads(READING_THREADS, || {
+            names.par_iter().map(|name| Listed::read(archive, name, &files)).collect()
+        });
+        let last_intact = read.iter().rposition(|it| it.as_ref().is_ok_and(|it| it.outline.is_some()));
+        let (mut backups, mut unreadable) = (Vec::with_capacity(read.len()), None);
+        for (place, listed) in read.into_iter().enumerate() {
+            backups.push(match listed {
+                Err(error @ Error::Io { .. }) if Some(place) < last_intact => {
+                    unreadable = Some((place, error.to_string()));
+                    Listed { name: names[place].into(), state: State::Unreadable, outline: None }
+                }
+                listed => listed?,
+            });
+        }
         for place in 0..backups.len() {
             let outline = backups[place].outline.as_ref();
             if outline.is_some_and(|it| lineage::why_outdated(it, &backups[..place]).is_some()) {
                 backups[place].state = State::Outdated;
             }
         }
-        for place in 0..backups.iter().rposition(|it| it.outline.is_none()).unwrap_or(0) {
-            if backups[place].state == State::Complete
-                && selection::later_backups(&backups[place..], false).is_err()
-            {
-                backups[place].state = State::Blocked;
-            }
-        }
-        Ok(Catalog { backups, files })
+        Ok(Catalog { backups, files, unreadable })
     }
 
     /// The backup with the latest state.
@@ -110,10 +119,13 @@ impl Catalog {
         folders(&self.files)
     }
 
-    /// A backup, and all after it.
+    /// A backup, and all after it. None of them may be unreadable.
     pub fn since(&self, name: &str) -> Result<&[Listed], Error> {
-        let why = match self.backups.iter().position(|it| it.name == name) {
-            Some(place) => return Ok(&self.backups[place..]),
+        let why: &str = match self.backups.iter().position(|it| it.name == name) {
+            Some(place) => match &self.unreadable {
+                Some((last, why)) if place <= *last => &format!("needs a manifest that can't be read: {why}"),
+                _ => return Ok(&self.backups[place..]),
+            },
             None if self.folders().contains(&name) => {
                 "was never finished, has been pruned, or has lost its manifest"
             }

@@ -61,7 +61,7 @@ pub use prune::{Pruned, Retention, prune};
 pub use restore::{check_target, restore};
 pub use sealing::ArchiveKey;
 pub use selection::backups_beyond_erasure;
-pub use verify::{Damage, assess, verify};
+pub use verify::{Damage, assess, list, verify};
 
 /// How many shards a restore or a check reads at once.
 const READING_THREADS: usize = 8;

@@ -135,11 +135,20 @@ pub fn trace(
 
 /// These backups, with a lineage for those of format 6, which have recorded none.
 pub fn traced(backups: &[Listed], plans: &[Plan]) -> Vec<Listed> {
+    traced_with(backups, plans, Kinship::default())
+}
+
+/// The same if no salvage between two backups of format 6 has lost anything.
+pub fn traced_without_losses(backups: &[Listed], plans: &[Plan]) -> Vec<Listed> {
+    traced_with(backups, plans, Kinship { shown_life: u64::MAX, shown_time: u64::MAX, ..Kinship::default() })
+}
+
+fn traced_with(backups: &[Listed], plans: &[Plan], assumed: Kinship) -> Vec<Listed> {
     let mut traced = Vec::<Listed>::with_capacity(backups.len());
     for mut listed in backups.iter().cloned() {
         if let Some(backup) = listed.outline.as_mut().filter(|it| !it.has_lineage()) {
             let branch = backup.cluster.id ^ backup.cluster.epoch;
-            trace(backup, (&traced, plans), |_| Kinship::default(), || branch);
+            trace(backup, (&traced, plans), |_| assumed, || branch);
         }
         traced.push(listed);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::archive::{BACKUPS, backup_folder, backup_number, backup_of, damage_mark, manifest_file};
 use crate::catalog::{Catalog, Listed, State};
-use crate::selection::follows_erasure;
+use crate::selection::may_follow_erasure;
 use crate::verify::verify_listed;
 use crate::{Archive, Error};
 
@@ -39,6 +39,8 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
         first => first.min(newest_that_restores(archive, &catalog)?),
     };
     let (removed, kept) = catalog.backups.split_at(keep_needed_erasures(&catalog.backups, first));
+    // A backup whose manifest can't be read just now may use any earlier file.
+    catalog.since(&kept[0].name)?;
     let mut used = BTreeSet::new();
     for Listed { name, outline, .. } in kept {
         match outline {
@@ -60,8 +62,11 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
     let pruned =
         Pruned { backups: removed.iter().map(|it| it.name.clone()).collect(), bytes: unused.values().sum() };
     if !is_dry_run {
-        // One by one, so that no backup outlasts a later one that says what has been deleted since.
-        pruned.backups.iter().try_for_each(|name| objects.remove(vec![manifest_file(name)]))?;
+        // One by one, so that no backup outlasts one that says what has been deleted since. For an outdated backup, that may
+        // be an earlier one.
+        let (outdated, current): (Vec<_>, Vec<_>) =
+            removed.iter().partition(|it| it.state == State::Outdated);
+        outdated.iter().chain(&current).try_for_each(|it| objects.remove(vec![manifest_file(&it.name)]))?;
         objects.remove(unused.into_keys().collect())?;
         let in_use = BTreeSet::from_iter(used.iter().map(|file| backup_of(file)));
         for name in objects.children(BACKUPS)?.iter().filter(|it| is_old(it) && !in_use.contains(it.as_str()))
@@ -99,7 +104,7 @@ fn first_to_retain(backups: &[Listed], retention: Retention, now: u64) -> usize 
 /// An outdated backup may have what was erased before it was written, so the records of those erasures stay as long as it does.
 fn keep_needed_erasures(backups: &[Listed], first: usize) -> usize {
     let keeps_outdated = backups[first..].iter().any(|it| it.state == State::Outdated);
-    backups[..first].iter().position(|it| keeps_outdated && follows_erasure(it)).unwrap_or(first)
+    backups[..first].iter().position(|it| keeps_outdated && may_follow_erasure(it)).unwrap_or(first)
 }
 
 /// It trusts no earlier check, since damage may have come or gone since.

@@ -23,7 +23,7 @@ use crate::archive::backup_number;
 use crate::catalog::Catalog;
 use crate::folders::{create_folder, is_ignored, names, sync_folder};
 use crate::format::{Plan, ShardManifest};
-use crate::selection::{Selection, follows_erasure};
+use crate::selection::Selection;
 use crate::shard_reader::{Item, check_block, read_messages, read_summary};
 use crate::{Archive, Error};
 
@@ -129,7 +129,7 @@ fn check_plan(archive: &Archive, catalog: &Catalog, plan: &Plan) -> Result<(), E
     let last_known =
         plan.later_backups.iter().chain([&plan.backup]).filter_map(|name| backup_number(name)).max();
     let mut unknown = catalog.backups.iter().filter(|it| backup_number(&it.name) > last_known);
-    match unknown.find(|it| it.current().is_some() && follows_erasure(it)) {
+    match unknown.find(|it| it.current().is_some_and(|it| it.follows_erasure)) {
         Some(erasure) => refused(format!(
             "would bring back what was erased before backup {}. If its cluster is running, start this node on an empty \
              folder instead. Otherwise make a new plan",

@@ -45,12 +45,12 @@ pub fn later_backups(backups: &[Listed], undelete: bool) -> Result<Vec<String>, 
 pub fn backups_to_go_by(catalog: &Catalog, name: &str, undelete: bool) -> Result<Vec<String>, Error> {
     let since = catalog.since(name)?;
     let earlier = &catalog.backups[..catalog.backups.len() - since.len()];
-    let erasures = earlier.iter().filter(|it| since[0].state == State::Outdated && follows_erasure(it));
+    let erasures = earlier.iter().filter(|it| since[0].state == State::Outdated && may_follow_erasure(it));
     Ok(erasures.map(|it| it.name.clone()).chain(later_backups(since, undelete)?).collect())
 }
 
-pub fn follows_erasure(backup: &Listed) -> bool {
-    backup.outline.as_ref().is_some_and(|it| it.follows_erasure)
+pub fn may_follow_erasure(backup: &Listed) -> bool {
+    backup.outline.as_ref().is_none_or(|it| it.follows_erasure)
 }
 
 fn without_later_backup(file: &dyn std::fmt::Display) -> Error {
@@ -74,12 +74,14 @@ pub fn backups_beyond_erasure(archive: &Archive, record: &str) -> Result<Vec<Str
                     .is_some_and(|it| it.last_life >= shard.last_life && it.time >= shard.time)
             })
         };
-        if traced[0].outline.iter().flat_map(|it| &it.shards).all(is_covered) {
+        if listed.state != State::Unreadable
+            && traced[0].outline.iter().flat_map(|it| &it.shards).all(is_covered)
+        {
             return Ok(false);
         }
         let later_backups = backups_to_go_by(&catalog, &listed.name, true)?;
         let plan = Plan { backup: listed.name.clone(), later_backups, ..Plan::default() };
-        Selection::of(archive, &catalog, &plan)?.has_more_than(&erased)
+        Selection::of(archive, &catalog, &plan)?.has_more_than(&erased, |_, _| Some(u64::MAX))
     };
     let (mut names, earlier) = (Vec::new(), catalog.backups.len() - catalog.since(record)?.len());
     for listed in &catalog.backups[..earlier] {
@@ -105,7 +107,6 @@ impl<'a> Selection<'a> {
     pub fn of(archive: &'a Archive, catalog: &Catalog, plan: &'a Plan) -> Result<Selection<'a>, Error> {
         // All nodes must select alike, so this depends on no earlier backup, which a prune may remove meanwhile.
         let (backups, plans) = (catalog.since(&plan.backup)?, archive.plans()?.intact);
-        refuse_untraceable_erasure(backups, &plans)?;
         let traced = lineage::traced(backups, &plans);
         let read = |name: &String| {
             let mut manifest = archive.manifest(name)?;
@@ -127,7 +128,35 @@ impl<'a> Selection<'a> {
             let Manifest { shards, .. } = read(name).map_err(in_later_backup)?;
             later_shards.extend(shards.into_iter().filter(|shard| !shard.blocks.is_empty()));
         }
-        Ok(Selection { backup, archive, plan, later_shards })
+        let selection = Selection { backup, archive, plan, later_shards };
+        for name in untraced_erasures(catalog, &backups[0]) {
+            let erased = read(name).map_err(in_later_backup)?;
+            if selection.may_undo(name, &erased, &lineage::traced_without_losses(&catalog.backups, &plans))? {
+                return Err(Error::Refused(format!(
+                    "this restore could bring back what was erased before backup {name}. An earlier release took that one \
+                     after a restore or a salvage, and did not record which channels were lost and which were deleted. \
+                     Restore a later backup. Or move that one's manifest out of the archive and plan again, which brings \
+                     back both kinds"
+                )));
+            }
+        }
+        Ok(selection)
+    }
+
+    /// Whether it selects a channel that an erasure's backup lacks, although its cluster may have had that channel.
+    /// `lossless` has the most that the backups can have in common.
+    fn may_undo(&self, name: &str, erased: &Manifest, lossless: &[Listed]) -> Result<bool, Error> {
+        let find = |name: &str, shard: &ShardManifest| {
+            let outline = lossless.iter().find(|it| it.name == name)?.outline.as_ref()?;
+            outline.shards.iter().find(|it| it.shard == shard.shard)
+        };
+        self.has_more_than(erased, |own, later| {
+            let common = find(&self.plan.backup, own).zip(find(name, later));
+            let most = common.and_then(|(own, later)| common_history(own, later));
+            let last_life = most.map_or(u64::MAX, |it| it.last_life);
+            let is_judged = |it: Fork| it.last_life >= last_life && it.time >= own.time;
+            (!common_history(own, later).is_some_and(is_judged)).then_some(last_life)
+        })
     }
 
     /// The selected channels of one of the backup's shards, which has this summary.
@@ -163,12 +192,22 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Whether it selects any channel that another backup lacks.
-    fn has_more_than(&self, other: &Manifest) -> Result<bool, Error> {
-        let all = Fork { branch: 0, last_life: u64::MAX, time: u64::MAX };
+    /// Whether it selects any channel that another backup lacks, up to the life that `last_life` gives for a shard of each.
+    fn has_more_than(
+        &self,
+        other: &Manifest,
+        last_life: impl Fn(&ShardManifest, &ShardManifest) -> Option<u64>,
+    ) -> Result<bool, Error> {
         for shard in &self.backup.shards {
+            let up_to = |it| Some((it, Fork { branch: 0, last_life: last_life(shard, it)?, time: u64::MAX }));
+            let later = Vec::from_iter(
+                other.shards.iter().filter(|it| it.overlaps(&shard.hashes())).filter_map(up_to),
+            );
+            if later.is_empty() {
+                continue;
+            }
             let summary = read_summary(self.archive, shard)?;
-            let mut in_other = self.filter_by(other.shards.iter().map(|it| (it, all)), shard, &summary);
+            let mut in_other = self.filter_by(later.into_iter(), shard, &summary);
             for channel in self.channels(shard, &summary) {
                 if !in_other.selects(&channel?)? {
                     return Ok(true);
@@ -199,24 +238,15 @@ impl<'a> Selection<'a> {
     }
 }
 
-/// Only the plans say how an erasure's record of format 6 descends from the first of these backups.
-fn refuse_untraceable_erasure(backups: &[Listed], plans: &[Plan]) -> Result<(), Error> {
-    let (Some(first), mut unplanned) = (&backups[0].outline, None) else { return Ok(()) };
-    for (name, later) in backups.iter().filter_map(|it| Some((&it.name, it.current()?))) {
-        let id = later.cluster.id;
-        if later.cluster.replaced_ids.contains(&first.cluster.id)
-            && plans.iter().all(|it| it.cluster.id != id)
-        {
-            unplanned = Some(id);
-        }
-        if let Some(id) = unplanned.filter(|_| later.follows_erasure && !later.has_lineage()) {
-            return Err(Error::Refused(format!(
-                "the plan of cluster {id:016x} is damaged or missing, so this restore could bring back what was erased \
-                 before backup {name}. Copy plans/{id:016x} from an archive that has it intact, or restore a later backup"
-            )));
-        }
-    }
-    Ok(())
+/// The erasures of format 6 that a restore of this backup must keep, although a restore or a salvage lies in between. That
+/// format has no lineage, and its `cluster erase` promised to cover every backup all the same.
+pub fn untraced_erasures<'a>(catalog: &'a Catalog, backup: &Listed) -> Vec<&'a String> {
+    let identity = |it: &Manifest| (it.cluster.id, it.cluster.epoch);
+    let own = backup.outline.as_ref().map(identity);
+    let is_untraced = |it: &Manifest| it.follows_erasure && !it.has_lineage() && Some(identity(it)) != own;
+    let binding =
+        catalog.backups.iter().skip_while(|it| backup.state != State::Outdated && it.name != backup.name);
+    binding.filter(|it| it.current().is_some_and(is_untraced)).map(|it| &it.name).collect()
 }
 
 fn in_later_backup(error: Error) -> Error {
@@ -263,28 +293,5 @@ impl Filter<'_> {
             }
         }
         Ok(true)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use runnel_proto::wire::Cluster;
-
-    use super::*;
-
-    #[test]
-    fn an_erasure_of_format_6_is_not_passed_over_for_lack_of_its_cluster_s_plan() {
-        let restored = Cluster { id: 2, replaced_ids: vec![1], ..Cluster::default() };
-        let listed = |cluster, follows_erasure| {
-            let backup =
-                Manifest { cluster, follows_erasure, shards: vec![Default::default()], ..Default::default() };
-            Listed { name: String::new(), state: State::Complete, outline: Some(backup) }
-        };
-        let backups =
-            [listed(Cluster { id: 1, ..Cluster::default() }, false), listed(restored.clone(), true)];
-        assert!(refuse_untraceable_erasure(&backups, &[]).is_err());
-        assert!(
-            refuse_untraceable_erasure(&backups, &[Plan { cluster: restored, ..Plan::default() }]).is_ok()
-        );
     }
 }

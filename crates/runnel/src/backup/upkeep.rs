@@ -71,9 +71,13 @@ fn list(archive: &Archive, output: &Connection) -> Result<()> {
     let unusable = |name: &str, state: &str| {
         output.answer(format!("{name}  {state}"), json!({ "backup": name, "state": state }))
     };
-    let catalog = Catalog::read(archive)?;
+    let catalog = runnel_archive::list(archive)?;
     for Listed { name, state, .. } in &catalog.backups {
         let state = match state {
+            State::Unreadable => {
+                unusable(name, "unreadable")?;
+                continue;
+            }
             State::Complete => "complete",
             State::Incomplete => "incomplete",
             State::Outdated => "outdated",

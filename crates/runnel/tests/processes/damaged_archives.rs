@@ -5,6 +5,8 @@ use std::fs;
 use runnel_client::{Code, NodeId, Start};
 
 use crate::harness::history::{History, flip_first_bit};
+use crate::harness::lying_store::{ARCHIVE, Lie, LyingStore};
+use crate::harness::program::{run, runnel};
 use crate::harness::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -149,4 +151,42 @@ async fn one_bad_bit_in_the_records_costs_no_channel_and_undoes_no_erasure() {
         assert_eq!(history.channels().await, ["chat"]);
         assert_eq!(history.bodies("chat").await, ["hello"]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_backup_is_called_complete_while_it_needs_a_later_one_s_lost_records() {
+    let history = History::begin();
+    history.send(&["chat"], "hello").await;
+    let first = history.back_up().await;
+    fs::remove_file(history.file(&history.back_up().await, ".records")).unwrap();
+    assert_eq!(history.states().await, ["blocked", "damaged"]);
+
+    let records = history.file(&history.back_up().await, ".records");
+    assert_eq!(history.states().await, ["complete", "damaged", "complete"]);
+    fs::write(&records, vec![0; fs::read(&records).unwrap().len()]).unwrap();
+    history.run(&format!("backup verify archive --backup {first}")).await.failed(1, "a later backup");
+    assert_eq!(history.states().await, ["blocked", "damaged", "damaged"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unreadable_old_manifest_stops_only_what_needs_it() {
+    let (history, store) = (History::begin(), LyingStore::start().await);
+    let run = async |words: &str| {
+        let mut command = runnel(&format!("{words} {ARCHIVE}"));
+        store.introduce_to(&mut command).env("RUNNEL_SERVERS", history.cluster.servers());
+        run(command.current_dir(&history.place)).await
+    };
+    history.send(&["chat"], "hello").await;
+    let first = run("backup --json --to").await.json()["backup"].as_str().unwrap().to_owned();
+    run("backup --full --to").await.ok();
+    let manifest = format!("{first}/manifest");
+    store.lie(move |request| request.key.ends_with(&manifest).then_some(Lie::Status(403)));
+    for words in ["backup --to", "backup verify", "restore --as-copy --data restored --from"] {
+        run(words).await.ok();
+    }
+    assert_eq!(run("backup list --json").await.json_lines()[0]["state"], "unreadable");
+    run("backup prune --keep-last 3").await.failed(1, "can't be read");
+    run("cluster erase --archive").await.failed(1, &first);
+    run("backup prune --keep-last 1").await.ok();
+    assert_eq!(run("backup list --json").await.json()["state"], "complete");
 }

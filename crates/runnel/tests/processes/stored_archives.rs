@@ -6,13 +6,17 @@
 use std::fs;
 use std::path::Path;
 
+use runnel_bench::cluster::disk;
 use serde_json::Value;
 
+use crate::harness::history::flip_first_bit;
 use crate::harness::isolation::isolated;
+use crate::harness::lying_store::{ARCHIVE, Lie, LyingStore};
 use crate::harness::program::{Ended, Running, run, runnel};
 use crate::stored::{assert_says_the_same, unpack};
 
 const FIXTURE: &str = "archives-6-a6452b6b";
+const ERASURES: &str = "erasures-6-a6452b6b";
 
 async fn command(root: &Path, words: &str) -> Ended {
     run(runnel(words).current_dir(root)).await
@@ -73,4 +77,64 @@ async fn a_backup_takes_over_none_of_the_wrong_messages_that_one_of_format_6_may
         assert_restores(root.path(), "--as-copy --from gone-back", "last-answers.json").await;
     })
     .await;
+}
+
+async fn listed(root: &Path, archive: &str, field: &str) -> Vec<String> {
+    let lines = command(root, &format!("backup list --json {archive}")).await.json_lines();
+    lines.iter().map(|line| line[field].as_str().unwrap().into()).collect()
+}
+
+async fn restore_backup(root: &Path, archive: &str, place: usize) -> Ended {
+    let name = &listed(root, archive, "backup").await[place];
+    command(root, &format!("restore --as-copy --undelete --data restored --backup {name} --from {archive}"))
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_of_format_6_holds_for_a_backup_that_a_restore_had_passed_over() {
+    isolated(async |_| {
+        let root = unpack(ERASURES);
+        let root = root.path();
+        restore_backup(root, "passed-over", 1).await.failed(1, "what was erased");
+        assert_eq!(listed(root, "passed-over", "state").await, ["complete", "blocked", "complete"]);
+        let names = listed(root, "passed-over", "backup").await;
+        for flags in
+            [format!("--as-copy --backup {}", names[0]), format!("--prefix chat --backup {}", names[1])]
+        {
+            assert_restores(root, &format!("{flags} --undelete --from passed-over"), "answers.json").await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_of_format_6_holds_in_a_second_archive_with_or_without_the_first_one_s_plans() {
+    let root = unpack(ERASURES);
+    let root = root.path();
+    restore_backup(root, "second", 0).await.failed(1, "what was erased");
+    disk::copy(&root.join("passed-over/plans"), &root.join("second/plans")).unwrap();
+    restore_backup(root, "second", 0).await.failed(1, "what was erased");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outdated_backup_is_never_restored_without_the_erasure_before_it() {
+    let (root, store) = (unpack(ERASURES), LyingStore::start().await);
+    let (root, folder) = (root.path(), root.path().join("outdated"));
+    let names = listed(root, "outdated", "backup").await;
+    assert_eq!(listed(root, "outdated", "state").await[3], "outdated");
+    let [erasure, outdated] = [1, 3].map(|place| format!("backups/{}/manifest", names[place]));
+    for deletions in 0..5 {
+        for file in disk::files(&folder) {
+            let key = format!("archive/{}", file.strip_prefix(&folder).unwrap().display());
+            store.objects().insert(key, fs::read(file).unwrap());
+        }
+        let mut allowed = 0..deletions;
+        store.lie(move |it| (it.method == "POST" && allowed.next().is_none()).then_some(Lie::Status(403)));
+        let mut prune = runnel(&format!("backup prune --keep-last 1 {ARCHIVE}"));
+        assert_eq!(run(store.introduce_to(&mut prune)).await.status, Some(1));
+        let has = |file: &str| store.objects().contains_key(&format!("archive/{file}"));
+        assert!(has(&erasure) || !has(&outdated), "after {deletions} deletions");
+    }
+    flip_first_bit(&folder.join(erasure));
+    restore_backup(root, "outdated", 3).await.failed(1, "is damaged");
 }

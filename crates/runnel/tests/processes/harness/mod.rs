@@ -14,6 +14,7 @@ pub mod holder;
 #[cfg(target_os = "linux")]
 pub mod isolation;
 mod ledger;
+pub mod lying_store;
 mod members;
 pub mod program;
 mod steps;
