@@ -499,7 +499,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2130](2130-an-erasure-missed-the-second-archive.md) After a restore, an erasure did not cover a second archive.
 - [2131](2131-a-plan-kept-an-erased-name.md) A plan kept an erased name.
 - [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore (open).
-- [2133](2133-a-slow-clock-lowers-fencing-tokens.md) A plan under a slow clock gives out lower fencing tokens (open).
+- [2133](2133-a-slow-clock-lowers-fencing-tokens.md) A plan under a slow clock gave out lower fencing tokens.
 - [2134](2134-one-bad-byte-in-the-records-cost-a-shard.md) One bad byte in a backup's records cost a shard.
 - [2135](2135-an-expiry-on-another-branch-passed-for-a-deletion.md) An expiry on another branch passed for a deletion.
 - [2136](2136-a-damaged-plan-undid-an-earlier-erasure.md) A damaged plan undid an erasure of format 6.
@@ -511,6 +511,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2142](2142-an-earlier-erasure-missed-a-passed-over-backup.md) An erasure of format 6 missed a backup that a restore had passed over.
 - [2143](2143-a-copied-plan-undid-an-erasure.md) A copied plan undid an erasure of format 6.
 - [2144](2144-an-interrupted-prune-undid-an-erasure.md) An interrupted prune undid an erasure in an outdated backup.
+- [2145](2145-a-copied-volume-restored-a-plan-twice.md) A copy of an archive's whole volume restored a plan twice.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

@@ -20,6 +20,10 @@ use crate::{Archive, Error};
 
 const PLANS: &str = "plans";
 const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+/// While a cluster's numbers are ahead of the clocks, each salvage adds a whole generation to them. A plan leaves room for so many.
+const UNSEEN_SALVAGES: u64 = 4;
+/// A generation that follows another at once may begin a little ahead of the clocks.
+const CLOCK_TOLERANCE_MILLIS: u64 = 1_000;
 
 /// What is restored of a backup, and as what.
 #[derive(Clone, Debug, Default)]
@@ -72,12 +76,17 @@ pub fn plan(
         highest = highest.max(earlier.cluster.version);
         replaced.extend((!earlier.is_copy).then_some(earlier.cluster.id));
     }
+    let is_copy = options.is_copy || !options.prefix.is_empty();
+    let is_ahead = |number: u64, time: u64| number / 1_000 > time + CLOCK_TOLERANCE_MILLIS;
+    let mut outlines = catalog.backups.iter().flat_map(|it| &it.outline);
+    if !is_copy && (is_ahead(highest, now) || outlines.any(|it| is_ahead(it.cluster.version, it.taken_at))) {
+        highest += UNSEEN_SALVAGES * offline::GENERATION;
+    }
     let random_id = || rand::random::<u64>().max(1);
     let founders = founders.into_iter().map(|founder| Member { founding_disk: random_id(), ..founder });
     let mut cluster = offline::refound(&manifest.cluster, random_id(), founders.collect(), highest, now);
     cluster.bucket = options.bucket.unwrap_or(cluster.bucket);
     cluster.backed_up_at = manifest.taken_at.min(now).max(1);
-    let is_copy = options.is_copy || !options.prefix.is_empty();
     if !is_copy {
         cluster.replace(replaced);
     }

@@ -209,7 +209,10 @@ fn load(
     selection.recount(shard, &mut summary)?;
     let channels = selection.channels(shard, &summary);
     let mut loader = Loader::new(store, offline::refounded_space(id));
-    loader.summary(&offline::refounded_summary(&plan.cluster, id, summary)).map_err(&failed)?;
+    let mut summary = offline::refounded_summary(&plan.cluster, id, summary);
+    // All replicas must agree, and an earlier release may have restored other nodes of its own plan.
+    summary.is_newly_restored = plan.home.is_some();
+    loader.summary(&summary).map_err(&failed)?;
     read_messages(archive, shard, channels, |item| match item {
         Item::Channel(key, record) => loader.record(key, record).map_err(&failed),
         Item::Message(seq, message) => loader.message(seq, message).map_err(&failed),

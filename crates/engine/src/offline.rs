@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use runnel_cluster::control;
 use runnel_cluster::control::salvage;
-pub use runnel_cluster::control::salvage::GENERATION_LEAP;
+pub use runnel_cluster::control::salvage::{GENERATION, GENERATION_LEAP};
 use runnel_model::codec::Malformed;
 use runnel_model::config::Config;
 use runnel_model::counters::Counters;

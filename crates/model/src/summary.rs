@@ -83,6 +83,9 @@ pub struct Summary {
     /// When the latest terms began, oldest first.
     #[prost(message, repeated, tag = "40")]
     pub landmarks: Vec<Landmark>,
+    /// The shard has been restored, and has applied no entry with a time since.
+    #[prost(bool, tag = "41")]
+    pub is_newly_restored: bool,
     /// Every offset that was given out before this generation is refused. It is 0 if there is no such generation.
     #[prost(uint64, tag = "27")]
     pub offsets_void_before: u64,

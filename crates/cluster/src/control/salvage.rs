@@ -25,12 +25,12 @@ use runnel_proto::{Code, Error, NodeId, ShardId};
 use super::{REPLICAS, members, witnesses};
 
 /// More versions, terms, lives, tokens or sessions than a generation gives out in one shard.
-const GENERATION: u64 = 1 << 40;
+pub const GENERATION: u64 = 1 << 40;
 /// An entry whose term is this far above that of the entry before it begins a generation. Elections alone would have to
 /// fail for hours on end to get there, by when the shard has forgotten its sessions anyway.
 pub const GENERATION_LEAP: u64 = 100_000;
 /// JavaScript's numbers are exact below this, which in microseconds is the year 2255.
-const MAX_EXACT: u64 = 1 << 53;
+pub const MAX_EXACT: u64 = 1 << 53;
 /// A salvage leaves room for so many topics and groups that the survivors have not heard of, and for at least half as
 /// many nodes.
 pub const IDS: u32 = 1_000;

@@ -142,7 +142,7 @@ async fn going_back_is_seen_with_two_archives_after_a_backup_of_folders_and_afte
 }
 
 /// Two of three nodes lose their disks.
-async fn salvage_from_the_first(history: &mut History) {
+pub async fn salvage_from_the_first(history: &mut History) {
     history.cluster.kill_all();
     for node in [B, C] {
         disk::wipe(&history.cluster.folder(node)).unwrap();
@@ -153,7 +153,7 @@ async fn salvage_from_the_first(history: &mut History) {
     salvage(&history.cluster, &[]).await;
 }
 
-fn three_nodes() -> History {
+pub fn three_nodes() -> History {
     History::of(Cluster::start_with(3, |options| {
         options.uses_join = true;
         options.serve_args = vec!["--shards=1".into()];

@@ -4,11 +4,15 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use runnel_bench::cluster::disk;
+use runnel_client::{Code, Follow, FollowStart};
 use rustix::process::Signal;
 
+use crate::clocks::libfaketime;
+use crate::harness::backups::restore_node;
 use crate::harness::history::History;
-use crate::harness::program::{Running, runnel};
+use crate::harness::program::{Running, run, runnel};
 use crate::harness::*;
+use crate::lineages::{salvage_from_the_first, three_nodes};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_replaces_a_cluster_only_when_asked_to_and_says_so() {
@@ -89,4 +93,59 @@ async fn a_backup_of_folders_hides_its_temporary_files_and_removes_them_when_it_
         assert_eq!(backup.end().await.status, None);
         assert_eq!(fs::read_dir(&temporary).unwrap().count(), 0);
     }
+}
+
+async fn plan_under_clock(history: &History, offset: &str) -> String {
+    let mut command = runnel(&format!("restore plan --replace --nodes {} --from", history.cluster.servers()));
+    command.env("LD_PRELOAD", libfaketime()).env("FAKETIME", offset).env("NO_FAKE_STAT", "1");
+    command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+    run(command.arg(&history.archive)).await.ok()
+}
+
+async fn restore_by(History { cluster, archive, .. }: &mut History, plan: &str) {
+    cluster.kill_all();
+    for node in cluster.nodes() {
+        disk::wipe(&cluster.folder(node)).unwrap();
+        restore_node(archive, plan, &cluster.address(node).to_string(), &cluster.folder(node)).await.ok();
+    }
+    cluster.start_all();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lives_and_fencing_tokens_rise_whatever_the_clock_of_the_machine_that_plans() {
+    let mut history = three_nodes();
+    let numbers = async |history: &History| {
+        let client = history.cluster.client().await;
+        let token = client.attach("chat").await.unwrap().token().0;
+        (client.send("chat", "hello").await.unwrap().life, token)
+    };
+    history.back_up().await;
+    for offset in ["-1h", "+30d", "+0"] {
+        salvage_from_the_first(&mut history).await;
+        let (before, plan) = (numbers(&history).await, plan_under_clock(&history, offset).await);
+        restore_by(&mut history, &plan).await;
+        let after = numbers(&history).await;
+        assert!(after.0 > before.0 && after.1 > before.1, "{offset}: {before:?}, and then {after:?}");
+    }
+}
+
+/// Without its marks, the archive is just like a copy of its whole volume from before the first restore.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_restores_by_one_plan_do_not_take_each_other_s_offsets_or_lives() {
+    let mut history = History::begin();
+    history.send(&["chat"], "kept").await;
+    history.back_up().await;
+    let (plan, mut runs) = (plan_under_clock(&history, "-1m").await, Vec::new());
+    for _ in 0..2 {
+        restore_by(&mut history, &plan).await;
+        fs::remove_file(history.archive.join(format!("plans/{}.node-1", plan.trim()))).unwrap();
+        let client = history.cluster.client().await;
+        let (end, born) = (client.send("chat", "a").await.unwrap(), client.send("new", "b").await.unwrap());
+        runs.push((end, client.inspect("chat").await.unwrap().generation, born.life));
+    }
+    let (end, generation, life) = runs[0];
+    assert!(runs[1].2 > life);
+    let follow =
+        Follow { start: Some(FollowStart::After(end)), generation: Some(generation), ..Follow::default() };
+    assert_refused(history.cluster.client().await.follow("chat", follow).await, Code::NotHeld);
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
-use runnel_cluster::control::salvage::GENERATION_LEAP;
+use runnel_cluster::control::salvage::{GENERATION, GENERATION_LEAP, MAX_EXACT};
 use runnel_model::append::Append;
 use runnel_model::channel::{Cursor, Eras, Evidence, NO_SESSION, RUN_LENGTH, Record, Requester};
 use runnel_model::codec::Reader;
@@ -218,6 +218,10 @@ impl State {
     /// would count on outcomes and holds that may have been lost.
     pub fn begin_generation(&mut self, term: u64) {
         let summary = &mut self.summary;
+        // A restored shard whose clocks were ahead may have numbered itself above this term.
+        let is_ahead = summary.tokens_at_salvage > term.max(GENERATION);
+        let term = if is_ahead { summary.tokens_at_salvage + GENERATION } else { term };
+        summary.is_newly_restored = false;
         summary.sessions.drain(..).for_each(|session| self.sessions.forget(SessionId(session)));
         summary.topics.iter_mut().for_each(|eras| eras.stats.forget_holds());
         for last in [&mut summary.lives, &mut summary.tokens, &mut summary.last_session] {
@@ -225,6 +229,19 @@ impl State {
         }
         summary.verdicts.clear();
         summary.tokens_at_salvage = summary.tokens;
+    }
+
+    /// A restore's plan is numbered by one machine's clock. If that was slow, the old cluster may have given out higher numbers.
+    /// So before its first session, the shard begins a generation by the time on which its nodes agree. That also tells two
+    /// clusters apart that have started from the same restored folders.
+    #[cold]
+    fn number_by_own_time(&mut self) {
+        self.summary.is_newly_restored = false;
+        let micros = self.summary.time.saturating_mul(1_000);
+        if (self.summary.tokens_at_salvage + 1..MAX_EXACT - GENERATION).contains(&micros) {
+            self.begin_generation(micros);
+            self.summary.enter_generation();
+        }
     }
 
     fn apply_commands(&mut self, entry: &Pending, observer: &mut impl Observer) {
@@ -238,6 +255,9 @@ impl State {
         }
         self.summary.time = self.summary.time.max(time);
         self.summary.note_landmark(entry.header.term, entry.header.index);
+        if self.summary.is_newly_restored {
+            self.number_by_own_time();
+        }
         self.latest = self.summary.time;
         let (mut slots, mut record) = (entry.slots.iter().copied().enumerate(), Record::default());
         for (at, command) in entry.commands.iter().enumerate() {
