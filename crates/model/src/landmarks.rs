@@ -12,7 +12,7 @@ use crate::summary::Summary;
 /// Every checkpoint writes them.
 const MAX_LANDMARKS: usize = 32;
 
-/// The first entry of a term that has a time.
+/// The first entry of a term that has moved the time on.
 #[derive(Clone, Copy, PartialEq, Message)]
 pub struct Landmark {
     #[prost(uint64, tag = "1")]

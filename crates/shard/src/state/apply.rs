@@ -253,9 +253,11 @@ impl State {
                 }
             }
         }
-        self.summary.time = self.summary.time.max(time);
-        self.summary.note_landmark(entry.header.term, entry.header.index);
-        if self.summary.is_newly_restored {
+        if time > self.summary.time {
+            self.summary.time = time;
+            self.summary.note_landmark(entry.header.term, entry.header.index);
+        }
+        if self.summary.is_newly_restored && time != 0 {
             self.number_by_own_time();
         }
         self.latest = self.summary.time;
