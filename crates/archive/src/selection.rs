@@ -132,12 +132,7 @@ impl<'a> Selection<'a> {
         for name in untraced_erasures(catalog, &backups[0]) {
             let erased = read(name).map_err(in_later_backup)?;
             if selection.may_undo(name, &erased, &lineage::traced_without_losses(&catalog.backups, &plans))? {
-                return Err(Error::Refused(format!(
-                    "this restore could bring back what was erased before backup {name}. An earlier release took that one \
-                     after a restore or a salvage, and did not record which channels were lost and which were deleted. \
-                     Restore a later backup. Or move that one's manifest out of the archive and plan again, which brings \
-                     back both kinds"
-                )));
+                return Err(undoes_erasure(name, erased.cluster.id, &backups[0], &plans));
             }
         }
         Ok(selection)
@@ -247,6 +242,19 @@ pub fn untraced_erasures<'a>(catalog: &'a Catalog, backup: &Listed) -> Vec<&'a S
     let binding =
         catalog.backups.iter().skip_while(|it| backup.state != State::Outdated && it.name != backup.name);
     binding.filter(|it| it.current().is_some_and(is_untraced)).map(|it| &it.name).collect()
+}
+
+fn undoes_erasure(name: &str, erasing_cluster: u64, restored: &Listed, plans: &[Plan]) -> Error {
+    let mut known = plans.iter().map(|it| &it.cluster).chain(restored.outline.iter().map(|it| &it.cluster));
+    let hint = match known.any(|it| it.id == erasing_cluster) {
+        true => String::new(),
+        false => format!(" The file plans/{erasing_cluster:016x} might tell, but is damaged or missing."),
+    };
+    Error::Refused(format!(
+        "this restore could bring back what was erased before backup {name}. An earlier release took that one after a \
+         restore or a salvage, and did not record which channels were lost and which were deleted.{hint} Restore a later \
+         backup. Or move the manifest of {name} out of the archive and plan again, which brings back both kinds"
+    ))
 }
 
 fn in_later_backup(error: Error) -> Error {
