@@ -9,4 +9,4 @@ A reader on another server whose token has room still cannot tell a writer that 
 
 **Test.** "a transient refusal delays a writer" in `resumable-stream.test.ts`.
 
-**Still open** is `a-reader-abandons-a-refused-writer`. Smaller pieces would avoid a long debt under a quota of bytes, but do nothing at one of stored bytes. A fix needs a sign of life that no quota refuses, and the topic has no group in which the writer could hold its channel.
+**Left open,** until [2448](2448-a-reader-abandoned-a-refused-writer.md), was `a-reader-abandons-a-refused-writer`. Smaller pieces would avoid a long debt under a quota of bytes, but do nothing at one of stored bytes. A fix needs a sign of life that no quota refuses, and the topic has no group in which the writer could hold its channel.

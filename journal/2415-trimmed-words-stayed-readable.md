@@ -6,6 +6,6 @@
 
 **Fix.** Checkpoints have only the title's position. A `trim` has a title only if it takes the latest rename. Otherwise the oldest message that is left gives it.
 
-**Still open** is the queued part. The `trim` could carry copies of the queued messages, and cut behind the answer. That was designed and not built: the record is at the channel's end, so the copies would outlast their own turns' trim by a whole `keep`. Refusing to cut inside a queue never frees a conversation that always has one. A channel of its own for the copies would work, once no sweep of a6452b6b can commit it.
+**The queued part** was fixed [later](2459-a-queued-turn-kept-a-trimmed-answer.md). The `trim` could carry copies of the queued messages, and cut behind the answer. That was designed and not built: the record is at the channel's end, so the copies would outlast their own turns' trim by a whole `keep`. Refusing to cut inside a queue never frees a conversation that always has one. A channel of its own for the copies would work, once no sweep of a6452b6b can commit it.
 
-**Test.** `test_a_trim_leaves_no_copy_of_an_earlier_title`. The case still fails for `queued`.
+**Test.** `test_a_trim_leaves_no_copy_of_an_earlier_title`.

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_folder_s_index_is_no_conversation_and_a_wait_is_no_suspension`, in Chromium.
 
-**Still open** is a wait behind ten messages, which is not among the turns on show. `test_a_wait_behind_ten_messages_is_no_suspension` is expected to fail.
+**Left open,** until [2449](2449-the-console-resumed-a-wait-behind-ten-messages.md), was a wait behind ten messages, which is not among the turns on show. `test_a_wait_behind_ten_messages_is_no_suspension` is expected to fail.

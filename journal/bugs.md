@@ -657,6 +657,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2456](2456-a-late-token-restarted-a-turn.md) A late token restarted a turn.
 - [2457](2457-a-short-history-ruined-tasks-and-transcripts.md) A short history ruined tasks and transcripts.
 - [2458](2458-a-cancel-was-answered-with-a-stale-task.md) A cancel was answered with a stale task.
+- [2459](2459-a-queued-turn-kept-a-trimmed-answer.md) A queued turn kept a trimmed answer.
 - [2319](2319-two-views-of-a-conversation-shared-an-etag.md) A redacted and a full read shared an ETag.
 - [2010](2010-a-logged-split-dropped-a-grandchild.md) A salvage dropped the last copy of a shard that was two splits away.
 - [2012](2012-the-judge-excused-suspensions-before-a-leap.md) The judge of histories had become too lenient about suspensions.

@@ -230,6 +230,10 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
     async def answer(turn: Turn) -> AsyncIterator[str]:
+        if turn.id == "b":
+            for id, seconds in {"c": 3600, "d": 0, "e": 0}.items():
+                await turns.send("c", seconds, id=id)
+            await turns.stop("c", "d")
         await asyncio.sleep(turn.content)
         yield turn.id
 
@@ -237,9 +241,8 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
         left = {turn["id"]: turn["status"] for turn in await turns.read("c")}
         return "a" not in left and left["c"] == "running"
 
-    for id, seconds in {"a": 0, "b": 0.6, "c": 3600, "d": 0, "e": 0}.items():
+    for id, seconds in {"a": 0, "b": 0.6}.items():
         await turns.send("c", seconds, id=id)
-    await turns.stop("c", "d")
     spawn(turns.serve(answer, keep=0.1))
     await until(is_trimmed)
     async with contextlib.aclosing(turns.watch("c", last=1)) as events:
@@ -270,6 +273,7 @@ async def test_a_trim_leaves_no_copy_of_an_earlier_title(
 ) -> None:
     spawn(turns.serve(names_history))
     await turns.send("ada/c", "secret question")
+    await settle(client, topic, "ada/c")
     await store_turns(client, topic, range(9), "ada/c")
     await settle(client, topic, "ada/c")
     records = await stored(client, topic, "ada/c")
@@ -283,6 +287,30 @@ async def test_a_trim_leaves_no_copy_of_an_earlier_title(
         await settle(client, topic, "ada/c")
         assert await titles(turns) == [("ada/c", "Refunds" if is_renamed else content)]
     assert b"secret" not in await stored(client, topic, "ada/c")
+
+
+async def test_a_trim_inside_a_queue_leaves_no_word_of_its_turns_and_all_of_the_others(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        await asyncio.sleep(0.2)
+        yield await turn.step("look-up", lambda: f"answer <{turn.id}>")
+
+    for id in "abcdef":
+        await turns.send("ada/c", f"question <{id}>", id=id)
+    spawn(turns.serve(answer))
+    await settle(client, topic, "ada/c")
+    left, gone = await turns.read("ada/c"), []
+    while left:
+        # This aims at one turn. A slow machine takes more.
+        count = await turns.trim("ada/c", max(time.time() - (left[0]["ended_at"] or 0) / 1000 - 0.01, 0))
+        gone, left = [*gone, *left[:count]], left[count:]
+        records = await stored(client, topic, "ada/c")
+        assert not [turn["id"] for turn in gone if f"<{turn['id']}>".encode() in records]
+        assert await turns.read("ada/c") == left and await turns.read("ada/c", last=2) == left[-2:]
+        for index, turn in enumerate(left):
+            assert await turns.page("ada/c", before=turn["cursor"]) == {"turns": left[:index], "more": False}
+        assert await titles(turns) == [("ada/c", left[0]["content"] if left else None)]
 
 
 async def test_the_ids_of_trimmed_turns_stay_known(

@@ -81,10 +81,13 @@ impl Conversation {
     async fn load_as_of(&mut self, info: &ChannelInfo, want: Want) -> Outcome<()> {
         let Some(last) = info.last else { return Ok(()) };
         let first = info.first.unwrap_or(last.next()).seq;
-        let is_stale = |cursor: Cursor| cursor.position.life != last.life || cursor.position.seq < first;
+        let is_before = |cursor: Cursor, seq| cursor.position.life != last.life || cursor.position.seq < seq;
         match want {
-            Want::From(cursor) | Want::Before(cursor, _) if is_stale(cursor) => {
-                return self.replay(first, last, Want::Last(0), None).await;
+            Want::From(cursor) | Want::Before(cursor, _) if is_before(cursor, first) => {
+                self.replay(first, last, Want::Last(0), None).await?;
+                if is_before(cursor, self.transcript.oldest()) {
+                    return Ok(());
+                }
             }
             // Only the end says whether the start has been trimmed.
             Want::Before(..) => self.replay(first, last, Want::Last(0), None).await?,
@@ -144,8 +147,11 @@ impl Conversation {
     pub(super) async fn rewind(&mut self, life: u64, trim: Option<Trim>) -> Outcome<()> {
         self.transcript = Transcript::new(life);
         if let Some(trim) = trim {
-            self.transcript =
-                Transcript::restore(self.checkpoint_at(trim.seq).await?.ok_or_else(|| self.lost_start())?);
+            let start = self.checkpoint_at(trim.seq).await?.ok_or_else(|| self.lost_start())?;
+            // The copy of a trim in a checkpoint of a6452b6b does not say which turns it has carried.
+            let trim = start.as_trim(trim.seq);
+            self.transcript = Transcript::restore(start);
+            self.transcript.trim(trim);
         }
         Ok(())
     }

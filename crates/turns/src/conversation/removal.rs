@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use runnel_client_core::{Channel, Failure, Operation, Outcome};
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
-use runnel_proto::wire::{Append, ChannelInfo, Effects};
+use runnel_proto::wire::{Append, ChannelInfo, Effects, Message};
 use runnel_proto::{Code, Position};
 
 use super::index::{self, AT_ONCE, check_folder};
@@ -13,7 +13,7 @@ use super::{Conversation, GONE, Want};
 use crate::io::{outgoing, unless};
 use crate::json::Object;
 use crate::topic::{Topic, check_conversation};
-use crate::transcript::{Checkpoint, Hashes};
+use crate::transcript::{Checkpoint, Cuts, Hashes, Transcript};
 
 /// What a hash takes of an `ids` record, with its share of the other fields.
 const ARCHIVED_ID_BYTES: usize = 12;
@@ -86,25 +86,33 @@ impl Conversation {
 
     /// The latest start that leaves out only turns which had ended by a time, and how many those are.
     async fn start_as_of(&self, cutoff: u64) -> Outcome<Option<(Checkpoint, usize)>> {
-        let (end, mut start, mut passed) = (self.transcript.position, None, 0);
+        let mut cuts = Cuts::new(cutoff);
+        self.replay_while(|past, message| cuts.take(past, message)).await?;
+        let Some(cut) = cuts.latest else { return Ok(None) };
+        let past = self.replay_while(|past, message| {
+            past.apply(message);
+            past.position.seq < cut.through
+        });
+        Ok(Some((past.await?.cut(), cut.turns)))
+    }
+
+    /// Has `apply` take the records from the conversation's start, until it says no or they end.
+    async fn replay_while(
+        &self,
+        mut apply: impl FnMut(&mut Transcript, &Message) -> bool,
+    ) -> Outcome<Transcript> {
+        let end = self.transcript.position;
         let mut past =
             Conversation { generation: self.generation, ..Conversation::new(&self.topic, &self.name) };
         past.rewind(end.life, self.transcript.summary.trim).await?;
         while past.transcript.position < end {
             for message in &past.follow(past.transcript.position, 0, SHORT_PAGE_BYTES).await?.messages {
-                if message.time > cutoff || message.position > Some(end) {
-                    return Ok(start);
-                }
-                past.transcript.apply(message);
-                let count = past.transcript.forget_finished();
-                passed += count;
-                // What follows the last of those turns goes too, since it may be an earlier title.
-                if count > 0 || (passed > 0 && past.transcript.turns.is_empty()) {
-                    start = past.transcript.checkpoint().map(|checkpoint| (checkpoint, passed)).or(start);
+                if message.position > Some(end) || !apply(&mut past.transcript, message) {
+                    return Ok(past.transcript);
                 }
             }
         }
-        Ok(start)
+        Ok(past.transcript)
     }
 
     /// Copies the archives that are about to be trimmed into one record, so that their ids stay known.

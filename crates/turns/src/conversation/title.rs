@@ -15,13 +15,14 @@ impl Conversation {
         if let Some(title) = self.given_title().await? {
             return Ok(Some(title));
         }
+        let kind = if self.transcript.oldest() < self.transcript.first() { "start" } else { "message" };
         let mut after = Position::new(self.transcript.position.life, self.transcript.first() - 1);
         while after < self.transcript.position {
             let page = self.follow(after, 0, PAGE_BYTES).await?;
             for message in &page.messages {
                 let body = String::from_utf8_lossy(&message.body);
                 let record = Fields::of(&body);
-                if record.kind() == "message" {
+                if record.kind() == kind {
                     return Ok(title_in(&record));
                 }
             }

@@ -69,7 +69,7 @@ pub async fn read(topic: Topic, Read { conversation: name, last, before }: Read)
         conversation.load_with_output(Want::Before(cursor, last.unwrap_or(u64::MAX))).await?;
         let transcript = &conversation.transcript;
         is_stale =
-            cursor.position.life != transcript.position.life || cursor.position.seq < transcript.first();
+            cursor.position.life != transcript.position.life || cursor.position.seq < transcript.oldest();
     } else {
         conversation.load_with_output(last.map_or(Want::All, Want::Last)).await?;
     }
@@ -201,7 +201,7 @@ impl Watcher {
         }
         let (start, flag) = match resumed_at {
             Some(seq) => match conversation.transcript.summary.trim {
-                Some(trim) => (seq, format!(r#""resumes":true,"first":{},"#, trim.first)),
+                Some(trim) => (seq, format!(r#""resumes":true,"first":{},"#, trim.oldest())),
                 None => (seq, r#""resumes":true,"#.into()),
             },
             None => {

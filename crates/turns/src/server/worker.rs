@@ -293,8 +293,13 @@ impl Worker<'_> {
                 expected_unread: halt.is_none().then(|| Position::new(position.life, turn.seq)),
                 ..Append::default()
             };
-            let recorded =
-                self.record_answer(record, (&turn.answer, turn.recorded), &turn.usage, conditions).await;
+            let was_queued = halt.is_none() && turn.attempt == 0 && position.seq > turn.seq;
+            let recorded = match was_queued {
+                true => self.record_with_content(record, &turn, conditions).await,
+                false => {
+                    self.record_answer(record, (&turn.answer, turn.recorded), &turn.usage, conditions).await
+                }
+            };
             if unless(&[Code::WrongPosition], recorded)?.is_some() {
                 // A stop may have come first. Readers then ignore the `start`, unless the turn was running.
                 let transcript = &self.conversation.transcript;
@@ -318,6 +323,20 @@ impl Worker<'_> {
                 return Ok(None);
             }
         }
+    }
+
+    /// Appends a queued turn's first `start` with a copy of its content, so that a trim of the turns before it can take
+    /// its message. If a limit or a quota leaves no room for that, those turns stay until this one is trimmed too.
+    async fn record_with_content(&mut self, start: Object, turn: &Turn, conditions: Append) -> Outcome<()> {
+        let start = start.with_answer(&[]);
+        let whole = start.clone().with("content", &turn.content);
+        let is_stored = whole.bytes() <= self.max_record_bytes
+            && unless(&[Code::MessageTooLarge], self.record(whole, conditions.clone()).await)?.is_some();
+        if !is_stored {
+            self.record(start, conditions).await?;
+        }
+        self.has_recorded_answer = true;
+        Ok(())
     }
 
     /// Appends a `start` or an `end` with what an answer has beyond a mark. A large one goes ahead in pieces.

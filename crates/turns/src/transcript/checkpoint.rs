@@ -3,7 +3,8 @@
 //! A checkpoint has the summary as of one record. Turns that were queued then are only named, because their messages
 //! may be large, so a reader goes back to the oldest of those. None is taken while a turn that has started is unfinished.
 //!
-//! A `trim` record is a checkpoint of a moment long past, which becomes the conversation's start.
+//! A `trim` record is a checkpoint of a moment long past, which becomes the conversation's start. It takes the messages
+//! that were queued then too, as [`cuts`](super::cuts) explains.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,7 @@ use runnel_proto::wire::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::turn::{Envelope, Turn};
 use super::{Reason, Status, Transcript};
 use crate::json::{Fields, Object};
 
@@ -97,6 +99,15 @@ pub struct Trim {
     pub first: u64,
     /// The size of all that has been trimmed.
     pub size: u64,
+    /// The `seq` of the first turn that it has kept without its message.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub carried: Option<u64>,
+}
+
+impl Trim {
+    pub fn oldest(self) -> u64 {
+        self.carried.unwrap_or(self.first)
+    }
 }
 
 /// A turn that had not started at a checkpoint, and is no older than the oldest unfinished one.
@@ -117,6 +128,9 @@ pub struct Checkpoint {
     pub(super) seq: u64,
     pub summary: Summary,
     pub(super) turns: Vec<Named>,
+    /// A `trim` has these in place of `turns`. Each gets its content from its first `start`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    carried: Vec<Envelope>,
 }
 
 impl Checkpoint {
@@ -127,12 +141,22 @@ impl Checkpoint {
         let checkpoint: Checkpoint = Fields::of(str::from_utf8(&message.body).ok()?).get("state")?;
         let Position { life, seq } = message.position?;
         let is_sound = checkpoint.seq < seq && (1..=checkpoint.seq + 1).contains(&checkpoint.first());
-        (checkpoint.life == life && is_sound).then_some(checkpoint)
+        let carried = checkpoint.carried.iter().map(|turn| turn.seq);
+        let is_in_order =
+            [0].into_iter().chain(carried).chain([checkpoint.first()]).is_sorted_by(|a, b| a < b);
+        (checkpoint.life == life && is_sound && is_in_order).then_some(checkpoint)
     }
 
     /// The first record that a reader needs with it.
     pub fn first(&self) -> u64 {
         self.turns.first().map_or(self.seq + 1, |turn| turn.seq)
+    }
+
+    /// What it does as the `trim` record at `seq`.
+    pub fn as_trim(&self, seq: u64) -> Trim {
+        let kept = self.turns.iter().map(|turn| turn.size).chain(self.carried.iter().map(|turn| turn.size));
+        let (size, carried) = (kept.fold(self.summary.size, u64::saturating_sub), self.carried.first());
+        Trim { seq, first: self.first(), size, carried: carried.map(|turn| turn.seq) }
     }
 
     /// The type is `checkpoint` or `trim`.
@@ -144,13 +168,25 @@ impl Checkpoint {
 impl Transcript {
     /// The next record to apply is the checkpoint's [first](Checkpoint::first).
     pub fn restore(mut checkpoint: Checkpoint) -> Transcript {
-        Transcript {
+        let carried = std::mem::take(&mut checkpoint.carried);
+        let mut transcript = Transcript {
             position: Position::new(checkpoint.life, checkpoint.first() - 1),
-            omitted: checkpoint.first() - 1,
+            omitted: carried.first().map_or(checkpoint.first(), |turn| turn.seq) - 1,
             summary: Summary { title: None, ..std::mem::take(&mut checkpoint.summary) },
             restoring: Some(checkpoint),
             ..Transcript::default()
+        };
+        for envelope in carried {
+            transcript.insert(Turn::without_content(envelope));
         }
+        transcript
+    }
+
+    /// The state of a `trim` that takes every record so far. [`Cuts`](super::Cuts) says where that loses no turn.
+    pub fn cut(&self) -> Checkpoint {
+        let (Position { life, seq }, carried) =
+            (self.position, self.unfinished().map(Turn::envelope).collect());
+        Checkpoint { life, seq, summary: self.summary.clone(), turns: Vec::new(), carried }
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
@@ -162,7 +198,13 @@ impl Transcript {
             (turn.attempt == 0).then_some(named)
         });
         let Position { life, seq } = self.position;
-        Some(Checkpoint { life, seq, turns: named.collect::<Option<_>>()?, summary: self.summary.clone() })
+        Some(Checkpoint {
+            life,
+            seq,
+            turns: named.collect::<Option<_>>()?,
+            summary: self.summary.clone(),
+            carried: Vec::new(),
+        })
     }
 
     pub(super) fn apply_checkpoint(&mut self, checkpoint: &Checkpoint) {
@@ -177,16 +219,15 @@ impl Transcript {
     }
 
     pub(super) fn apply_trim(&mut self, start: &Checkpoint) {
-        let size = start.turns.iter().fold(start.summary.size, |size, kept| size.saturating_sub(kept.size));
-        self.trim(Trim { seq: self.position.seq, first: start.first(), size });
+        self.trim(start.as_trim(self.position.seq));
     }
 
-    /// Drops the turns before a trim's first record, unless an earlier trim has gone further.
+    /// Drops the turns that a trim takes, unless an earlier trim has gone further.
     pub fn trim(&mut self, trim: Trim) {
-        if trim.first > self.first() && self.current().is_none_or(|turn| turn.seq >= trim.first) {
+        if trim.first > self.first() && self.current().is_none_or(|turn| turn.seq >= trim.oldest()) {
             self.summary.trim = Some(trim);
             self.summary.archives.retain(|&seq| seq >= trim.first);
-            self.turns = self.turns.split_off(&trim.first);
+            self.turns = self.turns.split_off(&trim.oldest());
         }
     }
 }

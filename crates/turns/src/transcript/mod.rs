@@ -9,6 +9,7 @@
 
 mod answer;
 mod checkpoint;
+mod cuts;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 pub use answer::{Answer, Mark, Part};
 pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary, Trim};
+pub use cuts::Cuts;
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
 pub use turn::{Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
@@ -74,9 +76,14 @@ impl Transcript {
         self.summary.trim.map_or(1, |trim| trim.first)
     }
 
+    /// No turn whose message was before this record is left.
+    pub fn oldest(&self) -> u64 {
+        self.summary.trim.map_or(1, Trim::oldest)
+    }
+
     /// Whether it was read from the conversation's start.
     pub fn is_whole(&self) -> bool {
-        self.omitted < self.first()
+        self.omitted < self.oldest()
     }
 
     pub fn unfinished(&self) -> impl Iterator<Item = &Turn> {
@@ -250,6 +257,12 @@ impl Transcript {
         self.output = Some(self.summary.epoch);
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.until) = (Status::Running, None, None);
+        if let Some(content) = record.get::<Json>("content").filter(|_| turn.attempt == 0) {
+            if turn.content == Json::null() {
+                turn.content = content.clone();
+            }
+            turn.is_repeated = turn.content == content;
+        }
         turn.attempt += 1;
         if let Some(failures) = record.get("failures") {
             turn.note_company(failures, record.is_true("shared"));

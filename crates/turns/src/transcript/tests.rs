@@ -93,6 +93,7 @@ fn next_record(transcript: &Transcript, kind: u8, number: u64) -> String {
         0..6 => json!({"type": "message", "id": count.to_string(), "content": "?", "interrupt": number < 20}),
         6 => json!({"type": "message", "id": count.saturating_sub(number).to_string(), "parent": null}),
         7..9 => json!({"type": "start", "id": id, "epoch": number}),
+        19.. => json!({"type": "start", "id": id, "epoch": number, "content": "?"}),
         9..15 => {
             json!({"type": "end", "id": id, "status": if number < 30 { "postponed" } else { "completed" }, "text": "!"})
         }
@@ -123,6 +124,27 @@ proptest! {
             prop_assert_eq!((&late.summary, &late.unfinished), (&whole.summary, &whole.unfinished));
             prop_assert!(late.turns.iter().eq(whole.turns.range(first..)));
         }
+    }
+
+    #[test]
+    fn a_reader_from_any_cut_has_the_same_turns_as_one_from_the_start(
+        steps in prop::collection::vec((0..50_u8, 0..300_u64), 0..400), cutoff in 0..400_u64,
+    ) {
+        let (mut whole, mut records) = (Transcript::new(1), Vec::new());
+        for (kind, number) in steps {
+            let record = next_record(&whole, kind, number);
+            records.push(add(&mut whole, record));
+        }
+        let (mut cuts, mut past) = (Cuts::new(cutoff), Transcript::new(1));
+        _ = records.iter().all(|record| cuts.take(&mut past, record));
+        let Some(cut) = cuts.latest else { return Ok(()) };
+        let (mut past, before) = (Transcript::new(1), whole.turns.len());
+        records.drain(..cut.through as usize).for_each(|record| drop(past.apply(&record)));
+        records.push(add(&mut whole, past.cut().to_record("trim").finish()));
+        let mut late = Transcript::restore(Checkpoint::find_in(records.last().unwrap()).unwrap());
+        records.iter().for_each(|record| drop(late.apply(record)));
+        prop_assert_eq!((&late.summary, &late.turns), (&whole.summary, &whole.turns));
+        prop_assert!(late.is_whole() && cut.through <= cutoff && late.turns.len() == before - cut.turns);
     }
 
     #[test]

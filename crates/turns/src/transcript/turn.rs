@@ -66,6 +66,8 @@ pub struct Turn {
     pub id: String,
     pub parent: Option<String>,
     pub content: Json,
+    /// Whether its first `start` has a copy of the content, so that it can do without its message.
+    pub is_repeated: bool,
     pub headers: BTreeMap<String, String>,
     /// What its message has added to the conversation's size.
     pub size: u64,
@@ -94,6 +96,16 @@ pub struct Turn {
     pub ended_at: Option<u64>,
 }
 
+/// What a turn has of its message besides the user's words. The fields are those of [`Turn`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub seq: u64,
+    id: String,
+    parent: Option<String>,
+    pub size: u64,
+    created_at: u64,
+}
+
 pub fn size_of_message(content: &Json, stored_bytes: usize) -> u64 {
     (stored_bytes + TURN_BYTES + VALUE_BYTES * content.values()) as u64
 }
@@ -105,13 +117,30 @@ impl Turn {
         let header_bytes: usize = message.headers.iter().map(|header| header.value.len()).sum();
         let headers =
             message.headers.iter().map(|it| (it.name.clone(), String::from_utf8_lossy(&it.value).into()));
-        Some(Turn {
+        let envelope = Envelope {
             seq: message.position?.seq,
             id: record.get("id")?,
             parent: record.get("parent").unwrap_or(previous),
             size: size_of_message(&content, message.body.len() + header_bytes),
-            content,
-            headers: headers.collect(),
+            created_at: message.time,
+        };
+        Some(Turn { content, headers: headers.collect(), ..Turn::without_content(envelope) })
+    }
+
+    pub(super) fn envelope(&self) -> Envelope {
+        let Turn { seq, size, created_at, .. } = *self;
+        Envelope { seq, id: self.id.clone(), parent: self.parent.clone(), size, created_at }
+    }
+
+    pub(super) fn without_content(Envelope { seq, id, parent, size, created_at }: Envelope) -> Turn {
+        Turn {
+            seq,
+            id,
+            parent,
+            size,
+            content: Json::null(),
+            is_repeated: false,
+            headers: BTreeMap::new(),
             status: Status::Queued,
             halt: None,
             answer: Answer::default(),
@@ -126,10 +155,10 @@ impl Turn {
             usage: Usage::new(),
             usage_version: 0,
             error: None,
-            created_at: message.time,
+            created_at,
             started_at: None,
             ended_at: None,
-        })
+        }
     }
 
     /// Takes an attempt's word on what becomes of the earlier attempts' answer.
