@@ -658,6 +658,16 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2457](2457-a-short-history-ruined-tasks-and-transcripts.md) A short history ruined tasks and transcripts.
 - [2458](2458-a-cancel-was-answered-with-a-stale-task.md) A cancel was answered with a stale task.
 - [2459](2459-a-queued-turn-kept-a-trimmed-answer.md) A queued turn kept a trimmed answer.
+- [2460](2460-a-quota-of-bytes-cut-a-resumable-stream.md) A quota of bytes cut a resumable stream.
+- [2461](2461-a-quota-of-bytes-left-a-task-working.md) A quota of bytes left a task working.
+- [2462](2462-a-second-agent-got-the-first-ones-response.md) A second agent got the first one's response.
+- [2463](2463-a-skipped-run-gave-its-approval-away.md) A skipped run gave its approval away.
+- [2464](2464-a-full-topic-left-a-conversation-unlisted.md) A full topic left a conversation unlisted.
+- [2465](2465-a-lagging-group-kept-a-trimmed-title.md) A lagging group kept a trimmed title.
+- [2466](2466-a-low-limit-on-a-message-ended-trimming.md) A low limit on a message ended trimming.
+- [2467](2467-a-full-quota-refused-a-trim.md) A full quota refused a trim.
+- [2468](2468-half-an-emoji-failed-every-later-turn.md) Half an emoji failed every later turn.
+- [2469](2469-a-new-task-did-not-wait-through-a-quota.md) A new task did not wait through a quota.
 - [2319](2319-two-views-of-a-conversation-shared-an-etag.md) A redacted and a full read shared an ETag.
 - [2010](2010-a-logged-split-dropped-a-grandchild.md) A salvage dropped the last copy of a shard that was two splits away.
 - [2012](2012-the-judge-excused-suspensions-before-a-leap.md) The judge of histories had become too lenient about suspensions.

@@ -661,3 +661,18 @@ async def test_a_cancel_is_answered_with_all_that_was_saved_before_it(
     monkeypatch.setattr(store, "save", overtake)
     answer = await handler.on_cancel_task(CancelTaskRequest(id="task"), ServerCallContext())
     assert (answer.status.state, answer.artifacts[0].parts[0].text) == (CANCELED, "more")
+
+
+async def test_a_new_task_waits_for_longer_than_its_client_would(
+    store: RunnelTaskStore, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def give_up(*_: Any, **__: Any) -> None:
+        monkeypatch.undo()
+        raise runnel.Refused(runnel.Code.QUOTA_EXCEEDED)
+
+    monkeypatch.setattr(RecordLog, "append", give_up)
+    events = RunnelTaskEventStream(store)
+    handler = RunnelRequestHandler(CountingAgent(), store, agent_card(""), event_stream=events)
+    async with contextlib.aclosing(handler):
+        answer = await handler.on_message_send(SendMessageRequest(message=message("1")), ServerCallContext())
+    assert answer.status.state == COMPLETED

@@ -287,6 +287,36 @@ async def test_a_reply_goes_to_the_one_of_two_agents_that_has_asked(turns: Turns
         await latest(turns, status="completed", text="triage False. refunds False. refunds True. ")
 
 
+@pytest.mark.parametrize("apart", ["a wait", "names", None])
+async def test_a_skipped_run_leaves_its_approval_to_no_other(apart: str | None, turns: Turns) -> None:
+    async def agent(deed: str, input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        done.extend((deed, entry.payload) for entry in input.resume or [])
+        asking = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason=deed)])
+        yield core.RunFinishedEvent(thread_id="c", run_id="r", outcome=None if input.resume else asking)
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for deed in ("look", "cancel"):
+            if deed == "cancel" and apart == "a wait":
+                await turn.wait("next", {"reason": "go on"})
+            if deed not in turn.steps:
+                options = {"name": deed} if apart == "names" else {}
+                async for part in ag_ui.run(partial(agent, deed), turn, **options):
+                    yield part
+                await turn.step(deed, list)
+
+    done: list[tuple[str, str]] = []
+    async with answering(turns, answer), contextlib.aclosing(turns.watch("c")) as events:
+        await anext(events)
+        await turns.send("c", "Order 7", id="a")
+        async for event in events:
+            if (turn := event.get("turn", {})).get("ended_at"):
+                break
+            if wait := turn.get("wait"):
+                await turns.reply("c", "a", wait["prompt"]["reason"], name=wait["name"])
+    assert turn["status"] == ("completed" if apart else "failed")
+    assert done == [("look", "look"), ("cancel", "cancel")][: 2 if apart else 1]
+
+
 RUN = {"threadId": "c", "runId": "r", "messages": [{"id": "a", "role": "user", "content": "hi"}]}
 
 

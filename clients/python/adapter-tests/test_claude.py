@@ -680,7 +680,9 @@ async def test_a_kept_batch_fails_no_listing_and_begins_no_session_unasked(
     assert await store.load(KEY) == [message("1")]
 
 
-async def test_a_kept_batch_dates_its_session_in_a_listing_until_that_is_deleted(client: runnel.Client) -> None:
+async def test_a_kept_batch_dates_its_session_in_a_listing_until_that_is_deleted(
+    client: runnel.Client,
+) -> None:
     store, other = (RunnelSessionStore(client, prefix="dated") for _ in range(2))
     await store.append(KEY, [message("1")])
     [before] = await store.list_sessions(KEY["project_key"])
@@ -745,3 +747,17 @@ async def test_each_part_of_a_batch_waits_out_a_quota(
     monkeypatch.setattr(client, "append", refuse_every_other)
     await (store := empty_store(client)).append(KEY, batch := [message("1") | {"text": "x" * 2_500_000}])
     assert await store.load(KEY) == batch
+
+
+async def test_a_part_that_is_too_large_for_a_quota_is_split(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse_large(channel: str, parts: list[Any], **options: Any) -> runnel.Appended:
+        if len(parts[0][0]) > 500:
+            raise runnel.Refused(runnel.Code.MESSAGE_TOO_LARGE)
+        return await append(channel, parts, **options)
+
+    append, store = client.append, empty_store(client)
+    monkeypatch.setattr(client, "append", refuse_large)
+    await store.append(KEY, entries := [message("1") | {"text": "x" * 3_000}])
+    assert await store.load(KEY) == entries

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
 
@@ -15,7 +16,7 @@ from openai import AsyncOpenAI
 import runnel
 from runnel.adapters.openai_agents import run
 from runnel.testing import LocalCluster
-from runnel.turns import Turns
+from runnel.turns import Turn, Turns
 
 
 class Shop:
@@ -201,3 +202,34 @@ async def test_stored_responses_count_towards_max_turns(turns: Turns, model: Sta
         await decide(turns, 2, True)
         await latest(turns, status="failed")
     assert shop.refunds == [1, 2, 3]
+
+
+@pytest.mark.parametrize("first_run", ["inside a step", "skipped", "repeated"])
+async def test_a_second_agent_asks_its_own_model(first_run: str, model: StandIn, turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        async def assess() -> list[Any]:
+            return [chunk async for chunk in run(shop.agent, turn)]
+
+        if first_run == "inside a step":
+            await turn.step("state", assess)
+        elif first_run == "repeated" or "state" not in turn.steps:
+            await turn.step("state", partial(list, await assess()))
+        await turn.wait("approval", {"arguments": {"order": 7}})
+        async for chunk in run(shop.agent, turn):
+            yield chunk
+
+    shop = Shop()
+    model.script = [[call("1", "refund", order=0)], ["Internal."], [call("1", "refund", order=7)], ["Done."]]
+    async with answering(turns, answer):
+        await turns.send("c", "Refund order 7")
+        await decide(turns, 7, True)
+        await latest(turns, status="completed", text="Done.")
+    assert shop.refunds == [0, 7]
+
+
+async def test_half_an_emoji_fails_no_turn(model: StandIn, turns: Turns) -> None:
+    model.script = 2 * [["Hello."]]
+    async with answering(turns, partial(run, Shop().agent)):
+        for content in ("Thanks \ud83d", "Hello?"):
+            await turns.send("c", content)
+            await latest(turns, status="completed")

@@ -1457,7 +1457,13 @@ async def test_each_route_lets_in_only_what_its_check_answers_with_true(
         return check(request, conversation)
 
     app = FastAPI()
-    routes = router(None, authorize=check_async if is_async else check, authorize_reply="everybody", topic=topic, connect=cluster.client)
+    routes = router(
+        None,
+        authorize=check_async if is_async else check,
+        authorize_reply="everybody",
+        topic=topic,
+        connect=cluster.client,
+    )
     app.include_router(routes, dependencies=[Depends(log_in)])
     async with serving(app) as http:
         for name in verdicts:

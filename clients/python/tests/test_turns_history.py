@@ -17,7 +17,7 @@ from turns_kit import Device, Gate, Spawn, echo, serving
 
 import runnel
 from runnel._connection import Connection
-from runnel.turns import Turn, Turns
+from runnel.turns import Turn, Turns, TurnState
 from runnel.turns.fastapi import router
 
 
@@ -300,7 +300,7 @@ async def test_a_trim_inside_a_queue_leaves_no_word_of_its_turns_and_all_of_the_
         await turns.send("ada/c", f"question <{id}>", id=id)
     spawn(turns.serve(answer))
     await settle(client, topic, "ada/c")
-    left, gone = await turns.read("ada/c"), []
+    left, gone = await turns.read("ada/c"), list[TurnState]()
     while left:
         # This aims at one turn. A slow machine takes more.
         count = await turns.trim("ada/c", max(time.time() - (left[0]["ended_at"] or 0) / 1000 - 0.01, 0))
@@ -415,3 +415,25 @@ async def test_many_deletions_at_once_come_to_an_end(client: runnel.Client, topi
         await asyncio.wait_for(asyncio.gather(*map(turns.delete, names)), 60)
         # Each deletion writes at most once for each name.
         assert (await client.read(f"{folder}/.conversations", topic=topic)).end.seq <= 4 + 4 * 4
+
+
+async def test_a_title_goes_with_its_trim_although_another_group_has_yet_to_read_it(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await client.admin.set_topic(topic, add_groups=["audit"])
+    spawn(turns.serve(echo))
+    await turns.send("ada/c", "secret")
+    await trim_all(turns, "ada/c")
+    await turns.send("ada/c", "hello")
+    assert await titles(turns) == [("ada/c", "hello")]
+
+
+async def test_a_trim_fits_in_a_topic_that_takes_only_small_messages(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await store_turns(client, topic, range(450))
+    await client.admin.set_topic(topic, max_message_bytes=4096)
+    await trim_all(turns, "c")
+    for id in ("150", "449", "new"):
+        await turns.send("c", "?", id=id)
+    assert await ids(turns) == ["new"]

@@ -320,8 +320,16 @@ async function writePieces(
       const message = { body: text, headers: ending === "failed" ? { [ERROR]: ending } : undefined };
       const options = { close: ending !== undefined, expectedLast: last };
       const pulse = keepActive(channel, heartbeatMs);
-      last = await appendDespiteOutage(channel, message, options, patienceMs).finally(() => clearInterval(pulse));
-      if (ending) return;
+      try {
+        last = await appendDespiteOutage(channel, message, options, patienceMs);
+        if (ending) return;
+      } catch (error) {
+        // A quota of bytes bounds a message's size too, and only its refusal tells of that.
+        if (!(error instanceof Refused && error.code === "MESSAGE_TOO_LARGE" && text.length > 2)) throw error;
+        source.putBack(text);
+      } finally {
+        clearInterval(pulse);
+      }
     }
   } catch (error) {
     if (!(error instanceof ConditionFailed)) console.error(`runnel: can't write to ${channel.name}:`, error);
@@ -372,7 +380,7 @@ class SourceBuffer {
 
   constructor(
     makeStream: MakeStream,
-    private readonly maxPiece: number,
+    private maxPiece: number,
     private readonly signal: AbortSignal,
   ) {
     signal.addEventListener("abort", () => this.#changed.wake());
@@ -394,6 +402,12 @@ class SourceBuffer {
     this.#text = this.#text.slice(length);
     this.#changed.wake();
     return { text, ending: this.#text ? undefined : this.#ending };
+  }
+
+  /** Takes back a piece that was too large, and gives half as much from now on. */
+  putBack(text: string): void {
+    this.#text = text + this.#text;
+    this.maxPiece = Math.ceil(text.length / 2);
   }
 
   /** How much text can go into the next message. UTF-8 can't encode half of a surrogate pair, so that waits for the rest. */

@@ -291,3 +291,16 @@ test("another server's reader waits for a refused writer, until that shows no mo
   await rejects(textOf(await streams.resumeExistingStream("held up")), { reason: "abandoned" });
   ok(isDead);
 });
+
+test("a piece that is too large for a quota is split", async (t) => {
+  const append = client.append.bind(client);
+  t.mock.method(client, "append", (...[name, messages, options]: Parameters<typeof append>) =>
+    JSON.stringify(messages).length > 200
+      ? Promise.reject(new Refused("MESSAGE_TOO_LARGE"))
+      : append(name, messages, options),
+  );
+  const [model, text] = [new Model(), "a😀".repeat(500)];
+  const stream = await streams.createNewResumableStream("split", model.make);
+  model.finish(text);
+  equal(await textOf(stream), text);
+});

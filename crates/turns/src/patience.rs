@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use runnel_client_core::{Failure, Outcome};
+use runnel_proto::Code;
 
 use crate::io::Io;
 
@@ -11,6 +12,15 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// No repeat is made with less time left. Its deadline could turn a plain refusal into an unknown outcome.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(200);
+
+/// Whether the cluster is in trouble, or a topic at its limit. That is no conversation's fault, so its work is put off.
+pub fn is_setback(failure: &Failure) -> bool {
+    failure.error().is_transient()
+        || matches!(
+            failure.code(),
+            Code::TopicFull | Code::LimitReached | Code::TooManyChannels | Code::Damaged
+        )
+}
 
 pub struct Patience {
     io: Io,

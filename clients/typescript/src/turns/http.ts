@@ -72,8 +72,10 @@ export function fetchHandler<Content>(
     }
 
     if (action === "reply") {
-      if (!authorizeReply) throw new HttpError(403, "nobody may reply until the server is given `authorizeReply`");
-      if (!(await isAllowed(authorizeReply))) throw new HttpError(403, "you may not reply in this conversation");
+      if (!authorizeReply)
+        throw new HttpError(403, "nobody may reply until the server is given `authorizeReply`");
+      if (!(await isAllowed(authorizeReply)))
+        throw new HttpError(403, "you may not reply in this conversation");
     }
     const body = await jsonOf(request);
     // The core refuses an id, a key or a name that is not text.

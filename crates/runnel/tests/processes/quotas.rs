@@ -364,3 +364,22 @@ async fn an_append_that_waits_for_its_readers_is_charged_once() {
     hold.commit(unread).await.unwrap();
     poster.join().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trim_of_turns_has_a_bounded_headroom_above_a_quota_of_stored_bytes() {
+    let (guarded, _) = with_http(1);
+    let turns =
+        TopicChange { history: Some(runnel_client::NEVER), holds_turns: Some(true), ..topic("default") };
+    guarded.cluster.client().await.set_topic(turns).await.unwrap();
+    let signer = guarded.signer.clone().with_quota(Quota { stored_bytes: 10_000, ..Quota::default() });
+    let server =
+        guarded.client(&sign(&signer, "server", LONG, &[on_prefix(Action::Admin, "default", "")])).await;
+    let first = server.send("chat", "first").await.unwrap();
+    let append = |bytes, trim_through| {
+        let messages = vec![wire::Send { body: vec![b'x'; bytes].into(), headers: vec![] }];
+        server.append("chat", Append { messages, ..crate::effects::with(None, trim_through) })
+    };
+    assert_refused(append(12_000, None).await, Code::QuotaExceeded);
+    assert_refused(append(22_000, Some(first)).await, Code::QuotaExceeded);
+    append(12_000, Some(first)).await.unwrap();
+}

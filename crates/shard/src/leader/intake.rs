@@ -20,6 +20,8 @@ pub const LOCATION_BYTES: u64 = 16;
 const PRODUCER_BYTES: u64 = 32;
 /// About what a call takes to upload, beside its messages and its channel's name.
 const UPLOAD_BYTES: u64 = 128;
+/// Room for the two largest records of two trims.
+const MAX_TRIM_HEADROOM: u64 = 4 << 20;
 
 /// How a call that has been let into the log is to be applied.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -114,8 +116,8 @@ pub fn take_share(
     let terms = Terms {
         subject: SubjectId(payer.subject),
         topic: TopicId(topic.id),
-        of_token: payer.quota.unwrap_or_default(),
-        of_topic: topic.quota(),
+        of_token: with_trim_headroom(payer.quota.unwrap_or_default(), call, topic),
+        of_topic: with_trim_headroom(topic.quota(), call, topic),
         share: cx.voters.subject_share,
     };
     let spend = if payer.skips_rates { Spend { messages: 0, bytes: 0, ..spend } } else { spend };
@@ -133,6 +135,17 @@ pub fn take_share(
     }
     cx.local.counters.shed += u64::from(is_for_share);
     Err(error)
+}
+
+/// Turns free room only by appending a record, so a subject that has reached its quota needs some more for that.
+#[inline]
+fn with_trim_headroom(quota: wire::Quota, call: &Call, topic: &Topic) -> wire::Quota {
+    let Some(call::Kind::Append(append)) = &call.kind else { return quota };
+    if !topic.holds_turns || append.effects.is_none_or(|effects| effects.trim_through.is_none()) {
+        return quota;
+    }
+    let stored_bytes = quota.stored_bytes.saturating_add(quota.stored_bytes.min(MAX_TRIM_HEADROOM));
+    wire::Quota { stored_bytes, ..quota }
 }
 
 #[cold]

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use futures_util::future::{ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use runnel_client_core::Outcome;
+use runnel_client_core::{Operation, Outcome};
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Effects, Empty, Follow, effects, follow};
@@ -27,7 +27,7 @@ use super::writes::MAX_RACES;
 use super::{Conversation, GONE, Want, next_after};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Fields, Object, encode};
-use crate::patience::Patience;
+use crate::patience::{Patience, is_setback};
 use crate::topic::{Topic, check_conversation};
 use crate::transcript::title_in;
 
@@ -39,6 +39,8 @@ const MAX_PAGE: usize = 1_000;
 pub const AT_ONCE: usize = 64;
 /// A message is stored already, so its sender and its worker wait no longer than this for the entry.
 pub const PATIENCE: Duration = Duration::from_secs(1);
+/// A topic can stay at a limit for long, so the tries at an entry come to be this far apart.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// What a record of the index has besides its entries.
 const RECORD_OVERHEAD: usize = 64;
 
@@ -114,12 +116,14 @@ impl Listing {
     pub fn keep_writing(self, topic: &Topic, name: &str) -> oneshot::Receiver<()> {
         let (own, name, (done, listed)) = (in_background(topic), name.to_owned(), oneshot::channel());
         topic.io.spawn(async move {
+            let mut pause = PATIENCE / 2;
             while let Err(failure) = self.write(&own, &name).await {
                 tracing::warn!("could not list the conversation {name:?}: {failure}");
-                if !failure.error().is_transient() {
+                if !is_setback(&failure) {
                     break;
                 }
-                own.io.sleep(PATIENCE).await;
+                pause = if failure.error().is_transient() { PATIENCE } else { LONGEST_PAUSE.min(2 * pause) };
+                own.io.sleep(pause).await;
                 if matches!(exists(&own, &name).await, Ok(false)) {
                     break;
                 }
@@ -153,7 +157,7 @@ pub async fn touch(before: &Conversation, title: Position, time: Option<u64>) {
             topic.io.spawn(async move { _ = unlist_if_gone(&own, &name).await });
         }
         // Its worker lists it too, but behind an unfinished turn that may take days.
-        Err(failure) if failure.error().is_transient() && transcript.current().is_some() => {
+        Err(failure) if is_setback(&failure) && transcript.current().is_some() => {
             drop(late.keep_writing(topic, name))
         }
         Err(_) => {}
@@ -329,9 +333,13 @@ async fn look_up(topic: &Topic, folder: &str, leaf: &str, entry: &Entry) -> Outc
     if page.as_ref().is_err_and(|failure| matches!(failure.code(), Code::NoSuchChannel | Code::BadName)) {
         return Ok(None);
     }
+    // The broker still gives a trimmed record that another group has yet to read.
+    let cluster = topic.io.cluster(Operation::Ready).await?;
+    let is_proof = cluster.topic(topic.name.as_bytes()).is_none_or(|topic| topic.groups.len() < 2);
     let mut races = 0;
     let title = match unless(&[Code::NotHeld, Code::BeyondEnd], page)?
         .and_then(|mut page| page.messages.pop())
+        .filter(|_| is_proof)
     {
         Some(message) => title_in(&Fields::of(&String::from_utf8_lossy(&message.body))),
         // The record has been trimmed, or the conversation has begun again. One that has lost its start has no title.

@@ -76,7 +76,8 @@ impl Conversation {
         if (2..start.first()).contains(&self.transcript.summary.title_seq) {
             start.summary.title = self.given_title().await?;
         }
-        self.archive_ids_before(start.first()).await?;
+        let dropped = start.shrink_to(self.topic.max_record_bytes().await?);
+        self.archive_ids_before(start.first(), dropped).await?;
         let trim_through = Some(Position::new(self.transcript.position.life, start.first() - 1));
         let (messages, effects) =
             (vec![outgoing(start.to_record("trim"))], Some(Effects { group: None, trim_through }));
@@ -116,15 +117,17 @@ impl Conversation {
     }
 
     /// Copies the archives that are about to be trimmed into one record, so that their ids stay known.
-    async fn archive_ids_before(&self, first: u64) -> Outcome<()> {
+    async fn archive_ids_before(&self, first: u64, later: Option<Hashes>) -> Outcome<()> {
         let mut ids = Hashes::default();
-        ids.merge(self.archives_before(first).await?);
+        ids.merge(self.archives_before(first).await?.into_iter().chain(later));
         if ids != Hashes::default() {
             ids.keep_latest((self.topic.max_record_bytes().await? / ARCHIVED_ID_BYTES) as u64);
             let record = Object::of_type("ids").with("life", self.transcript.position.life).with("ids", ids);
             self.append(Append {
                 mode: Mode::Existing.into(),
                 messages: vec![outgoing(record)],
+                // This takes nothing, but gives the record a trim's headroom above a quota.
+                effects: Some(Effects { group: None, trim_through: Some(Position::START) }),
                 ..Append::default()
             })
             .await?;

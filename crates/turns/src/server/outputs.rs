@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::conversation::{Conversation, Want, index};
 use crate::io::{Io, outgoing};
 use crate::json::Object;
+use crate::patience::is_setback;
 use crate::topic::Topic;
 
 /// A committed output stays for so many milliseconds, so that a watcher which is behind still gets its last words.
@@ -105,7 +106,7 @@ async fn sweep_one(topic: &Topic, output: &ChannelInfo) -> Outcome<()> {
     if conversation.transcript.output != Some(epoch) {
         if let Some(listing) = conversation.listing()
             && let Err(failure) = listing.write(topic, name).await
-            && failure.error().is_transient()
+            && is_setback(&failure)
         {
             return Err(failure);
         }

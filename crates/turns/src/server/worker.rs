@@ -32,7 +32,7 @@ use crate::conversation::writes::MAX_RACES;
 use crate::conversation::{Conversation, Want, index, removal};
 use crate::io::{Event, Loan, outgoing, race, refused, unless};
 use crate::json::Object;
-use crate::patience::Patience;
+use crate::patience::{Patience, is_setback};
 use crate::transcript::{Answer, CHECKPOINT_EVERY, Mark, Status, Turn, Usage};
 use crate::watched::lock;
 
@@ -52,16 +52,6 @@ const SETBACK: Duration = Duration::from_secs(1);
 /// A turn that is older than so many milliseconds at an attempt's end is listed again, so that the index of its folder
 /// does not expire long before it.
 const RELIST_AFTER: u64 = 60_000;
-
-/// Whether the cluster is in trouble, or a topic at its limit. Failing the loan for that would park innocent
-/// conversations, so it is suspended for a while instead.
-fn is_setback(failure: &Failure) -> bool {
-    failure.error().is_transient()
-        || matches!(
-            failure.code(),
-            Code::TopicFull | Code::LimitReached | Code::TooManyChannels | Code::Damaged
-        )
-}
 
 /// Keeps a loan alive.
 pub(super) struct Pulse<'a> {

@@ -159,6 +159,17 @@ impl Checkpoint {
         Trim { seq, first: self.first(), size, carried: carried.map(|turn| turn.seq) }
     }
 
+    /// Drops the oldest ids and keys until it fits in a `trim` record. Gives the ids that it had, if it has dropped any.
+    pub fn shrink_to(&mut self, bytes: usize) -> Option<Hashes> {
+        let (ids, mut count) = (self.summary.ids.clone(), ARCHIVED_IDS as u64);
+        while count > 0 && self.to_record("trim").bytes() > bytes {
+            count /= 2;
+            self.summary.ids.keep_latest(count);
+            self.summary.stop_keys.keep_latest(count);
+        }
+        (ids != self.summary.ids).then_some(ids)
+    }
+
     /// The type is `checkpoint` or `trim`.
     pub fn to_record(&self, kind: &str) -> Object {
         Object::of_type(kind).with("state", self)

@@ -16,6 +16,7 @@ from .._limits import Duration
 from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT
 from . import _parts
+from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
 
@@ -26,12 +27,13 @@ PIECE_CHARACTERS = 256 << 10
 
 
 async def run(
-    agent: Agent, turn: Turn, *, approval_timeout: Duration = DEFAULT_WAIT
+    agent: Agent, turn: Turn, *, name: str | None = None, approval_timeout: Duration = DEFAULT_WAIT
 ) -> AsyncGenerator[Part, None]:
     """Yields the agent's answer. The turn waits for a person at each interrupt, and then resumes the agent.
 
     Args:
         agent: Is given the conversation as a `RunAgentInput`, and yields the events of one run.
+        name: Tells this run from the turn's others, if a later attempt may skip one of them.
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
     earlier: list[dict[str, Any]] = []
@@ -39,9 +41,9 @@ async def run(
         earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
     parts: list[Part] = []
     resume: list[dict[str, Any]] = []
-    prefix = turn._next_run_prefix()
+    own = Run(turn, "run", name)
     for number in itertools.count(1):
-        name = f"run-{prefix}{number}"
+        name = own.step_name(number)
         if name in turn.steps:
             for part in _stored_parts(turn, name):
                 yield part
@@ -65,18 +67,21 @@ async def run(
             if reader.interrupts is None:
                 raise RuntimeError("the agent's events have ended without RUN_FINISHED")
             if not reader.interrupts:
+                own.end()
                 return
-            await _store_run(turn, name, reader.merged_parts(), reader.interrupts)
+            await _store_run(
+                turn, name, reader.merged_parts(), {"interrupts": reader.interrupts, **own.mark()}
+            )
         parts += _stored_parts(turn, name)
         resume = [
-            await _resolve(turn, f"interrupt-{prefix}{number}-{index}", interrupt, approval_timeout)
+            await _resolve(own, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
             for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
         ]
 
 
-async def _store_run(turn: Turn, name: str, parts: list[Part], interrupts: list[dict[str, Any]]) -> None:
+async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str, Any]) -> None:
     """Large parts go ahead in pieces. Those name their attempt, since one that dies may leave some behind."""
-    text, stored = json.dumps(parts), dict[str, Any](interrupts=interrupts)
+    text = json.dumps(parts)
     if len(text) <= PIECE_CHARACTERS:
         stored["parts"] = parts
     else:
@@ -93,10 +98,10 @@ def _stored_parts(turn: Turn, name: str) -> list[Part]:
     return list(json.loads("".join(turn.steps[piece] for piece in stored["pieces"])))
 
 
-async def _resolve(turn: Turn, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:
+async def _resolve(own: Run, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:
     expiry = interrupt.get("expiresAt")
-    reply = await turn.wait(
-        name, interrupt, timeout=TypeAdapter(datetime).validate_python(expiry) if expiry else timeout
+    reply = await own.wait(
+        name, interrupt, TypeAdapter(datetime).validate_python(expiry) if expiry else timeout
     )
     status = "cancelled" if reply is None else "resolved"
     return {"interruptId": interrupt["id"], "status": status, "payload": reply}
@@ -114,7 +119,7 @@ def _messages_of(id: str, content: Any, parts: list[Part]) -> list[dict[str, Any
             if messages[-1]["role"] != "assistant":
                 messages.append({"id": own_id, "role": "assistant"})
             if kind == "text":
-                messages[-1]["content"] = messages[-1].get("content", "") + part["text"]
+                messages[-1]["content"] = messages[-1].get("content", "") + _parts.as_text(part["text"])
             else:
                 function = {"name": part["name"], "arguments": _parts.as_text(part["arguments"])}
                 messages[-1].setdefault("toolCalls", []).append({"id": part["id"], "function": function})

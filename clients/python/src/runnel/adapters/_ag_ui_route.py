@@ -89,7 +89,9 @@ def _encode(event: core.BaseEvent) -> str:
     return f"data: {encode(event.model_dump(mode='json', by_alias=True)).decode()}\n\n"
 
 
-async def _stream(turns: Turns, conversation: str, run: _Run, check: Callable[[], Awaitable[None]] | None) -> AsyncIterator[str]:
+async def _stream(
+    turns: Turns, conversation: str, run: _Run, check: Callable[[], Awaitable[None]] | None
+) -> AsyncIterator[str]:
     checked_at = time.monotonic()
     yield _encode(core.RunStartedEvent(**run.ids))
     try:

@@ -27,7 +27,9 @@ def tool_result(id: str, result: Any) -> Part:
 
 
 def as_text(value: Any) -> str:
-    return value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
+    """Half of a surrogate pair becomes U+FFFD, since no model's client can send it."""
+    text = value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
+    return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
 def kind_of(part: Part) -> str | None:

@@ -37,6 +37,8 @@ CONCURRENT_READS = 32
 MAX_RACE_PAUSE = 0.05
 # After a transient refusal that names no delay, a writer pauses for so many seconds.
 REFUSAL_PAUSE = 0.2
+# A quota takes up to so many seconds to pay one part off. A record that gave up sooner would never be whole.
+LONGEST_DEBT = 60.0
 # The refusals of a read which say that the channel is gone, or has been deleted and made again.
 GONE = (Code.NO_SUCH_CHANNEL, Code.NOT_HELD)
 
@@ -65,14 +67,24 @@ class RecordLog:
         topic = await self._checked_topic()
         part_bytes = max(min(PART_BYTES, topic.max_message_bytes - HEADER_BYTES), 1)
         headers: dict[str, str] = {}
-        offsets = range(0, max(len(data), 1), part_bytes)
-        for offset in offsets:
-            is_last = offset == offsets[-1]
-            part = (data[offset : offset + part_bytes], headers if is_last else {**headers, "more": ""})
-            end = await self._append_parts([part], after, close and is_last)
+        offset = 0
+        while True:
+            body, is_last = data[offset : offset + part_bytes], offset + part_bytes >= len(data)
+            part = (body, headers if is_last else {**headers, "more": ""})
+            try:
+                end = await self._append_parts(
+                    [part], after, close and is_last, LONGEST_DEBT if offset else 0
+                )
+            except Refused as error:
+                # A quota of bytes bounds a message's size too, and only its refusal tells of that.
+                if error.code != Code.MESSAGE_TOO_LARGE or len(body) < 2:
+                    raise
+                part_bytes = len(body) // 2
+                continue
+            if is_last:
+                return end
             headers.setdefault("first", str(end.seq))
-            after = "any" if after == "any" else end
-        return end
+            offset, after = offset + len(body), "any" if after == "any" else end
 
     async def close(self, after: Position | Literal["any"]) -> None:
         """Closes the channel without a record, on the same condition as `append`."""
@@ -181,10 +193,14 @@ class RecordLog:
         raise Refused(Code.BAD_REQUEST, f"the topic {self.topic} would expire what is stored; {advice}")
 
     async def _append_parts(
-        self, parts: list[tuple[bytes, dict[str, str]]], after: Position | Literal["any"], close: bool
+        self,
+        parts: list[tuple[bytes, dict[str, str]]],
+        after: Position | Literal["any"],
+        close: bool,
+        grace: float = 0,
     ) -> Position:
-        """Waits out transient refusals, for up to the client's timeout."""
-        deadline = time.monotonic() + self.client._engine.settings.timeout
+        """Waits out transient refusals, for up to the client's timeout and `grace` seconds more."""
+        deadline = time.monotonic() + self.client._engine.settings.timeout + grace
         while True:
             try:
                 appended = await self.client.append(

@@ -137,7 +137,7 @@ class RunnelTaskStore(VersionedTaskStore):
                 cancel = _cancel_patiently if _is_for_round(context) else _cancel
                 self._saved.pop(log.channel, None)
                 return _version_of(await cancel(log, expected, _copy(task), event, prev))
-            return await self._save(log, expected, task, event)
+            return await self._save(log, expected, task, event, _is_for_round(context))
         except ConcurrentTaskModificationError:
             if not prev_version.is_missing:
                 self._conflicted.append(log.channel)
@@ -147,7 +147,9 @@ class RunnelTaskStore(VersionedTaskStore):
                 await _fail_without_record(log, expected, task.status.state)
             raise
 
-    async def _save(self, log: RecordLog, expected: Position, task: Task, event: Event | None) -> TaskVersion:
+    async def _save(
+        self, log: RecordLog, expected: Position, task: Task, event: Event | None, is_running: bool
+    ) -> TaskVersion:
         task, saved = _copy(task), self._saved.pop(log.channel, None)
         is_terminal = task.status.state in TERMINAL_TASK_STATES
         record = _encode(event, snapshot_seq=saved.snapshot_seq) if saved else b""
@@ -157,7 +159,9 @@ class RunnelTaskStore(VersionedTaskStore):
             or not _can_do_without_snapshot(saved, record, event, task)
         ):
             saved, record = None, _encode(event, snapshot=task)
-        position = await _append_after(log, expected, record, task.id, close=is_terminal)
+        position = await _append_after(
+            log, expected, record, task.id, close=is_terminal, is_running=is_running
+        )
 
         if not is_terminal:
             if saved is None:
@@ -266,9 +270,11 @@ class RunnelRequestHandler(DefaultRequestHandler):
                 yield event
 
     async def on_list_tasks(self, params: ListTasksRequest, context: ServerCallContext) -> ListTasksResponse:
-        """The SDK makes all callers without a name one owner, so a list would show them each other's tasks."""
+        """The SDK makes all callers without a name one owner, who would see each other's tasks."""
         store = self._versioned_store
-        has_default_owners = isinstance(store, RunnelTaskStore) and store._owner_resolver is resolve_user_scope
+        has_default_owners = (
+            isinstance(store, RunnelTaskStore) and store._owner_resolver is resolve_user_scope
+        )
         if has_default_owners and not resolve_user_scope(context):
             raise UnsupportedOperationError("only an authenticated caller can list tasks")
         page: ListTasksResponse = await super().on_list_tasks(params, context)
@@ -304,7 +310,7 @@ def _is_for_round(context: ServerCallContext) -> bool:
 
 
 async def _append_after(
-    log: RecordLog, expected: Position, record: bytes, task_id: str, close: bool
+    log: RecordLog, expected: Position, record: bytes, task_id: str, close: bool, is_running: bool
 ) -> Position:
     """Appends the record if the channel's last record is at `expected`.
 
@@ -327,7 +333,7 @@ async def _append_after(
             await pause_after_race()
         except (Refused, Unknown) as error:
             may_be_stored = may_be_stored or isinstance(error, Unknown)
-            task_may_exist = may_be_stored or expected != Position()
+            task_may_exist = is_running or may_be_stored or expected != Position()
             if not is_transient(error) or not task_may_exist:
                 raise
             await asyncio.sleep(OUTAGE_PAUSE)

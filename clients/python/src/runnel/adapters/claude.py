@@ -322,7 +322,7 @@ class RunnelSessionStore(SessionStore):
         return unwritten | {each.name: each.active_at_ms for each in await self._list(prefix)}
 
     async def _summary_of(self, channel: str, mtime: int) -> SessionSummaryEntry | None:
-        """Counts the failed batches that a load would write, or `continue_conversation` would pass over them."""
+        """Counts the failed batches that a load would write, for the sake of `continue_conversation`."""
         failed = self._failed.get(channel, [])
         last, end = await self._log(channel).last()
         summary = None if last is None or _is_remnant(last) else _summary(_last_segment(channel), last, mtime)

@@ -50,6 +50,7 @@ from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT
 from ..turns._states import decode
 from . import _parts
+from ._runs import Run
 
 __all__ = ["input_of", "run"]
 
@@ -71,7 +72,7 @@ def input_of(turn: Turn) -> list[TResponseInputItem]:
 
 def _item_of(part: Part) -> dict[str, Any]:
     if part["type"] == "text":
-        return {"role": "assistant", "content": part["text"]}
+        return {"role": "assistant", "content": _parts.as_text(part["text"])}
     if part["type"] == "tool_result":
         return {
             "type": "function_call_output",
@@ -86,6 +87,7 @@ async def run(
     agent: Agent[Any],
     turn: Turn,
     *,
+    name: str | None = None,
     input: str | list[TResponseInputItem] | None = None,
     context: Any = None,
     approval_timeout: Duration = DEFAULT_WAIT,
@@ -96,12 +98,14 @@ async def run(
     """Yields the agent's answer. The turn waits for a person at each call of a tool that `needs_approval`.
 
     Args:
+        name: Tells this run from the turn's others, if a later attempt may skip one of them.
         input: By default `input_of(turn)`.
         context: What tools get as `ctx.context`. By default it is the turn.
         approval_timeout: A call that nobody has approved after so long is rejected.
         run_config: This, `max_turns` and `hooks` go to the SDK's `Runner`.
     """
-    steps = _Steps(turn)
+    own = Run(turn, "model", name)
+    steps = _Steps(turn, own)
     agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
     start: Any = input_of(turn) if input is None else input
     context = turn if context is None else context
@@ -115,6 +119,7 @@ async def run(
             result.cancel()
             raise
         if not result.interruptions:
+            own.end()
             return
         # The state has the context.
         start, context = result.to_state(), None
@@ -145,11 +150,6 @@ def _as_json(value: object) -> Any:
     return decode(to_json(value, fallback=str, inf_nan_mode="strings", bytes_mode="base64").decode())
 
 
-def _name_for(kind: str, call_id: str) -> str:
-    """Some providers' ids are longer than a name may be."""
-    return f"{kind}-{hashlib.sha256(call_id.encode()).hexdigest()[:24]}"
-
-
 def _with(original: Any, **attributes: object) -> Any:
     """A copy of the same class, which the SDK looks at. All turns share the original."""
     changed = copy.copy(original)
@@ -160,8 +160,8 @@ def _with(original: Any, **attributes: object) -> Any:
 class _Steps:
     """Makes copies of the SDK's objects whose calls are steps of one turn."""
 
-    def __init__(self, turn: Turn) -> None:
-        self._turn = turn
+    def __init__(self, turn: Turn, run: Run) -> None:
+        self._turn, self._run, self._mark = turn, run, run.mark()
         self._responses = 0
         # By the originals' and the copies' ids, since handoffs may form a cycle. Each pair keeps both alive.
         self._agents: dict[int, tuple[Agent[Any], Agent[Any]]] = {}
@@ -170,7 +170,11 @@ class _Steps:
 
     @property
     def _next_response(self) -> str:
-        return f"model-{self._responses + 1}"
+        return self._run.step_name(self._responses + 1)
+
+    def _name_for(self, kind: str, call_id: str) -> str:
+        """Some providers' ids are longer than a name may be."""
+        return f"{kind}-{self._run.prefix}{hashlib.sha256(call_id.encode()).hexdigest()[:24]}"
 
     def config(self, config: RunConfig) -> RunConfig:
         provider: ModelProvider = config.model_provider
@@ -196,7 +200,7 @@ class _Steps:
             # The next attempt would ask the model again, and might run another call than the approved one.
             raise RuntimeError(f"{request.name} needs approval inside an agent that is a tool; use a handoff")
         prompt = _parts.tool_call(request.call_id, request.name or "", request.arguments or "")
-        reply = await self._turn.wait(_name_for("approval", request.call_id), prompt, timeout=timeout)
+        reply = await self._run.wait(self._name_for("approval", request.call_id), prompt, timeout)
         return (reply.get("approved") if isinstance(reply, dict) else reply) is True
 
     def _handoff(self, target: Any) -> Any:
@@ -221,7 +225,7 @@ class _Steps:
                 finally:
                     _is_in_tool.reset(outside)
 
-            name = _name_for("tool", context.tool_call_id)
+            name = self._name_for("tool", context.tool_call_id)
             if name not in self._turn.steps and self._next_response in self._turn.steps:
                 # An earlier attempt went on without it, as after a guardrail's refusal.
                 return "The tool was not run."
@@ -229,9 +233,9 @@ class _Steps:
 
         async def needs_approval(context: RunContextWrapper[Any], arguments: Any, call_id: str) -> bool:
             # What has been decided stands, even if the policy has changed since.
-            if _name_for("approval", call_id) in self._turn.replies:
+            if self._name_for("approval", call_id) in self._turn.replies:
                 return True
-            if _name_for("tool", call_id) in self._turn.steps:
+            if self._name_for("tool", call_id) in self._turn.steps:
                 return False
             # The SDK asks a person if a default or a coercion would change what the policy has seen.
             verdict = await evaluate_function_tool_approval(tool, context, _parts.as_text(arguments), call_id)
@@ -270,7 +274,7 @@ class _Steps:
             if usage := completed.response.usage:
                 turn.add_usage(input_tokens=usage.input_tokens or 0, output_tokens=usage.output_tokens or 0)
             # These two only repeat the request.
-            return completed.response.model_dump(
+            return self._mark | completed.response.model_dump(
                 mode="json",
                 by_alias=True,
                 exclude_unset=True,

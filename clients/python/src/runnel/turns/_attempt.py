@@ -4,21 +4,22 @@ from __future__ import annotations
 
 import asyncio
 import contextvars
-import hashlib
 import inspect
 import logging
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from .. import _limits as limits
 from .. import _records as records
 from . import _tracing as tracing
 from ._link import Link, encode
 from ._states import Part, TurnState, decode, with_parts
+
+if TYPE_CHECKING:
+    from ..adapters._runs import Run
 
 log = logging.getLogger("runnel")
 
@@ -91,8 +92,8 @@ class Turn:
     _storing: dict[str, tuple[asyncio.Future[None], Any]] = field(
         default_factory=dict, init=False, repr=False
     )
-    # How many runs an adapter has begun, by the names of the steps that they are inside of.
-    _runs: Counter[tuple[str, ...]] = field(default_factory=Counter, init=False, repr=False)
+    # The runs of agents that adapters have begun.
+    _runs: list[Run] = field(default_factory=list, init=False, repr=False)
     # The waits that it has begun, each with the ends of the steps that it is inside of.
     _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
 
@@ -172,15 +173,9 @@ class Turn:
             await asyncio.Event().wait()
         return self.replies[name]
 
-    def _next_run_prefix(self) -> str:
-        """Sets the names of one run of an agent apart from those of the handler's other runs.
-
-        A later attempt skips the runs inside a stored step, so each step counts its own.
-        """
-        inside = tuple(name for name, ended in self._begun.items() if ended in _enclosing_steps.get())
-        self._runs[inside] += 1
-        place = [*inside, self._runs[inside]]
-        return "" if place == [1] else f"{hashlib.sha256(encode(place)).hexdigest()[:16]}-"
+    def _enclosing_names(self) -> list[str]:
+        """Those of the steps that the running code is inside of."""
+        return [name for name, ended in self._begun.items() if ended in _enclosing_steps.get()]
 
     def _ask(self, note: object) -> Awaitable[None]:
         return self._attempt.note(note) if self._attempt else asyncio.sleep(0)

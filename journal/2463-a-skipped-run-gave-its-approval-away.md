@@ -1,0 +1,10 @@
+# A skipped run gave its approval away
+
+**How it showed.** An independent test of turns and adapters found it. A user approved a look-up, and a second agent cancelled the order unasked (`a-skipped-run-gives-its-approval-to-the-next-agent`).
+
+**Cause.** [2427](2427-an-approval-went-to-the-wrong-ag-ui-agent.md) numbered runs by their order in one attempt, and the guide's recipe skips a run that has ended.
+
+**Fix.** A run stores the handler's waits that came before it, and one that follows a further wait passes over that number. Where only a step lies between two runs, the second raises unless it has a `name`. An AG-UI run does so only once either has anything stored.
+Knowing a run by its place in the source would fail at each deploy and in loops, and an AG-UI agent is any function, so it has no identity. A handler that skips a run for some other cause, such as the number of its attempt, cannot be noticed, and needs names.
+
+**Test.** `test_a_skipped_run_leaves_its_approval_to_no_other`.
