@@ -291,6 +291,32 @@ async def test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first(
         assert await ends() == ["parked", "completed"]
 
 
+async def test_a_last_attempt_that_fails_beside_a_sound_turn_drains_no_server(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    turns, may_end = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
+    names: list[str] = []
+
+    async def handle(request: web.BaseRequest) -> web.Response:
+        names.append(name := (await request.json())["conversation"])
+        if name == "sound":
+            await may_end.wait()
+        return web.Response(text=DONE if name == "sound" else "")
+
+    async def is_parked() -> bool:
+        return (await turns.read("broken"))[0]["status"] == "parked"
+
+    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
+        await turns.send("sound", "?")
+        await until(lambda: names)
+        await turns.send("broken", "?")
+        try:
+            await until(is_parked)
+        finally:
+            may_end.set()
+        assert names.count("broken") == 1
+
+
 async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(
     cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:

@@ -4,12 +4,12 @@
 //! and its transcript says whether one did.
 //!
 //! A pool gives a last attempt a client of its own if workers die. It does not if only their separate handler does, so that
-//! is done here: a shared last attempt counts no failure, and is made again alone.
+//! is done here: a last attempt that fails together with another turn counts no failure, and is made again alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use runnel_client_core::{Channel, Operation, Outcome};
+use runnel_client_core::{Channel, Instant, Operation, Outcome};
 use runnel_proto::wire::Append;
 use runnel_proto::wire::append::Mode;
 
@@ -31,6 +31,10 @@ pub type Suspects = Watched<Company>;
 #[derive(Default)]
 pub struct Company {
     running: BTreeSet<u64>,
+    /// Those of them that have failed in their separate handler, with their conversations.
+    failed: BTreeMap<u64, Channel>,
+    /// How many have ever done so.
+    failures: usize,
     /// The turns that wait to run alone, or do so.
     loners: BTreeSet<u64>,
     /// While the first of those keeps new turns out: how long they put up with that.
@@ -69,6 +73,9 @@ pub(super) struct Suspicion {
     suspect: Option<Suspect>,
     /// Whether the death of its separate handler would park it.
     is_last: bool,
+    began_at: Instant,
+    /// How many failed turns had left by then.
+    earlier_failures: usize,
 }
 
 /// The failures that a handler is told of.
@@ -93,13 +100,24 @@ impl Suspicion {
             id: turn.id.clone(),
             failures,
         });
-        let place = Suspicion { all, number, suspect, is_last };
+        let mut place =
+            Suspicion { all, number, suspect, is_last, began_at: topic.io.now(), earlier_failures: 0 };
+        if server.settings.has_separate_handler {
+            // Its own earlier attempt is no company.
+            place.all.update(|all| {
+                for (own, _) in all.failed.extract_if(.., |_, it| *it == topic.channel(name)) {
+                    all.running.remove(&own);
+                }
+            });
+        }
         match turn.company.get(&failures) {
             Some(&shared @ 1..) if is_last => {
                 place.run_alone(FIRST_PATIENCE * (1 << (shared - 1).min(16))).await
             }
             _ => place.run_beside_others(&topic.io).await,
         }
+        place.began_at = topic.io.now();
+        place.earlier_failures = place.all.with(|all| all.failures - all.failed.len());
         Ok(place)
     }
 
@@ -162,9 +180,28 @@ impl Suspicion {
         self.all.with(|all| all.unaccompanied != Some(self.number))
     }
 
-    /// Whether a failure would park the turn, although another may be to blame.
-    pub fn is_excused(&self) -> bool {
-        self.is_last && self.has_company()
+    /// Call when the turn's separate handler has failed.
+    pub fn note_failure(&self, conversation: Channel) {
+        self.all.update(|all| {
+            all.failed.insert(self.number, conversation);
+            all.failures += 1;
+        });
+    }
+
+    /// Whether its failure would park the turn, although another may be to blame.
+    ///
+    /// A message that kills or freezes a handler fails too. After a freeze that can take as long as this turn's own silence did.
+    pub async fn is_excused(&self, io: &Io) -> bool {
+        if !self.is_last || !self.has_company() {
+            return false;
+        }
+        let mut others = self.all.with(|all| all.running.clone());
+        others.remove(&self.number);
+        let has_another_failed = self.all.until(|all| {
+            let has_failed = all.failures > self.earlier_failures + 1;
+            (has_failed || all.running.is_disjoint(&others)).then_some(has_failed)
+        });
+        io.within(DYING + (io.now() - self.began_at), has_another_failed).await.unwrap_or(false)
     }
 
     /// Keeps the place for a while after a failure.
@@ -181,6 +218,7 @@ impl Drop for Suspicion {
     fn drop(&mut self) {
         self.all.update(|all| {
             all.running.remove(&self.number);
+            all.failed.remove(&self.number);
             all.kept_out.remove(&self.number);
             all.passes_for_alone.take_if(|it| it.number == self.number);
             if all.loners.first() == Some(&self.number) {

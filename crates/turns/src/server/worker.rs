@@ -139,8 +139,17 @@ pub(super) async fn run(server: &Server, loan: Loan) {
     let outcome = race(worker.work(), pulse.keep_beating()).await;
     worker.wind_up().await;
     if let Err(failure) = outcome {
-        worker.give_up(failure).await;
-        if let Some(suspicion) = worker.suspicion.take() {
+        let mut is_excused = false;
+        let suspicion = worker.suspicion.take().filter(|_| server.settings.has_separate_handler);
+        if let Some(suspicion) = &suspicion {
+            suspicion.note_failure(topic.channel(&name));
+            is_excused =
+                race(suspicion.is_excused(&topic.io).map(Ok), pulse.keep_beating().map_ok(|()| true))
+                    .await
+                    .unwrap_or(true);
+        }
+        worker.give_up(failure, is_excused).await;
+        if let Some(suspicion) = suspicion {
             suspicion.linger(&topic.io);
         }
         return;
@@ -454,7 +463,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    async fn give_up(&self, failure: Failure) {
+    async fn give_up(&self, failure: Failure, is_excused: bool) {
         let (topic, name, code) = (&self.server.topic, &self.loan.name, failure.code());
         if !self.outputs.is_empty() && (self.loan.is_lost() || code == Code::NoSuchChannel) {
             self.release_if_deleted().await;
@@ -462,7 +471,7 @@ impl Worker<'_> {
         if self.loan.is_lost() || HANDOVERS.contains(&code) {
             return;
         }
-        if is_setback(&failure) || self.suspicion.as_ref().is_some_and(Suspicion::is_excused) {
+        if is_setback(&failure) || is_excused {
             tracing::warn!("putting off the conversation {name:?}: {failure}");
             _ = self.loan.call(HoldOperation::Suspend(Suspension::For(SETBACK))).await;
         } else {
