@@ -8,4 +8,4 @@
 
 **Fix.** A child that is split off by an entry from before its salvage refuses all earlier offsets, since it cannot know which messages were in doubt. That also refuses readers who could have gone on.
 
-**Not covered.** The finder suspects the same in a shard that a salvage only doubts. Nobody has run that.
+[2050](2050-a-split-in-a-doubted-shard.md) has the same for a shard that a salvage only doubts.

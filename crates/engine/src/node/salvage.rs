@@ -114,9 +114,15 @@ impl Node {
     /// leader that needs its vote is elected in one of those.
     pub(super) fn follow_doubts(&mut self) {
         let doubted = self.view.cluster.shards.iter().filter(|shard| shard.doubted_version > 0);
-        let doubted = doubted.map(|shard| (ShardId(shard.id), shard.doubted_version));
-        for (shard, term) in doubted.collect::<Vec<_>>() {
-            self.with_shard(shard, |replica, cx| replica.raise_term(term, cx));
+        let doubted =
+            doubted.map(|shard| (ShardId(shard.id), shard.doubted_version, self.is_just_split_off(shard)));
+        for (shard, term, is_just_split_off) in doubted.collect::<Vec<_>>() {
+            self.with_shard(shard, |replica, cx| {
+                if is_just_split_off {
+                    replica.doubt_origin();
+                }
+                replica.raise_term(term, cx)
+            });
         }
     }
 

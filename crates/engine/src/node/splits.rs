@@ -7,6 +7,7 @@ use runnel_cluster::control::Growth;
 use runnel_cluster::peer::{Membership, Moved};
 use runnel_model::notes::Note;
 use runnel_model::storage::Log;
+use runnel_model::summary::LogEnd;
 use runnel_proto::{ShardId, wire};
 use runnel_shard::shard::Shard;
 
@@ -223,6 +224,14 @@ impl Node {
     fn is_split_off(&self, child: &wire::Shard) -> bool {
         let parent = self.workers.shard(ShardId(child.parent));
         parent.is_some_and(|parent| !parent.state.summary.covers(child.first_hash))
+    }
+
+    /// Whether a child's replica here has applied nothing since its split.
+    pub(super) fn is_just_split_off(&self, child: &wire::Shard) -> bool {
+        let summary = |shard| self.workers.shard(ShardId(shard)).map(|it| &it.state.summary);
+        summary(child.parent)
+            .zip(summary(child.id))
+            .is_some_and(|(parent, child)| parent.splits.contains(&LogEnd::of(child)))
     }
 
     /// The pending shards whose splits this node has applied.

@@ -40,15 +40,20 @@ impl Shard {
         (self.transfer, self.repair, self.splits.copied_first_from) = Default::default();
         // The state learns of entries only when they are written.
         self.write(cx, log);
-        let redating = match is_split_in_doubt {
-            true => Some(self.state.voiding_entry()),
-            false => self.state.redating_entry(self.consensus.committed()),
-        };
+        let redating = self.entry_for_doubt(is_split_in_doubt);
         self.consensus.salvage(term, self.narrowing(&cx.view.cluster), redating);
         self.owe_missed_splits(&cx.view.cluster);
         self.track_role(cx);
         self.lose_leader(cx.read());
         self.write(cx, log);
+    }
+
+    /// What must begin a generation, so that no reader passes over a message that has taken another's position.
+    fn entry_for_doubt(&self, is_split_in_doubt: bool) -> Option<Vec<u8>> {
+        match is_split_in_doubt {
+            true => Some(self.state.voiding_entry()),
+            false => self.state.redating_entry(self.consensus.committed()),
+        }
     }
 
     /// Leaves any term below `term`, and with it that term's leader.
@@ -65,9 +70,12 @@ impl Shard {
     /// them: were it committed alone, a successor could not tell which entries had been in doubt.
     pub(super) fn redate_if_first_of_generation(&mut self) {
         let Some(before) = self.consensus.term_before_first_entry() else { return };
-        if self.consensus.term() >= before + GENERATION_LEAP
-            && let Some(entry) = self.state.redating_entry(self.consensus.committed())
-        {
+        if self.consensus.term() < before + GENERATION_LEAP {
+            return;
+        }
+        // Without an entry of its own, nothing shows that a child's split was committed, or the messages before that.
+        let last = LogEnd { term: before, index: self.consensus.last_index() - 1 };
+        if let Some(entry) = self.entry_for_doubt(self.splits.doubted_origin == Some(last)) {
             self.consensus.fill_first_entry(entry.into());
         }
     }

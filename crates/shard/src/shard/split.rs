@@ -59,6 +59,8 @@ pub struct Splits {
     is_outgrown: bool,
     /// The children from this hash on get their copies by transfers, while this replica still has their data. 0 means none.
     pub(super) copied_first_from: u32,
+    /// The entry that split this shard off, if a salvage has doubted it before it had applied any other.
+    pub(super) doubted_origin: Option<LogEnd>,
 }
 
 impl Splits {
@@ -342,6 +344,11 @@ impl Shard {
         let mut child = self.pass_id_to(shard, state, cx);
         child.discarded = self.has_vote().then(LogEnd::default);
         child
+    }
+
+    /// Takes the news that this replica has applied nothing since it was split off, and that a salvage has doubted its shard.
+    pub fn doubt_origin(&mut self) {
+        self.splits.doubted_origin = Some(LogEnd::of(&self.state.summary));
     }
 
     /// Whether this replica knows of any voter. The offspring of a repeated split does not.
