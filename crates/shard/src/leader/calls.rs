@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use bytes::Bytes;
 use prost::Message;
 use runnel_cluster::control;
+use runnel_cluster::peer::Health;
 use runnel_model::channel::Key;
 use runnel_model::command::{Action, Change, Command, Origin};
 use runnel_model::fingerprint::Fingerprint;
@@ -279,15 +280,12 @@ impl Leading<'_> {
                 .filter(|it| it.heard_within(self.cx.now, 3 * runnel_model::config::SLOW_HEARTBEAT))
                 .map(|it| it.health),
         };
-        let count = |is_full| {
-            nodes
-                .iter()
-                .filter_map(health)
-                .filter(|it| (it.nearly_full || it.is_full_and_needed) == is_full)
-                .count()
-        };
-        if count(true) > 0 && 2 * count(false) <= nodes.len() {
-            let why = format!("shard {shard} can't be split: most of its nodes are down or have no room");
+        let healths = || nodes.iter().filter_map(health);
+        let is_full = |it: &Health| it.nearly_full || it.is_full_and_needed;
+        let is_fit = |it: &Health| !is_full(it) && it.serving && !it.declines_leadership;
+        if healths().any(|it| is_full(&it)) && 2 * healths().filter(is_fit).count() <= nodes.len() {
+            let why =
+                format!("shard {shard} can't be split: most of its nodes are down, slow or short of room");
             return Err(Error::new(Code::Unsafe, why));
         }
         Ok(())

@@ -484,6 +484,18 @@ fn both_halves_of_a_split_that_the_full_node_has_missed_go_on_and_no_further_spl
 }
 
 #[test]
+fn no_split_is_taken_beside_a_full_disk_and_a_hung_one() {
+    play(|world, crowd| {
+        let reader = leave_c_behind(world, crowd);
+        world.hang_disk(B);
+        world.send(reader.client, &chat(), 10);
+        world.run_for(seconds(20));
+        assert_eq!(world.ask(reader.client, Operation::SplitShard(SHARD)), Err(Code::Unsafe));
+        world.release_disk(B);
+    });
+}
+
+#[test]
 fn a_copy_that_is_kept_for_its_upper_half_is_not_discarded_before_that_has_been_copied() {
     play(|world, crowd| {
         crowd.send(world, DISK / 4);
