@@ -62,7 +62,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("elections", "Elections won, other than by a handover."),
     ("handovers", "Leaderships offered to another replica."),
     ("transfers", "Shards received whole."),
-    ("damaged_replicas", "Replicas whose part of the index was found damaged."),
+    ("damaged_replicas", "Replicas or whole folders that were found damaged."),
     ("damaged_segments", "Files of messages in which damage was found."),
     ("repaired_messages", "Damaged or missing messages that were replaced by an intact copy."),
     ("copies_discarded", "Outdated copies of shards discarded to make room for a transfer."),

@@ -159,6 +159,7 @@ pub fn run(
         StartError::Distrusted(why) => Error::Distrusted(why),
     })?;
     config.vitals.set_ledger(broker.ledger().clone());
+    broker.count_earlier_damage(membership.damage_found);
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }

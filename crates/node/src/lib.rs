@@ -164,6 +164,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         was_admitted: false,
         is_irreplaceable: false,
         has_run: false,
+        damage_found: 0,
         proven_mark: None,
     };
     let ended = run_brokers(&mut process);
@@ -182,6 +183,8 @@ fn run_brokers(process: &mut Process) -> Result<(), Error> {
     loop {
         let ended = process.serve();
         config.vitals.start();
+        process.damage_found +=
+            u64::from(matches!(ended, Err(Error::Store(runnel_store::Error::Damaged(_)))));
         // Such a disk is rebuilt only if it has forgotten the others, and then none of its log may be kept.
         let is_alone = process.known.as_ref().is_some_and(|known| known.members.len() == 1);
         match ended {
@@ -246,6 +249,8 @@ struct Process<'a> {
     is_irreplaceable: bool,
     /// The last broker opened the disk, and ended only later.
     has_run: bool,
+    /// How many brokers of this process have ended, or could not start, for damage.
+    damage_found: u64,
     /// How far the log had got when the last broker of this process ended, if that was serving.
     proven_mark: Option<Proof>,
 }
@@ -283,7 +288,7 @@ impl Process<'_> {
         let (to_remember, changes) = crossbeam_channel::unbounded();
         let mut membership =
             Membership::new(self.config, node, listener.local_addr()?.ip(), latest, to_remember);
-        membership.proven_mark = self.proven_mark;
+        (membership.proven_mark, membership.damage_found) = (self.proven_mark, self.damage_found);
         // A cluster that has only just been founded cannot have grown.
         membership.waits_when_alone = !self.config.runs_alone() && !self.is_new;
         let remember = || {

@@ -35,6 +35,8 @@ pub struct Membership<'a> {
     pub was_member: bool,
     /// A broker has run on the disk, so that was fit to be opened.
     pub has_run: bool,
+    /// How often this process has found damage before this broker.
+    pub damage_found: u64,
     /// The last epoch in which it has served as a member.
     served_epoch: Option<u64>,
     /// It has been removed, after this very disk had handed everything over. One that has not served may be a copy that somebody
@@ -73,6 +75,7 @@ impl<'a> Membership<'a> {
             has_served,
             was_member: false,
             has_run: false,
+            damage_found: 0,
             served_epoch: None,
             is_data_spare: false,
             waits_when_alone: true,

@@ -491,6 +491,11 @@ impl Node {
         &self.view.cluster
     }
 
+    /// Counts damage that was found before this start, and so may have left no trace on the disk.
+    pub fn count_earlier_damage(&mut self, times: u64) {
+        self.workers.local_mut().counters.damaged_replicas += times;
+    }
+
     /// Its counts from its start to its last turn.
     pub fn counters(&self) -> &Counters {
         &self.workers.local().counters

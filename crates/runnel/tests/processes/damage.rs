@@ -188,6 +188,7 @@ async fn another_clusters_folder_with_a_damaged_identity_is_set_aside_and_kept()
         std::fs::write(folder.join("identity"), "damaged").unwrap();
         cluster.start_node(DAMAGED).unwrap();
         cluster.until_whole();
+        assert!(cluster.status(DAMAGED).await.counters["damaged_replicas"] > 0, "no alert would be raised");
         if !is_foreign {
             until("its own data has gone", async || !folder.join("set-aside").exists()).await;
         }
