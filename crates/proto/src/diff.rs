@@ -32,6 +32,13 @@ impl Cluster {
         }
     }
 
+    /// The last version in which a member or a shard changed.
+    pub fn placement_version(&self) -> u64 {
+        let members = self.members.iter().map(|it| it.changed_version.max(it.witnesses_version));
+        let removals = self.removals.iter().filter(|it| it.member != 0).map(|it| it.version);
+        self.shards.iter().map(|it| it.changed_version).chain(members).chain(removals).max().unwrap_or(0)
+    }
+
     pub(crate) fn note_removal(&mut self, removal: Removal) {
         self.removals.push(removal);
         if self.removals.len() > MAX_REMOVALS {

@@ -179,7 +179,7 @@ impl Node {
         let staying = cluster.members.iter().filter(|member| !member.dead && !member.draining);
         let mut sightings = staying.map(|member| news.nodes.get(&NodeId(member.id)));
         self.controller.leads_since.is_some()
-            && *version == cluster.version
+            && *version >= cluster.placement_version()
             && news.is_calm
             && sightings.all(|sighting| sighting.is_some_and(|it| it.is_serving && it.has_room))
     }

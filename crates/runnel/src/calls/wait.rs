@@ -36,7 +36,7 @@ pub struct Args {
 
 /// What every member that is not dead said, of a cluster in which nothing moves.
 struct Look {
-    /// The description, less what a backup changes.
+    /// The description's members and shards.
     description: Cluster,
     /// Every shard has three copies, so it keeps its majority without any one node.
     can_spare_a_node: bool,
@@ -149,7 +149,9 @@ impl Look {
         if let Some(status) = statuses.iter().find(|status| status.has_excused_witnesses()) {
             return Err(format!("node {} still depends on half of its disk witnesses", status.node));
         }
-        if !cluster.is_at_rest() || statuses.iter().any(|status| status.cluster_version != cluster.version) {
+        if !cluster.is_at_rest()
+            || statuses.iter().any(|status| status.cluster_version < cluster.placement_version())
+        {
             return Err("the cluster's description is still changing".into());
         }
         let replicas = statuses
@@ -165,7 +167,11 @@ impl Look {
                     .into(),
             );
         }
-        let description = Cluster { version: 0, backed_up_at: 0, ..cluster.clone() };
+        let description = Cluster {
+            members: cluster.members.clone(),
+            shards: cluster.shards.clone(),
+            ..Cluster::default()
+        };
         Ok(Look { description, can_spare_a_node: copies > 2, applied })
     }
 
