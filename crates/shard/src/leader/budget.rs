@@ -21,6 +21,8 @@ use crate::state::{Usage, UsageSums};
 
 /// A subject's share is what the other subjects have left, divided by this.
 const SHARE_DIVISOR: u64 = 4;
+/// Room for about 250 sessions.
+const LEAST_AFTER_SPLITS: u64 = 128 << 10;
 /// A subject with no more than this is admitted also when the shard is short of room.
 const MODEST: Usage = Usage { sessions: 4, outcomes: 64 };
 
@@ -33,11 +35,16 @@ pub struct Budget {
 }
 
 impl Budget {
-    /// Divides a node's budget evenly among the replicas that a node of this cluster has on average.
+    /// Divides a node's budget evenly among the replicas that a node of this cluster has on average. Both halves of a split get all of
+    /// its sessions, so splits take no shard's part below [`LEAST_AFTER_SPLITS`].
     pub fn resize(&mut self, node_bytes: u64, cluster: &Cluster) {
         let nodes = cluster.members.len().max(1);
-        let replicas = (cluster.shards.len() * REPLICAS.min(nodes)).div_ceil(nodes);
-        self.bytes = node_bytes / replicas.max(1) as u64;
+        let part = |shards: usize| node_bytes / (shards * REPLICAS.min(nodes)).div_ceil(nodes).max(1) as u64;
+        self.bytes = part(cluster.shards.len());
+        if self.bytes < LEAST_AFTER_SPLITS {
+            self.bytes =
+                part(cluster.shards.iter().filter(|it| it.parent == 0).count()).min(LEAST_AFTER_SPLITS);
+        }
     }
 
     /// Whether a subject may have one more session.
@@ -138,6 +145,24 @@ mod tests {
             sums.add(subject, Usage { sessions: 3_000, outcomes: MAX_AWAITED.into() });
             assert!(budget.admits_session(&sums, subject) && budget.admits_outcome(&sums, subject));
         }
+    }
+
+    #[test]
+    fn splits_do_not_shrink_a_very_small_budget() {
+        let (mut cluster, mut budget) = (control::found(1, vec![Member::default(); 3], 1), Budget::default());
+        for id in 2..20 {
+            cluster.insert_shard(runnel_proto::wire::Shard {
+                id,
+                parent: 1,
+                first_hash: id,
+                ..Default::default()
+            });
+        }
+        budget.resize(32 << 10, &cluster);
+        let mut sums = UsageSums::default();
+        sums.add(SubjectId::NO_TOKEN, Usage { sessions: 10, outcomes: 0 });
+        assert!(budget.admits_session(&sums, SubjectId::NO_TOKEN));
+        assert_eq!(budget.bytes, 16 << 10);
     }
 
     #[test]
