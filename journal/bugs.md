@@ -634,6 +634,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2052](2052-a-damaged-log-raised-no-alert.md) Damage in the recent log raised no alert.
 - [2053](2053-changing-topics-kept-a-wait-from-ending.md) Changing topics kept `cluster wait` from ending.
 - [2054](2054-splits-shrank-a-small-budget-for-sessions.md) Splits left a small budget no room for a new client.
+- [2055](2055-removing-one-of-two-lost-nodes.md) Removing one of two lost nodes never ended.
 - [2320](2320-a-quota-refused-pipelined-repeats.md) A quota refused pipelined repeats after a restart.
 - [2009](2009-a-crash-in-a-split-lost-the-last-copy-of-a-half.md) The same loss as in 2003, for a node that died in the middle of the split.
 - [2216](2216-a-dead-first-pack-hung-an-erase.md) A dead first pack hung an erase.

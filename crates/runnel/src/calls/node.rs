@@ -2,7 +2,7 @@
 //!
 //! The cluster does the work. Waiting only watches it, so a command can be interrupted and run again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use runnel_client::{Client, Cluster, Code, Error, Failure, NodeId, NodeState, NodeStatus};
@@ -15,6 +15,8 @@ use crate::output::{note, printable};
 
 /// How often a wait looks at the cluster.
 const POLL: Duration = Duration::from_millis(250);
+/// A node that has not answered for this long is not merely restarting.
+const ABSENCE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -81,7 +83,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
             if *no_wait {
                 return done(node, "is being drained");
             }
-            until_emptied(client, node).await?;
+            until_emptied(client, node, connection).await?;
             done(node, "is drained, and nothing depends on it")
         }
         Command::Undrain(named) => {
@@ -95,7 +97,7 @@ pub async fn run(command: Command, connection: &Connection) -> Result<()> {
                 client.remove_node(node).await?;
             } else {
                 client.drain_node(node).await?;
-                remove_when_emptied(client, node).await?;
+                remove_when_emptied(client, node, connection).await?;
             }
             done(node, "has been removed")
         }
@@ -132,17 +134,26 @@ impl Named {
 }
 
 /// Outlasts a control group that is down for a while, since the drain does too.
-async fn until_emptied(client: &Client, node: NodeId) -> Result<()> {
-    let mut said = String::new();
+async fn until_emptied(client: &Client, node: NodeId, connection: &Connection) -> Result<()> {
+    let (mut said, mut unblocked_at) = (String::new(), Instant::now());
     loop {
         let progress = match client.describe().await {
-            Ok(cluster) => {
+            Ok(cluster) => 'look: {
                 let is_draining = cluster.member(node).is_none_or(|member| member.draining);
                 ensure!(is_draining, "node {node} has been undrained meanwhile");
                 if cluster.is_emptied(node) {
                     return Ok(());
                 }
-                what_is_left(&cluster, node)
+                let Some(absent) = absent_dependant(&cluster, node, connection).await? else {
+                    unblocked_at = Instant::now();
+                    break 'look what_is_left(&cluster, node);
+                };
+                let advice = format!(
+                    "Node {node} stays a witness for node {absent}, which does not answer. Start that node, or if it is lost, \
+                     run `runnel node remove {absent}` first."
+                );
+                ensure!(cluster.heal_after != u64::MAX || unblocked_at.elapsed() < ABSENCE, advice);
+                advice
             }
             Err(failure) => format!("The control group does not answer: {}", failure.error().message),
         };
@@ -152,6 +163,18 @@ async fn until_emptied(client: &Client, node: NodeId) -> Result<()> {
         }
         tokio::time::sleep(POLL).await;
     }
+}
+
+/// A member that can't let go of its witness `node` because it is down, if no replica is left to move. Only healing would end that.
+async fn absent_dependant(cluster: &Cluster, node: NodeId, connection: &Connection) -> Result<Option<u32>> {
+    if cluster.shards_on(node).next().is_none() {
+        for member in cluster.witnessed_by(node).filter(|member| !member.draining && !member.dead) {
+            if connection.builder()?.node_status(&member.address).await.is_err() {
+                return Ok(Some(member.id));
+            }
+        }
+    }
+    Ok(None)
 }
 
 fn what_is_left(cluster: &Cluster, node: NodeId) -> String {
@@ -166,9 +189,9 @@ fn what_is_left(cluster: &Cluster, node: NodeId) -> String {
 }
 
 /// The drain has taken effect, so no failure from here on is passed on as a refusal.
-async fn remove_when_emptied(client: &Client, node: NodeId) -> Result<()> {
+async fn remove_when_emptied(client: &Client, node: NodeId, connection: &Connection) -> Result<()> {
     loop {
-        until_emptied(client, node).await?;
+        until_emptied(client, node, connection).await?;
         match client.remove_node(node).await {
             Ok(()) => return Ok(()),
             // An earlier try has worked, or someone else's.
