@@ -11,6 +11,7 @@ use runnel_cluster::peer::Moved;
 use runnel_model::command::Membership;
 use runnel_model::ids::ReplicaId;
 use runnel_model::storage::Log;
+use runnel_model::summary::LogEnd;
 use runnel_proto::NodeId;
 use runnel_proto::wire;
 
