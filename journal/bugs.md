@@ -621,7 +621,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2038](2038-three-promises-that-stay-broken.md) Earlier clients, rolling restarts of workers and splits on slow disks are still open.
 - [2040](2040-a-copy-was-discarded-for-room.md) A node without room discarded one of two intact copies.
 - [2041](2041-init-ignored-the-default-servers.md) A fix made `cluster init` ignore servers that equal the default.
-- [2042](2042-an-emptied-witness-and-a-cut-link.md) An emptied node and its peers waited for each other beside a cut link.
+- [2042](2042-an-emptied-witness-and-a-cut-link.md) A fix for an emptied witness condemned a needed volume, and was undone.
 - [2043](2043-a-move-copied-again-and-again.md) A move from a full disk copied its shard again and again.
 - [2044](2044-ready-before-catching-up.md) A restarted node was ready before it had caught up.
 - [2045](2045-a-damaged-node-vouched-for-its-copies.md) A node that had kept damaged data called its copies sound.
