@@ -6,8 +6,8 @@
 
 **Cause.** [2213](2213-a-removed-node-kept-deleted-data.md) took a disk that had served for the one that had been drained.
 
-**Fix.** A node deletes its data only if its own last description before the removal gave it no shards. Otherwise it keeps the data, and warns.
+**Fix.** A node deletes its data only if it has had heartbeats, since its start, from most of the control group that the removal's description names. They send none to a removed node. Otherwise it keeps the data, and warns.
 
-**Test.** The case, which `scripts/test` runs.
+**What failed.** At first it had to have seen its shards leave. An independent test showed that a cut of 3 s then left deleted text behind: `a-short-cut-leaves-deleted-text-on-a-removed-node`.
 
-**Cost.** A node that was cut off through its drain looks just like such a copy. It keeps its data, as one that was down does.
+**Tests.** Both cases, which `scripts/test` runs.

@@ -39,7 +39,7 @@ pub struct Membership<'a> {
     pub damage_found: u64,
     /// The last epoch in which it has served as a member.
     served_epoch: Option<u64>,
-    /// It has been removed, after this very disk had handed everything over. One that has not served may be a copy that somebody
+    /// It has been removed, while it ran on this very disk. One that has not served may be a copy that somebody
     /// keeps, and a salvage removes nodes whose data no other has.
     pub is_data_spare: bool,
     /// If the disk knows of no other member, it serves only once an operator has vouched for it.
@@ -99,7 +99,7 @@ impl<'a> Membership<'a> {
         self.remember(broker);
         if broker.is_removed() {
             self.is_data_spare =
-                broker.was_removed_when_empty() && self.served_epoch == Some(broker.cluster().epoch);
+                broker.ran_before_removal() && self.served_epoch == Some(broker.cluster().epoch);
             return Err(Error::Removed(self.node));
         }
         if broker.serves() {

@@ -167,9 +167,9 @@ impl Node {
         self.view.cluster.has_removed(self.view.node)
     }
 
-    /// Whether it has seen all of its shards leave before that. An old copy of its disk has not, and may have served them since.
-    pub fn was_removed_when_empty(&self) -> bool {
-        self.view.was_removed_when_empty
+    /// Whether it ran as a member before that. An old copy of its disk has not, and may have served by itself since.
+    pub fn ran_before_removal(&self) -> bool {
+        self.view.ran_before_removal
     }
 }
 

@@ -94,8 +94,8 @@ pub struct NodeView {
     pub awaited_copies: BTreeMap<(NodeId, ShardId), ShardId>,
     /// The shards that have a sound checkpoint on this node.
     pub own_copies: BTreeSet<ShardId>,
-    /// The node has been removed, and had no shards by the description that it had until then.
-    pub was_removed_when_empty: bool,
+    /// The node has been removed, and had had heartbeats from most of the present control group, which sends none to a removed node.
+    pub ran_before_removal: bool,
 }
 
 impl NodeView {
@@ -122,7 +122,7 @@ impl NodeView {
             is_repair_backlog_full: false,
             awaited_copies: BTreeMap::new(),
             own_copies: BTreeSet::new(),
-            was_removed_when_empty: false,
+            ran_before_removal: false,
         }
     }
 
@@ -136,7 +136,9 @@ impl NodeView {
     pub fn adopt(&mut self, cluster: &Cluster) {
         if self.would_adopt(cluster) {
             if cluster.has_removed(self.node) && !self.cluster.has_removed(self.node) {
-                self.was_removed_when_empty = self.cluster.shards_on(self.node).next().is_none();
+                let seats = || cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.node_ids());
+                let was_heard = |seat: &NodeId| self.peers.all.get(seat).is_some_and(|peer| peer.run > 0);
+                self.ran_before_removal = 2 * seats().filter(was_heard).count() > seats().count();
             }
             self.cluster.clone_from(cluster);
         }
