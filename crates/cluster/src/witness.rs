@@ -369,12 +369,11 @@ impl Witnessing {
         Ok(())
     }
 
-    /// Whether this node waits for a record of its start, of the end of its excuse or of its writes, and one by `witness` would help.
-    pub fn awaits_record_by(&self, witness: NodeId, now: Instant) -> bool {
-        let is_stalled = self.is_established() && self.lacking(now).contains(&witness);
+    /// Whether this node waits for a record of its start or of the end of its excuse, and one by `witness` would help.
+    pub fn awaits_record_by(&self, witness: NodeId) -> bool {
         let is_starting =
             !self.is_established() && self.awaited().is_empty() && (!self.blank || self.has_begun());
-        (is_starting || is_stalled || matches!(self.excuse.stage, Stage::Recalled(_)))
+        (is_starting || matches!(self.excuse.stage, Stage::Recalled(_)))
             && self.witnesses().any(|node| node == witness)
             && (is_starting || !self.excuse.witnesses.contains(&witness))
     }

@@ -5,7 +5,7 @@
 //! that can rebuild it. Its empty replicas would have had no votes anyway. It is a witness meanwhile, but its records
 //! count for nothing, since the former disk would return without them.
 //!
-//! A peer that needs its record to start, to confirm writes or to end an [excuse](runnel_cluster::excuse), can take part in no election, so each would
+//! A peer that needs its record to start, or to end an [excuse](runnel_cluster::excuse), can take part in no election, so each would
 //! wait for the other. While a peer says so, it is enough that a majority of a shard's voters are running on disks that
 //! their witnesses have accepted, and have lost nothing that none of them has. The former disk has nothing committed that they lack.
 

@@ -425,7 +425,7 @@ impl Node {
             mark: self.view.peers.mark,
             at_start: self.witnessing.at_start(),
             is_provisional: self.is_provisional(),
-            awaits_record: peer.is_provisional && self.witnessing.awaits_record_by(node, self.now),
+            awaits_record: peer.is_provisional && self.witnessing.awaits_record_by(node),
             memberships: self.memberships_for(node),
             asks_about: self.questions_for(node),
             relayed_marks: self.relayed_marks_for(node),
