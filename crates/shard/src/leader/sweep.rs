@@ -74,6 +74,16 @@ impl Sweep {
         Sweep { topic, prefix, unread_by, last_life, after: Bytes::new(), asked: None, is_over: false }
     }
 
+    /// How far it has got.
+    pub fn last_name(&self) -> Bytes {
+        self.after.clone()
+    }
+
+    /// Leaves out the index's names up to this one. Call it before the first page is asked for.
+    pub fn skip_through(&mut self, name: Bytes) {
+        self.after = name;
+    }
+
     /// Asks for the next page, unless one is on its way.
     pub fn ask(&mut self, most: usize, cx: &mut LeaderContext) {
         if self.asked.is_none() {

@@ -735,9 +735,7 @@ fn short_lived_workers_get_through_more_channels_than_fit_in_the_queue() {
     assert_rotation_starves_none(1, 12, 4);
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "some channels starve")]
 fn a_worker_that_goes_round_many_pools_with_overflowing_queues_starves_no_channel() {
     assert_rotation_starves_none(70, 8, 4);
 }

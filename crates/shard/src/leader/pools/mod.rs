@@ -40,6 +40,8 @@ const SPARE_POOLS: usize = 64;
 const MODEST_POOLS: usize = 4;
 /// So many more are kept without members, for the sake of the order in which their channels wait.
 const MAX_IDLE_POOLS: usize = 64;
+/// Of so many more, only the name is kept at which their next first sweep begins.
+const MAX_BOOKMARKS: usize = 4_096;
 /// How many members one connection can have in one shard.
 const MAX_MEMBERS: usize = 256;
 /// An offer that has not been answered for this long is made to another member as well.
@@ -67,6 +69,10 @@ struct Pool {
     /// The offers of the last [`OFFER_TIMEOUT`].
     offers: VecDeque<Offered>,
     sweep: Option<Sweep>,
+    /// Until its first sweep has begun: the name after which that does.
+    begins_after: Option<Bytes>,
+    /// How far its sweep had got at its first offer, which went to the oldest channel up to there.
+    first_offer_after: Option<Bytes>,
     began_at: Instant,
     /// What [`Pools::departures`] was when a member last left.
     last_departure: u64,
@@ -81,6 +87,8 @@ impl Pool {
 #[derive(Default)]
 pub struct Pools {
     all: Vec<Pool>,
+    /// Where the sweeps of dropped pools go on. They might never get past the first names otherwise.
+    bookmarks: VecDeque<(Scope, Bytes)>,
     /// The numbers of each connection's members.
     by_connection: Map<ConnectionId, Vec<u64>>,
     offers: u64,
@@ -207,7 +215,12 @@ impl Pools {
         self.all.retain(|pool| !pool.is_idle() || pool.sweep.is_some() || !pool.waiting.is_empty());
         while self.all.len() - self.with_members().count() > MAX_IDLE_POOLS {
             let oldest = self.all.iter().filter(|pool| pool.is_idle()).map(|pool| pool.last_departure).min();
-            self.all.retain(|pool| !pool.is_idle() || Some(pool.last_departure) != oldest);
+            for pool in self.all.extract_if(.., |pool| pool.is_idle() && Some(pool.last_departure) == oldest)
+            {
+                let after = pool.first_offer_after.filter(|name| !name.is_empty());
+                self.bookmarks.extend(after.map(|name| (pool.scope, name)));
+            }
+            self.bookmarks.drain(..self.bookmarks.len().saturating_sub(MAX_BOOKMARKS));
         }
     }
 }
@@ -265,6 +278,7 @@ impl Pools {
         }
         self.by_connection.entry(id.connection).or_default().extend(is_new.then_some(id.number));
         if !self.all.iter().any(|pool| pool.scope == scope) {
+            let bookmark = self.bookmarks.iter().position(|(of, _)| *of == scope);
             self.all.push(Pool {
                 scope: scope.clone(),
                 founder,
@@ -273,6 +287,8 @@ impl Pools {
                 waiting: Waiting::new(cx.view.config.pool_channels),
                 offers: VecDeque::new(),
                 sweep: None,
+                begins_after: bookmark.and_then(|at| self.bookmarks.remove(at)).map(|(_, name)| name),
+                first_offer_after: None,
                 began_at: cx.now,
                 last_departure: 0,
             });
@@ -414,6 +430,8 @@ impl Pools {
                     break;
                 };
                 *offers += 1;
+                pool.first_offer_after
+                    .get_or_insert_with(|| pool.sweep.as_ref().map(Sweep::last_name).unwrap_or_default());
                 cx.local.counters.offers += 1;
                 pool.members.offered(id);
                 pool.offers.push_back(Offered {
@@ -481,7 +499,11 @@ impl Pools {
         };
         let Scope { topic, group, ref prefix } = pool.scope;
         if pool.sweep.is_none() && pool.waiting.sweep_at.take_if(|at| *at <= time).is_some() {
-            let (sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), cx.state);
+            let (mut sweep, unsaved) = Sweep::begin(topic, prefix.clone(), Some(group), cx.state);
+            if let Some(name) = pool.begins_after.take() {
+                sweep.skip_through(name);
+                pool.waiting.sweep_at = Some(time);
+            }
             pool.sweep = Some(sweep);
             cx.local.counters.sweeps += 1;
             self.swept(at, &unsaved, holders, cx);
