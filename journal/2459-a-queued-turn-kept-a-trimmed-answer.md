@@ -6,6 +6,7 @@
 
 **Fix.** A trim takes every record of its turns, and so the queued messages too. A queued turn's first `start` repeats its content, and the `trim` record has the rest of its message, so the turn keeps its cursor, times and parent. The copy lies among that turn's own records, and goes with them.
 A cut waits for the turns that were queued at it to end, since the broker keeps whatever is unread. One without a copy, as all are that `a6452b6b` has answered, is trimmed together with those before it. No turn is ever reported as trimmed while its words stay.
+If only messages and stops follow the first queued message, the cut lies before that, as it did. The first version lacked this, and an existing test caught it.
 
 | Option | Why not |
 |---|---|

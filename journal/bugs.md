@@ -674,6 +674,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2467](2467-a-full-quota-refused-a-trim.md) A full quota refused a trim.
 - [2468](2468-half-an-emoji-failed-every-later-turn.md) Half an emoji failed every later turn.
 - [2469](2469-a-new-task-did-not-wait-through-a-quota.md) A new task did not wait through a quota.
+- [2470](2470-a-reply-without-a-name-answered-the-next-question.md) A reply without a name answered the next question.
+- [2471](2471-a-steps-end-overtook-its-usage.md) A step's end overtook its usage.
+- [2472](2472-caveats-of-turns-that-stay.md) Caveats of turns that stay.
 - [2319](2319-two-views-of-a-conversation-shared-an-etag.md) A redacted and a full read shared an ETag.
 - [2010](2010-a-logged-split-dropped-a-grandchild.md) A salvage dropped the last copy of a shard that was two splits away.
 - [2012](2012-the-judge-excused-suspensions-before-a-leap.md) The judge of histories had become too lenient about suspensions.

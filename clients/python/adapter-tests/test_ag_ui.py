@@ -157,7 +157,7 @@ async def test_the_documented_agent_is_interrupted_and_resumed(
         for order in "12":
             wait = (await latest(turns, status="waiting"))["wait"]
             assert wait and wait["prompt"]["toolCallId"] == order
-            await turns.reply("c", id, {"approved": order == "2"})
+            await turns.reply("c", id, {"approved": order == "2"}, name=wait["name"])
         turn = await latest(turns, status="completed", text="Let me see. One is cancelled.")
         await turns.send("c", "Thanks")
         await latest(turns, status="completed", text="Welcome.")
@@ -383,3 +383,13 @@ async def test_a_run_outlasts_neither_its_access_nor_its_conversation(
                     members.clear()
                 has_lost.set()
     assert f'"{ending}"' in rest and "secret" not in rest
+
+
+async def test_the_route_does_not_guess_whose_rules_apply(runnel_cluster: LocalCluster) -> None:
+    app, connect = FastAPI(), partial(runnel.Client, runnel_cluster.servers, timeout=PATIENCE)
+    for rule in ("everybody", lambda *_: False):
+        app.include_router(router(None, authorize=rule, topic="two-routers", connect=connect))
+    async with app.router.lifespan_context(app) as state:
+        with pytest.raises(RuntimeError, match="ambiguous"):
+            await ag_ui.respond(state["turns"], "c", core.RunAgentInput.model_validate(RUN))
+        assert await state["turns"].read("c") == []

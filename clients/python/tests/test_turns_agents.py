@@ -414,3 +414,18 @@ async def test_a_third_failure_counts_for_a_handler_only_if_no_other_turn_ran_be
         assert seen == {name: 0 if name == "C" else expected for name in names}
         serving.cancel()
         await asyncio.wait([serving])
+
+
+async def test_a_repeated_reply_without_a_name_answers_no_later_question(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield await turn.wait("look up")
+        yield await turn.wait("refund")
+
+    spawn(turns.serve(answer))
+    await device.sees(id := await turns.send("c", "?"), status="waiting")
+    await turns.reply("c", id, "yes")
+    await device.sees(id, status="waiting", text="yes")
+    with pytest.raises(runnel.Refused, match="must have the `name`"):
+        await turns.reply("c", id, "yes")

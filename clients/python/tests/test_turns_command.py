@@ -420,3 +420,13 @@ async def test_the_guide_s_requests_get_their_refund(go_handler: str, cluster: C
         finally:
             await Program(watcher, "").kill()
         assert (await handler.kill()).count('Refunded order "7"') == 1
+
+
+async def test_a_step_s_usage_is_stored_with_it_and_only_once(
+    cluster: Cluster, topic: str, turns: Turns, device: Device, puppet: Puppet, http: aiohttp.ClientSession
+) -> None:
+    async with command(cluster, topic, puppet.url):
+        await device.sees(await turns.send("c", [['"a"\n', None, DONE]]), text="a")
+        step = {"name": "s", "result": 1, "usage": {"tokens": 20}}
+        assert [await post(http, f"{puppet.calls[0]['steps_url']}/end", step) for _ in "12"] == [204, 204]
+    assert (await turns.read("c"))[0]["usage"] == {"tokens": 20}

@@ -164,7 +164,7 @@ export class Turns<Content = unknown> {
 
   /**
    * Answers a turn's `wait` with any JSON value but null, and has its handler called again. It throws `NotWaiting`
-   * unless the handler gets this value. With the wait's `name`, a repeat is ok, and cannot answer the next question.
+   * unless the handler gets this value. With the wait's `name`, a repeat is ok. Only a turn's first wait needs none.
    */
   async reply(
     conversation: string,

@@ -79,6 +79,8 @@ async fn a_borrower_appends_without_limit_and_suspends_unless_a_message_has_come
     let messages = vec![Send::default(); 2 * LOAN_HEADROOM_MESSAGES as usize];
     let producer = by(again.lent().held.token.0);
     client.append("chat", Append { messages, producer, ..Append::default() }).await.unwrap();
+    let messages = vec![Send { body: r#"{"type":"stop","id":null}"#.into(), headers: vec![] }];
+    stranger.append("chat", Append { messages, ..waking(1, 0, false) }).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -94,7 +94,7 @@ impl Conversation {
             past.apply(message);
             past.position.seq < cut.through
         });
-        Ok(Some((past.await?.cut(), cut.turns)))
+        Ok(cut.state(&past.await?).map(|state| (state, cut.turns)))
     }
 
     /// Has `apply` take the records from the conversation's start, until it says no or they end.

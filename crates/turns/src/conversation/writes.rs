@@ -278,6 +278,10 @@ pub async fn reply(topic: Topic, Reply { conversation, id, name, value }: Reply)
         || refused(Code::NotAvailable, format!("the turn {id:?} is not waiting for this reply"));
     let turn = conversation.transcript.find(&id).ok_or_else(not_waiting)?;
     let awaited = turn.wait.as_ref().map(|wait| wait.name.clone());
+    if name.is_none() && awaited.is_some() && !turn.replies.is_empty() {
+        let why = "the turn has waited before, so a reply must have the `name` of the wait that it answers";
+        return Err(refused(Code::BadRequest, why));
+    }
     let name = name.or(awaited.clone()).ok_or_else(not_waiting)?;
     if awaited.as_ref() == Some(&name) {
         let record = Object::of_type("reply").with("id", &id).with("name", &name).with("value", &value);

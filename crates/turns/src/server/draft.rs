@@ -36,6 +36,9 @@ pub enum Note {
     EndStep {
         name: String,
         result: Json,
+        /// For a handler whose other notes take another path, and may come later.
+        #[serde(default)]
+        usage: Usage,
     },
     /// Ends the attempt, and has its handler cancelled.
     Wait {
@@ -224,7 +227,7 @@ impl Draft {
             Note::BeginStep(name) => {
                 return check_label("a step's name", &name).map(|()| Some(self.add_step(None)));
             }
-            Note::EndStep { name, result } => {
+            Note::EndStep { name, result, usage } => {
                 if self.results.get(&name).is_some_and(|first| *first != result) {
                     return Err(refused(
                         Code::BadRequest,
@@ -233,10 +236,13 @@ impl Draft {
                 }
                 let record =
                     Object::of_type("step").with("id", &self.id).with("name", &name).with("result", &result);
+                check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
+                if !usage.is_empty() && !self.results.contains_key(&name) {
+                    self.add_usage(usage)?;
+                }
                 // The step never runs again, so its usage waits for the output's next record only if it does not fit.
                 let with_usage = (self.usage_version > 0).then(|| self.with_usage(record.clone()));
                 let record = with_usage.filter(|it| it.bytes() <= self.max_record_bytes).unwrap_or(record);
-                check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
                 self.results.insert(name, result);
                 return Ok(Some(self.add_step(Some(record))));
             }

@@ -139,8 +139,8 @@ proptest! {
         _ = records.iter().all(|record| cuts.take(&mut past, record));
         let Some(cut) = cuts.latest else { return Ok(()) };
         let (mut past, before) = (Transcript::new(1), whole.turns.len());
-        records.drain(..cut.through as usize).for_each(|record| drop(past.apply(&record)));
-        records.push(add(&mut whole, past.cut().to_record("trim").finish()));
+        records[..cut.through as usize].iter().for_each(|record| drop(past.apply(record)));
+        records.push(add(&mut whole, cut.state(&past).unwrap().to_record("trim").finish()));
         let mut late = Transcript::restore(Checkpoint::find_in(records.last().unwrap()).unwrap());
         records.iter().for_each(|record| drop(late.apply(record)));
         prop_assert_eq!((&late.summary, &late.turns), (&whole.summary, &whole.turns));

@@ -25,6 +25,9 @@ class Access:
         self._authorize, self._authorize_reply = authorize, authorize_reply
         self.is_open = authorize == authorize_reply == "everybody"
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Access) and vars(self) == vars(other)
+
     async def check(self, request: Request, conversation: str) -> None:
         if not await _allows(self._authorize, request, conversation):
             raise HTTPException(403, "you may not use this conversation")

@@ -133,7 +133,7 @@ class Turns:
         It raises `NotWaiting` unless the handler gets this value.
 
         Args:
-            name: That of the wait. With it, a repeat is ok, and cannot answer the turn's next question.
+            name: That of the wait. With it, a repeat is ok. Only a turn's first wait needs none.
         """
         await _raising(
             NotWaiting, self._link.ask("reply", conversation=conversation, id=id, name=name, value=value)

@@ -73,7 +73,8 @@ class _ApplicationTurns:
 
     def __getattr__(self, name: str) -> Any:
         turns, source = self.running[0]
-        if any(other != source for _, other in self.running):
+        has_other_rules = name == "_access" and any(it._access != turns._access for it, _ in self.running)
+        if has_other_rules or any(other != source for _, other in self.running):
             why = "the application has several routers of turns, so use the `turns` of the one that you mean"
             raise RuntimeError(f"request.state.turns is ambiguous: {why}")
         return getattr(turns, name)
