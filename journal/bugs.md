@@ -498,7 +498,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2129](2129-an-earlier-plan-undid-an-erasure.md) A plan from before an erasure restored the erased channel.
 - [2130](2130-an-erasure-missed-the-second-archive.md) After a restore, an erasure did not cover a second archive.
 - [2131](2131-a-plan-kept-an-erased-name.md) A plan kept an erased name.
-- [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore (open).
+- [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore (partly open).
 - [2133](2133-a-slow-clock-lowers-fencing-tokens.md) A plan under a slow clock gave out lower fencing tokens.
 - [2134](2134-one-bad-byte-in-the-records-cost-a-shard.md) One bad byte in a backup's records cost a shard.
 - [2135](2135-an-expiry-on-another-branch-passed-for-a-deletion.md) An expiry on another branch passed for a deletion.

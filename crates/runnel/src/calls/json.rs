@@ -37,6 +37,7 @@ pub fn channel(channel: &ChannelInfo) -> Value {
         "exists": channel.exists,
         "first": channel.first.map(|position| position.to_string()),
         "last": channel.last.map(|position| position.to_string()),
+        "generation": channel.generation,
         "active_at": channel.exists.then_some(channel.active_at),
         "content_type": Some(&form.content_type).filter(|name| !name.is_empty()),
         "closed": form.closed,

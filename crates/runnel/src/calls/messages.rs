@@ -58,6 +58,9 @@ pub struct Read {
     /// Start at this position, such as 7-42. Without a start, at the oldest message that is held
     #[arg(long, group = "start", value_name = "POSITION")]
     from: Option<Position>,
+    /// The generation in which you got that position, as `channel inspect --json` shows it [default: before any restore]
+    #[arg(long, requires = "from", value_name = "N")]
+    generation: Option<u64>,
     /// Start this long ago, such as 10m, or at this time, such as 2031-05-04T12:00:00Z
     #[arg(long, group = "start", value_name = "TIME", value_parser = units::parse_past)]
     since: Option<u64>,
@@ -180,7 +183,8 @@ fn explain_silence(paused: &Paused) {
 }
 
 pub async fn read(args: Read, connection: &Connection) -> Result<()> {
-    let start = args.from.map(Start::From).or(args.since.map(Start::Since)).or(args.last.map(Start::Last));
+    let from = args.from.map(|position| Start::Next { position, generation: args.generation.unwrap_or(0) });
+    let start = from.or(args.since.map(Start::Since)).or(args.last.map(Start::Last));
     let calls = async |client: &Client| {
         let mut start = start.unwrap_or(Start::Oldest);
         let mut left = args.limit.unwrap_or(u64::MAX).min(args.last.unwrap_or(u64::MAX));

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use runnel_bench::cluster::disk;
-use runnel_client::{Code, Follow, FollowStart};
+use runnel_client::{Code, Follow, FollowStart, Start};
 use rustix::process::Signal;
 
 use crate::clocks::libfaketime;
@@ -148,4 +148,27 @@ async fn two_restores_by_one_plan_do_not_take_each_other_s_offsets_or_lives() {
     let follow =
         Follow { start: Some(FollowStart::After(end)), generation: Some(generation), ..Follow::default() };
     assert_refused(history.cluster.client().await.follow("chat", follow).await, Code::NotHeld);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_from_a_lost_position_is_refused_and_one_from_a_kept_or_new_position_is_not() {
+    let mut history = History::begin();
+    history.send(&["chat"], "kept").await;
+    history.back_up().await;
+    history.send(&["chat"], "lost").await;
+    let third = history.cluster.client().await.send("chat", "lost").await.unwrap();
+    history.restore("").await;
+    let client = history.cluster.client().await;
+    assert_refused(client.read("chat", Start::From(third), 0).await, Code::NotHeld);
+    let second = client.inspect("chat").await.unwrap().last.unwrap().next();
+    assert!(client.read("chat", Start::From(second), 0).await.unwrap().messages.is_empty());
+
+    history.send(&["chat"; 2], "new").await;
+    history.run(&format!("read chat --from {third}")).await.failed(3, "could skip");
+    assert_eq!(history.run(&format!("read chat --raw --from {second}")).await.ok(), "new\nnew\n");
+    let generation = &history.run("channel inspect chat --json").await.json()["generation"];
+    assert_eq!(
+        history.run(&format!("read chat --raw --from {third} --generation {generation}")).await.ok(),
+        "new\n"
+    );
 }

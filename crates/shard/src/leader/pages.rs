@@ -118,11 +118,16 @@ pub fn begin_read(
         return Err(not_held(oldest, end));
     }
     let (summary, last_read) = (&cx.state.summary, Position::new(first.life, first.seq - 1));
-    if read.generation.is_some_and(|generation| !summary.has_kept(&record, last_read, generation)) {
-        let why = "a salvage has undone messages of the last page; read the channel again from its start";
+    let generation = summary.generation_shown(record.life);
+    // The present generation has given out no position beyond the end, so a bare one is from an earlier generation.
+    let claimed = read.generation.or((last_read > end).then_some(0));
+    if claimed.is_some_and(|claimed| !summary.has_kept(&record, last_read, claimed)) {
+        let why = format!(
+            "a restore or a salvage may have undone messages before this position, so a read from it could skip newer ones; \
+             read the channel again from its start, or name generation {generation} if you have got the position since"
+        );
         return Err(Error::new(Code::NotHeld, why));
     }
-    let generation = summary.generation_shown(record.life);
     let limit = page_limit(read.limit);
     let at_hand = match read.start {
         _ if first > end => Some(Vec::new()),
