@@ -51,13 +51,17 @@ pub async fn erase(
         shortfalls.extend(tokio::task::spawn_blocking(move || record_erasure(&location, client)).await??);
     }
     let (began, mut cutoff) = (Instant::now(), 0);
-    let request = async |client: &Client| {
+    let check_for_backups = async |client: &Client| {
         if archive.is_empty() && !ignore_backups && client.describe().await?.backed_up_at != 0 {
             bail!(
                 "the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
                  with --archive, or add --ignore-backups"
             );
         }
+        Ok(())
+    };
+    let request = async |client: &Client| {
+        check_for_backups(client).await?;
         client.erase().await?;
         let described = client.describe().await;
         cutoff = described.map_err(|it| exit::after_effect(it.into(), "the nodes are erasing"))?.erase_before;
@@ -72,6 +76,11 @@ pub async fn erase(
             Err(_) => vec![format!("no node serves at {}", connection.servers_or_default().join(", "))],
         };
         if unfinished.is_empty() {
+            if archive.is_empty() && !ignore_backups {
+                // The nodes may have waited for the cluster's first backup.
+                let checked = connection.with_client(check_for_backups).await;
+                checked.map_err(|it| exit::after_effect(it, "every node has erased what was deleted"))?;
+            }
             if !shortfalls.is_empty() {
                 bail!("every node has erased what was deleted, but {}", shortfalls.join(". Also, "));
             }

@@ -5,8 +5,7 @@ use std::fs;
 use runnel_client::{Code, NodeId, Start};
 
 use crate::harness::history::{History, flip_first_bit};
-use crate::harness::lying_store::{ARCHIVE, Lie, LyingStore};
-use crate::harness::program::{run, runnel};
+use crate::harness::lying_store::{Lie, LyingStore};
 use crate::harness::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,11 +170,7 @@ async fn no_backup_is_called_complete_while_it_needs_a_later_one_s_lost_records(
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unreadable_old_manifest_stops_only_what_needs_it() {
     let (history, store) = (History::begin(), LyingStore::start().await);
-    let run = async |words: &str| {
-        let mut command = runnel(&format!("{words} {ARCHIVE}"));
-        store.introduce_to(&mut command).env("RUNNEL_SERVERS", history.cluster.servers());
-        run(command.current_dir(&history.place)).await
-    };
+    let run = async |words: &str| history.begin_with(&store, words).end().await;
     history.send(&["chat"], "hello").await;
     let first = run("backup --json --to").await.json()["backup"].as_str().unwrap().to_owned();
     run("backup --full --to").await.ok();

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::mpsc;
 
 use runnel_bench::cluster::disk;
 use runnel_client::{Code, Follow, FollowStart, Start};
@@ -10,6 +11,7 @@ use rustix::process::Signal;
 use crate::clocks::libfaketime;
 use crate::harness::backups::restore_node;
 use crate::harness::history::History;
+use crate::harness::lying_store::{Lie, LyingStore};
 use crate::harness::program::{Running, run, runnel};
 use crate::harness::*;
 use crate::lineages::{salvage_from_the_first, three_nodes};
@@ -171,4 +173,27 @@ async fn a_read_from_a_lost_position_is_refused_and_one_from_a_kept_or_new_posit
         history.run(&format!("read chat --raw --from {third} --generation {generation}")).await.ok(),
         "new\n"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_that_has_waited_for_the_first_backup_asks_for_its_archive() {
+    let (history, store) = (History::begin(), LyingStore::start().await);
+    history.send(&["alice/1"], "a secret").await;
+    let ((uploads, is_uploading), (may_go_on, gate)) = (mpsc::channel(), mpsc::channel::<()>());
+    store.lie(move |request| {
+        if request.method == "PUT" {
+            _ = uploads.send(());
+            _ = tokio::task::block_in_place(|| gate.recv());
+        }
+        None
+    });
+    let backup = history.begin_with(&store, "backup --to");
+    is_uploading.recv_timeout(PATIENCE).unwrap();
+    history.run("channel purge alice/ --force").await.ok();
+    let erasure = history.cluster.begin("cluster erase");
+    until("the erasure is ordered", async || history.cluster.description().await.erase_before != 0).await;
+    drop(may_go_on);
+    backup.end().await.ok();
+    let ended = erasure.end().await;
+    assert!(ended.status != Some(0) && ended.stderr.contains("--archive"), "{ended:?}");
 }

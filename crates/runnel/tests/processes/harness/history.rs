@@ -7,7 +7,8 @@ use runnel_bench::cluster::disk;
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
-use super::program::{Ended, run, runnel};
+use super::lying_store::{ARCHIVE, LyingStore};
+use super::program::{Ended, Running, run, runnel};
 use super::*;
 
 pub struct History {
@@ -31,6 +32,13 @@ impl History {
     /// Runs a command beside the archive, which it can name as `archive`.
     pub async fn run(&self, words: &str) -> Ended {
         run(runnel(words).env("RUNNEL_SERVERS", self.cluster.servers()).current_dir(&self.place)).await
+    }
+
+    /// Starts a command, whose last word is the archive in this store.
+    pub fn begin_with(&self, store: &LyingStore, words: &str) -> Running {
+        let mut command = runnel(&format!("{words} {ARCHIVE}"));
+        store.introduce_to(&mut command).env("RUNNEL_SERVERS", self.cluster.servers());
+        Running::start(command.current_dir(&self.place))
     }
 
     pub async fn send(&self, channels: &[&str], body: &str) {
