@@ -7,7 +7,7 @@
 //! backups/NAME/PACK.cold         a copy of a pack of cold history, whose extents are named by the records
 //! backups/NAME/damaged           empty: the last `verify` has found damage
 //! plans/ID                       a sealed Plan
-//! plans/ID.node-N                the random number of the one folder in which that plan has restored that node
+//! plans/ID.CLAIM.node-N          empty: that plan has restored that node, in the folder with this random number if it has one
 //!
 //! sealed  xxh3 (8) | format (4) | 0 | message                       little-endian; the hash covers the rest
 //!         xxh3 (8) | format (4) | 1 | nonce (12) | message | tag    AES-256-GCM with the operator's key

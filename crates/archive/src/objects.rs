@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::Error::{AlreadyExists, NotFound, PermissionDenied, Unauthenticated};
+use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
@@ -176,20 +176,6 @@ impl Objects {
             0 => self.read_whole(name).await? == bytes,
             start => self.read_range(name, start as u64..size, Some(size)).await? == bytes[start..],
         })
-    }
-
-    /// Writes a file unless it exists, and gives what it has afterwards. Of several callers at once, all are given the same.
-    pub fn put_if_absent(&self, name: &str, bytes: Vec<u8>) -> Result<Bytes, Error> {
-        self.prepare_folder(name)?;
-        let (key, bytes) = (&Key::from(name), &Bytes::from(bytes));
-        let attempt = || async move {
-            match self.store.put_opts(key, bytes.clone().into(), PutMode::Create.into()).await {
-                Ok(_) | Err(AlreadyExists { .. }) => {}
-                Err(cause) => return Err(cause),
-            }
-            self.try_get(name).await?.map_err(|_| contradiction("an upload was confirmed, but is not there"))
-        };
-        RUNTIME.block_on(self.persist(name, attempt))
     }
 
     /// The library would leave a new folder open to other users.

@@ -4,9 +4,8 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use bytes::Bytes;
 use runnel_engine::offline;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Member;
@@ -20,6 +19,9 @@ use crate::{Archive, Error};
 
 const PLANS: &str = "plans";
 const ENDPOINT_VARIABLES: [&str; 3] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+/// How often a restore looks whether another has withdrawn its claim, and how long it waits in between.
+const CLAIM_POLLS: usize = 50;
+const CLAIM_POLL_GAP: Duration = Duration::from_millis(200);
 /// While a cluster's numbers are ahead of the clocks, each salvage adds a whole generation to them. A plan leaves room for so many.
 const UNSEEN_SALVAGES: u64 = 4;
 /// A generation that follows another at once may begin a little ahead of the clocks.
@@ -127,22 +129,47 @@ impl Archive {
     /// The plan goes before its marks, so that it never restores a node again.
     pub(crate) fn remove_plan(&self, plan: &Plan) -> Result<(), Error> {
         self.objects.remove(vec![plan_file(&plan.name())])?;
-        let marks = plan.cluster.members.iter().map(|member| plan_file(&mark_name(plan, NodeId(member.id))));
-        self.objects.remove(marks.collect())
+        self.objects.remove(self.marks(plan, "")?)
     }
 
-    /// The number of the folder in which a plan has restored a node, if it has.
-    pub(crate) fn claim_of(&self, plan: &Plan, node: NodeId) -> Result<Option<Bytes>, Error> {
-        let mark = mark_name(plan, node);
-        self.objects.children(PLANS)?.contains(&mark).then(|| self.objects.get(&plan_file(&mark))).transpose()
+    /// The files of a plan's marks whose names end so, in order.
+    fn marks(&self, plan: &Plan, ending: &str) -> Result<Vec<String>, Error> {
+        let (names, start) = (self.objects.children(PLANS)?, format!("{}.", plan.name()));
+        Ok(names
+            .iter()
+            .filter(|it| it.starts_with(&start) && it.ends_with(ending))
+            .map(|it| plan_file(it))
+            .collect())
     }
 
-    /// Records a folder's number for a node, unless another is there. Gives the one that counts.
-    pub(crate) fn claim(&self, plan: &Plan, node: NodeId, claim: &[u8]) -> Result<Bytes, Error> {
-        match self.claim_of(plan, node)? {
-            Some(earlier) => Ok(earlier),
-            None => self.objects.put_if_absent(&plan_file(&mark_name(plan, node)), claim.into()),
+    /// Whether only other folders than the one with this number have claimed a node.
+    pub(crate) fn is_claimed_by_another(
+        &self,
+        plan: &Plan,
+        node: NodeId,
+        own: Option<&str>,
+    ) -> Result<bool, Error> {
+        let marks = self.marks(plan, &mark_ending(node))?;
+        Ok(!marks.is_empty() && own.is_none_or(|own| !marks.contains(&mark_file(plan, node, own))))
+    }
+
+    /// Claims a node for the folder with this number, and says whether it has got it.
+    ///
+    /// Not all storage has conditional writes. So each folder writes a mark of its own, and wins if a listing then shows no other.
+    /// Of two at once, the one with the lower number waits for the other to withdraw.
+    pub(crate) fn claim(&self, plan: &Plan, node: NodeId, number: &str) -> Result<bool, Error> {
+        let (own, ending) = (mark_file(plan, node, number), mark_ending(node));
+        if !self.marks(plan, &ending)?.contains(&own) {
+            self.objects.put(&own, Vec::new())?;
         }
+        for _ in 0..CLAIM_POLLS {
+            match &self.marks(plan, &ending)?[..] {
+                [only] if *only == own => return Ok(true),
+                [first, ..] if *first != own => break,
+                _ => std::thread::sleep(CLAIM_POLL_GAP),
+            }
+        }
+        self.objects.remove(vec![own]).map(|()| false)
     }
 
     /// Whether this is the archive in which a plan was made, and not a copy of it.
@@ -173,6 +200,10 @@ fn plan_file(name: &str) -> String {
     format!("{PLANS}/{name}")
 }
 
-fn mark_name(plan: &Plan, node: NodeId) -> String {
-    format!("{}.node-{node}", plan.name())
+fn mark_file(plan: &Plan, node: NodeId, number: &str) -> String {
+    plan_file(&format!("{}.{number}{}", plan.name(), mark_ending(node)))
+}
+
+fn mark_ending(node: NodeId) -> String {
+    format!(".node-{node}")
 }

@@ -56,7 +56,7 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     check_plan(archive, &catalog, plan)?;
     check_target(data)?;
     let (node, unfinished) = (NodeId(member.id), data.join(UNFINISHED));
-    if archive.claim_of(plan, node)?.is_some_and(|it| read_claim(&unfinished).is_none_or(|own| own != it)) {
+    if archive.is_claimed_by_another(plan, node, read_claim(&unfinished).as_deref())? {
         return Err(restored_before(plan, address));
     }
 
@@ -70,7 +70,7 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         return Err(error);
     }
     let own = read_claim(&unfinished).map_or_else(|| write_claim(&unfinished), Ok)?;
-    if archive.claim(plan, node, &own)? != own {
+    if !archive.claim(plan, node, &own)? {
         return clean_up().and(Err(restored_before(plan, address)));
     }
     for part in PARTS {
@@ -80,14 +80,15 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
     clean_up()
 }
 
-fn read_claim(unfinished: &Path) -> Option<Vec<u8>> {
-    fs::read(unfinished.join(CLAIM)).ok().filter(|claim| !claim.is_empty())
+fn read_claim(unfinished: &Path) -> Option<String> {
+    fs::read_to_string(unfinished.join(CLAIM)).ok().filter(|claim| !claim.is_empty())
 }
 
-fn write_claim(unfinished: &Path) -> Result<Vec<u8>, Error> {
-    let claim = format!("{:032x}\n", rand::random::<u128>()).into_bytes();
-    let write =
-        |mut file: fs::File| -> io::Result<()> { file.write_all(&claim).and_then(|()| file.sync_all()) };
+fn write_claim(unfinished: &Path) -> Result<String, Error> {
+    let claim = format!("{:032x}", rand::random::<u128>());
+    let write = |mut file: fs::File| -> io::Result<()> {
+        file.write_all(claim.as_bytes()).and_then(|()| file.sync_all())
+    };
     fs::File::create(unfinished.join(CLAIM)).and_then(write).map_err(Error::io(unfinished))?;
     sync_folder(unfinished).map(|()| claim)
 }

@@ -95,9 +95,6 @@ impl Store {
         }
         let (key, files) = (request.uri().path().trim_start_matches("/bucket/"), &mut *self.files.lock());
         Ok(if request.method() == Method::PUT {
-            if request.headers().contains_key("if-none-match") && files.contains_key(key) {
-                return Ok(reply(412, ""));
-            }
             files.insert(key.into(), body);
             reply(200, "")
         } else if request.method() == Method::POST {
@@ -247,16 +244,6 @@ fn an_upload_may_take_any_time_while_it_moves() {
     objects.put("a/file", vec![7; 48 << 20]).unwrap();
     *store.time_per_mib.lock() = Duration::from_secs(1 << 30);
     assert_outage(objects.put("a/other", vec![7; 100]));
-}
-
-#[test]
-fn the_first_conditional_write_stands() {
-    let folder = tempfile::tempdir().unwrap();
-    for objects in [start().1, Objects::open(folder.path()).unwrap()] {
-        for bytes in ["first", "second"] {
-            assert_eq!(objects.put_if_absent("a/file", bytes.into()).unwrap(), "first");
-        }
-    }
 }
 
 #[test]

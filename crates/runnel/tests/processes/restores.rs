@@ -140,7 +140,8 @@ async fn two_restores_by_one_plan_do_not_take_each_other_s_offsets_or_lives() {
     let (plan, mut runs) = (plan_under_clock(&history, "-1m").await, Vec::new());
     for _ in 0..2 {
         restore_by(&mut history, &plan).await;
-        fs::remove_file(history.archive.join(format!("plans/{}.node-1", plan.trim()))).unwrap();
+        let mut files = disk::files(&history.archive).into_iter();
+        fs::remove_file(files.find(|it| it.extension() == Some("node-1".as_ref())).unwrap()).unwrap();
         let client = history.cluster.client().await;
         let (end, born) = (client.send("chat", "a").await.unwrap(), client.send("new", "b").await.unwrap());
         runs.push((end, client.inspect("chat").await.unwrap().generation, born.life));
@@ -196,4 +197,21 @@ async fn an_erasure_that_has_waited_for_the_first_backup_asks_for_its_archive() 
     backup.end().await.ok();
     let ended = erasure.end().await;
     assert!(ended.status != Some(0) && ended.stderr.contains("--archive"), "{ended:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_conditional_writes_only_one_of_two_overlapping_restores_gets_the_node() {
+    let (history, store) = (History::begin(), LyingStore::start().await);
+    let run = async |words: &str| history.begin_with(&store, words).end().await;
+    run("backup --to").await.ok();
+    let plan = run("restore plan --as-copy --nodes a:1 --from").await.ok();
+    let restore =
+        async |data: &str| run(&format!("restore --plan {plan} --address a:1 --data {data} --from")).await;
+    let mut late = Some(Lie::Late);
+    store.lie(move |request| late.take_if(|_| request.method == "PUT"));
+    assert_eq!(restore("slow").await.status, Some(1));
+    restore("quick").await.ok();
+    store.tell_the_truth();
+    restore("slow").await.failed(1, "has restored a:1 before");
+    assert_eq!(store.objects().keys().filter(|key| key.ends_with(".node-1")).count(), 1);
 }

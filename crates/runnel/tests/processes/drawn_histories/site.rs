@@ -49,7 +49,7 @@ impl Fault {
 
     /// One that befalls the mark by which a restore claims its node.
     pub fn at_claim(random: &mut StdRng) -> Fault {
-        Fault { ending: ".node-1", after: 0, ..Fault::draw(random, &["PUT", "GET"]) }
+        Fault { ending: ".node-1", after: 0, ..Fault::draw(random, &["PUT"]) }
     }
 }
 

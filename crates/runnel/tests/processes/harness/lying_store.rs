@@ -121,9 +121,8 @@ fn respond(status: u16, body: impl IntoResponse) -> Response {
 impl Request {
     fn carry_out(&self, objects: &mut Objects) -> Response {
         match self.method {
-            Method::PUT if self.headers.contains_key("if-none-match") && objects.contains_key(&self.key) => {
-                respond(412, "")
-            }
+            // Not all storage has conditional writes.
+            Method::PUT if self.headers.contains_key("if-none-match") => respond(501, ""),
             Method::PUT => {
                 objects.insert(self.key.clone(), self.body.to_vec());
                 respond(200, "")
