@@ -1,5 +1,6 @@
 //! The folder or bucket that holds one cluster's backups, those of the clusters restored from them, and the plans of those restores.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
@@ -93,6 +94,13 @@ impl Archive {
     /// As the operator has named it.
     pub fn path(&self) -> &Path {
         &self.location.path
+    }
+
+    /// Every file of a backup, with its size. Some tools store an empty object for a folder, which is listed like a file.
+    pub(crate) fn backup_files(&self) -> Result<BTreeMap<String, u64>, Error> {
+        let mut files = self.objects.sizes(BACKUPS)?;
+        files.retain(|file, _| file.split('/').count() > 2);
+        Ok(files)
     }
 
     /// The manifest of a backup that a [`Catalog`](crate::Catalog) lists.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 
-use crate::archive::{BACKUPS, backup_number, backup_of, damage_mark, manifest_file};
+use crate::archive::{backup_number, backup_of, damage_mark, manifest_file};
 use crate::format::Manifest;
 use crate::{Archive, Error, READING_THREADS, lineage, with_threads};
 
@@ -77,7 +77,7 @@ impl Listed {
 impl Catalog {
     /// Lists the archive, and reads every manifest.
     pub fn read(archive: &Archive) -> Result<Catalog, Error> {
-        let files = archive.objects.sizes(BACKUPS)?;
+        let files = archive.backup_files()?;
         let mut names = folders(&files);
         names.retain(|name| files.contains_key(&manifest_file(name)));
         let read: Vec<_> = with_threads(READING_THREADS, || {

@@ -350,7 +350,8 @@ impl Objects {
     /// Removes a folder with all that is in it, also the remains of interrupted writes.
     pub fn remove_folder(&self, folder: &str) -> Result<(), Error> {
         if !self.is_folder() {
-            return self.remove(self.sizes(folder)?.into_keys().collect());
+            // An object that stands for the folder is listed without its last slash, and so can't be named.
+            return self.remove(self.sizes(folder)?.into_keys().filter(|name| name != folder).collect());
         }
         match std::fs::remove_dir_all(self.path(folder)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {

@@ -50,7 +50,7 @@ pub fn prune(archive: &Archive, retention: Retention, is_dry_run: bool) -> Resul
         used.extend([manifest_file(name), damage_mark(name)]);
     }
     let is_old = |backup: &str| backup_number(backup).is_some_and(|number| Some(number) < newest);
-    let mut unused = objects.sizes(BACKUPS)?;
+    let mut unused = archive.backup_files()?;
     unused.retain(|file, _| !used.contains(file) && is_old(backup_of(file)));
     let is_unknown_manifest =
         |file: &&String| **file == manifest_file(backup_of(file)) && !catalog.files.contains_key(*file);

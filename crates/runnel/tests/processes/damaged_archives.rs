@@ -185,3 +185,18 @@ async fn an_unreadable_old_manifest_stops_only_what_needs_it() {
     run("backup prune --keep-last 1").await.ok();
     assert_eq!(run("backup list --json").await.json()["state"], "complete");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn objects_that_stand_for_folders_hinder_no_prune() {
+    let (history, store) = (History::begin(), LyingStore::start().await);
+    let run = async |words: &str| history.begin_with(&store, words).end().await;
+    for _ in 0..3 {
+        let name = run("backup --json --to").await.json()["backup"].as_str().unwrap().to_owned();
+        for folder in ["", "backups/", "plans/", &format!("backups/{name}/")] {
+            store.objects().insert(format!("archive/{folder}"), Vec::new());
+        }
+        run("backup prune --keep-last 1").await.ok();
+        assert_eq!(run("backup list --json").await.json()["backup"], name);
+    }
+    run("restore --as-copy --data restored --from").await.ok();
+}
