@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use runnel_proto::limits::NO_DESCRIPTION;
 use runnel_proto::wire::{
-    BackupQuery, BackupStatus, BackupStep, Empty, Event, Hello, NodeStatus, Request, Salvage, StatusRequest,
-    Welcome, event, request,
+    BackupQuery, BackupStatus, BackupStep, Cluster, Empty, Event, Hello, NodeStatus, Request, Salvage,
+    StatusRequest, Welcome, event, request,
 };
 use runnel_proto::{Code, Error, frame};
 use runnel_tls::Tls;
@@ -73,6 +73,21 @@ impl Builder {
         Ok(status)
     }
 
+    /// Asks the node at `address` for its own description of the cluster, until this builder's deadline.
+    pub async fn node_description(&self, address: &str) -> Outcome<Arc<Cluster>> {
+        let limit = Limit::whole(self);
+        let until_described = async {
+            loop {
+                match reach(self, address, 0, &limit).await.map(|line| line.description) {
+                    Ok(Some(description)) => return Ok(description),
+                    Err(error) if error.code() != Code::Unavailable => return Err(error),
+                    _ => sleep(RELAY_STAGGER).await,
+                }
+            }
+        };
+        limit.apply_to(until_described).await.unwrap_or_else(|| Err(late(address))).map_err(Failure::Refused)
+    }
+
     /// Gives a [waiting](crate::NodeState::Waiting) node an operator's word that its disk is current, and
     /// returns its status. Vouching for a disk that was rolled back can lose acknowledged messages.
     pub async fn vouch(&self, address: &str) -> Outcome<NodeStatus> {
@@ -98,7 +113,10 @@ impl BackupConnection {
     /// Connects within the builder's deadline, through a relay if need be.
     pub async fn open(settings: &Builder, address: &str) -> Result<BackupConnection, Error> {
         let limit = Limit::whole(settings);
-        let line = limit.apply_to(reach(settings, address, &limit)).await.ok_or_else(|| late(address))??;
+        let line = limit
+            .apply_to(reach(settings, address, NO_DESCRIPTION, &limit))
+            .await
+            .ok_or_else(|| late(address))??;
         Ok(BackupConnection {
             settings: settings.clone(),
             address: address.into(),
@@ -211,7 +229,7 @@ async fn ask(
     limit: Limit,
 ) -> Outcome<(NodeStatus, Line)> {
     // The question is sent only after the `Welcome`, since a node takes little before it knows who is asking.
-    let reached = limit.apply_to(reach(settings, address, &limit)).await;
+    let reached = limit.apply_to(reach(settings, address, NO_DESCRIPTION, &limit)).await;
     let mut line = reached.unwrap_or_else(|| Err(late(address))).map_err(Failure::Refused)?;
     limit.reach(Step::Welcomed);
     match timeout_at(limit.deadline(), line.exchange(question)).await {
@@ -237,14 +255,20 @@ fn unavailable(address: &str, cause: impl Display) -> Error {
 
 /// Connects to the node at `address`, or else has one of the servers relay to the member with that address.
 /// An error is always that of the direct attempt.
-async fn reach(settings: &Builder, address: &str, limit: &Limit) -> Result<Line, Error> {
+///
+/// The node sends its description if that is newer than `cluster_version`. At 200 nodes that is far longer than most answers.
+async fn reach(
+    settings: &Builder,
+    address: &str,
+    cluster_version: u64,
+    limit: &Limit,
+) -> Result<Line, Error> {
     let access_token = settings
         .present_token()
         .await
         .map_err(|why| Error::new(Code::Unauthenticated, format!("no access token was provided: {why}")))?;
     let client = Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
-    // At 200 nodes a description is far longer than the answer.
-    let (cluster_id, cluster_version) = (settings.config.cluster_id.unwrap_or(0), NO_DESCRIPTION);
+    let cluster_id = settings.config.cluster_id.unwrap_or(0);
     let hello = Hello { client, access_token, cluster_id, cluster_version, ..Hello::default() };
     let mut direct = pin!(Line::open(settings.tls.as_ref(), address, hello.clone(), limit));
     let mut relayed = pin!(reach_by_relay(settings, address, &hello, limit));
@@ -304,10 +328,10 @@ async fn ask_to_relay(
     let hello = match relay_hello.get() {
         Some(hello) => hello,
         None => {
-            let (_, welcome) =
+            let (line, _) =
                 Line::open(tls.as_ref(), &server, Hello { cluster_version: 0, ..hello.clone() }, &limit)
                     .await?;
-            let cluster = welcome.cluster.unwrap_or_default();
+            let cluster = line.description.unwrap_or_default();
             let Some(member) = cluster.members.iter().find(|member| member.address == address) else {
                 return Ok(None);
             };
@@ -326,6 +350,8 @@ pub(super) struct Line {
     stream: Stream,
     received: BytesMut,
     events: frame::Items<Event>,
+    /// What the node has sent with its welcome.
+    description: Option<Arc<Cluster>>,
 }
 
 impl Line {
@@ -347,12 +373,16 @@ impl Line {
     ) -> io::Result<Result<(Line, Welcome), Error>> {
         let stream = Stream::connect(address, tls).await?;
         limit.reach(if hello.relay_to == 0 { Step::Connected } else { Step::RelayConnected });
-        let mut line = Line { stream, received: BytesMut::new(), events: frame::items(Bytes::new()) };
+        let mut line =
+            Line { stream, received: BytesMut::new(), events: frame::items(Bytes::new()), description: None };
         line.send(&[&frame::Caller::Client.preamble()[..], &framed(request::Kind::Hello(hello))].concat())
             .await?;
         loop {
             match line.next_event().await? {
-                event::Kind::Welcome(welcome) => return Ok(Ok((line, welcome))),
+                event::Kind::Welcome(mut welcome) => {
+                    line.description = welcome.cluster.take().map(Arc::new);
+                    return Ok(Ok((line, welcome)));
+                }
                 event::Kind::Fatal(error) => return Ok(Err(error)),
                 _ => {}
             }

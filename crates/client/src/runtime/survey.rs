@@ -63,8 +63,7 @@ impl Builder {
         let known = &survey.cluster;
         let newest = survey.statuses().max_by_key(|status| status.cluster_version)?;
         let member = known.member(NodeId(newest.node)).filter(|_| newest.cluster_version > known.version)?;
-        let client = self.clone().servers([&member.address]).build().ok()?;
-        client.ready().await.ok().filter(|newer| newer.id == known.id)
+        self.node_description(&member.address).await.ok().filter(|newer| newer.id == known.id)
     }
 
     async fn survey_members(&self, cluster: Arc<Cluster>) -> Survey {

@@ -126,7 +126,7 @@ fn check_consent(args: &Args, cluster: &Cluster) -> Result<()> {
 
 /// The description that the node at `address` has.
 async fn describe(connection: &Connection, address: &str) -> Result<Arc<Cluster>, Failure> {
-    connection.builder()?.servers([address]).build().map_err(Failure::Refused)?.ready().await
+    connection.builder()?.node_description(address).await
 }
 
 /// Why a cluster that has lost nothing needs no salvage, and what it needs instead.

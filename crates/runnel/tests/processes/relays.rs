@@ -466,3 +466,24 @@ async fn status_finds_a_node_although_the_balancer_chooses_a_frozen_one_at_first
     let balancer = start_sticking_balancer(cluster.address(NodeId(1)), is_stuck).await;
     run(&mut runnel(&format!("cluster status -s {balancer}"))).await.ok();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_needs_only_the_balancer_s_address() {
+    isolated(async |namespaces| {
+        let (mut cluster, ..) = disasters::set(3, 1).await;
+        let (id, survivor) = (cluster.description().await.id, cluster.address(NodeId(1)));
+        for node in [NodeId(2), NodeId(3)] {
+            cluster.kill(node).unwrap();
+        }
+        let balancer = balancer::start(&[survivor]).await;
+        namespaces.cut(CLIENT_IP, survivor.ip());
+        let operate = async |words: &str| run(&mut runnel(&format!("{words} --servers {balancer}"))).await;
+        let salvage = async || {
+            let ended = operate(&format!("cluster salvage --lost 2,3 --accept-data-loss {id:016x}")).await;
+            (ended.status != Some(disasters::REFUSED)).then_some(ended)
+        };
+        until_some("the lost nodes have been silent", salvage).await.ok();
+        operate("send chat hello --deadline 55s").await.ok();
+    })
+    .await;
+}
