@@ -38,4 +38,7 @@ endpoint.clear()
 cluster.found()
 mended = read_after_a_while()
 require(bucket.packs(), "No pack was written once the nodes could reach the bucket.")
-judge(without == mended == bodies, f"A read gave {len(without)} messages without the bucket, and {len(mended)} with it.")
+judge(
+    without == mended == bodies,
+    f"A read gave {len(without)} messages without the bucket, and {len(mended)} with it.",
+)

@@ -25,4 +25,7 @@ cluster.cli("send", "chat", "hello", check=True)
 cluster.cli("backup", "--to", ARCHIVE, check=True)
 cluster.cli("backup", "verify", ARCHIVE, check=True)
 restored = cluster.cli("restore", "--as-copy", "--from", ARCHIVE, "--data", "restored")
-judge(restored.returncode == 0, f"The backup is verified, and its restore ends with {restored.returncode}: {restored.stderr[-330:]}")
+judge(
+    restored.returncode == 0,
+    f"The backup is verified, and its restore ends with {restored.returncode}: {restored.stderr[-330:]}",
+)

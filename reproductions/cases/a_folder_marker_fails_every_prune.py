@@ -30,4 +30,7 @@ for _ in range(2):
     say(pruned.stdout.strip(), pruned.stderr.strip())
     statuses.append(pruned.returncode)
 named = [key for key, body in bucket.objects.items() if b"alice/" in body]
-judge(statuses == [0, 0], f"Two prunes ended with {statuses}. These objects still have the deleted user's name: {named}")
+judge(
+    statuses == [0, 0],
+    f"Two prunes ended with {statuses}. These objects still have the deleted user's name: {named}",
+)

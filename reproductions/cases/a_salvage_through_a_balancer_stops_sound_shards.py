@@ -7,11 +7,13 @@ and shards that had a majority pause for a fraction of a second (docs/disasters.
 import asyncio
 import os
 import re
+import subprocess
 
-import runnel
 from callers import BALANCER, start_balancer
 from cluster import PORT, Cluster, drop_packets, ip
 from verdict import judge, require, say
+
+import runnel
 
 ADDRESS = f"127.0.0.{BALANCER}:{PORT}"
 NAMES = [f"chat-{number}" for number in range(60)]
@@ -24,7 +26,7 @@ async def main() -> None:
     if not os.environ.get("CONTROL"):
         drop_packets(f"ip saddr 127.0.0.1 ip daddr {{ {', '.join(map(ip, cluster.ids))} }}")
 
-    async def run(*words: str):
+    async def run(*words: str) -> subprocess.CompletedProcess[str]:
         result = await asyncio.to_thread(cluster.cli, *words, "--servers", ADDRESS)
         say(*words, "->", result.returncode, (result.stderr + result.stdout).strip().splitlines()[-1])
         return result
@@ -32,7 +34,9 @@ async def main() -> None:
     async def serving() -> int:
         async with runnel.Client(ADDRESS) as client:
             sends = [client.send(name, "x", timeout=8) for name in NAMES]
-            return sum(not isinstance(it, Exception) for it in await asyncio.gather(*sends, return_exceptions=True))
+            return sum(
+                not isinstance(it, Exception) for it in await asyncio.gather(*sends, return_exceptions=True)
+            )
 
     await asyncio.sleep(3)
     before = await serving()

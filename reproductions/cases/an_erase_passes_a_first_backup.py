@@ -12,13 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, addr
 from operator_steps import empty
-from s3 import Bucket
+from s3 import Bucket, Request
 from verdict import judge, require, say
 
 bucket, uploading, may_go_on = Bucket(), threading.Event(), threading.Event()
 
 
-def slow_upload(request):
+def slow_upload(request: Request) -> None:
     if request.command == "PUT":
         uploading.set()
         may_go_on.wait(30)
@@ -43,7 +43,17 @@ if erased.returncode:
     judge("--archive" in erased.stderr, "The erasure asks for the archive.")
 cluster.kill(1, sig=signal.SIGTERM)
 empty(cluster, 1)
-cluster.cli("restore", "--as-copy", "--from", "s3://bucket/archive", "--address", addr(1), "--data", cluster.data(1), check=True)
+cluster.cli(
+    "restore",
+    "--as-copy",
+    "--from",
+    "s3://bucket/archive",
+    "--address",
+    addr(1),
+    "--data",
+    cluster.data(1),
+    check=True,
+)
 cluster.found()
 read = cluster.cli("read", "alice/chat").stdout
 judge("a-secret" not in read, f"The erasure waited for the backup, and ended with 0. A restore has: {read}")
