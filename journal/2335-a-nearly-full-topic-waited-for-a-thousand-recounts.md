@@ -7,3 +7,6 @@
 **Fix.** Up to 32 such topics are counted at once, and share the same budget of records.
 
 **Test.** `splits::a_split_lifts_no_limit_although_all_topics_are_in_use`.
+
+**Still open** is a topic whose own recount takes over two seconds (`a-large-topic-passes-its-limit-in-a-recount`). The stats could carry the old count, and take each record off as it is written again.
+That was not built: a split does not know how the bytes divide, so the half that has too many would refuse sends wrongly.
