@@ -102,6 +102,17 @@ fn a_slow_worker_causes_neither_an_election_nor_a_handover() {
     });
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "a starved node keeps leading")]
+fn a_leader_that_lacks_cpu_hands_over() {
+    play_in_zones(|world, client| {
+        world.slow_worker(A, Some(Duration::from_millis(150)));
+        load_for(world, client, seconds(30));
+        assert_ne!(world.leader(SHARD), Some(A), "a starved node keeps leading");
+    });
+}
+
 #[test]
 fn no_send_waits_for_a_follower_that_has_just_turned_bad() {
     for follower in [B, C] {

@@ -296,6 +296,13 @@ fn sends_that_do_not_fit_stop_only_their_own_shard() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "an attach ended as")]
+fn calls_go_on_after_a_death_in_a_burst_that_does_not_fit() {
+    die_in_a_burst(DISK / 2, [0, 25, 30, 100], 100);
+}
+
 /// Promise 12 for a shard that waits because C is full and another node is down.
 #[track_caller]
 fn assert_status_blames_c_and(world: &World, down: NodeId, shard: ShardId) {

@@ -71,6 +71,29 @@ fn a_slow_leader_keeps_a_shard_that_cannot_do_without_it() {
     });
 }
 
+/// A known issue: the steps of a failover take two syncs each, however slow those are.
+#[test]
+#[should_panic(expected = "nothing is delivered for 10 s with syncs of 2.5s")]
+fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
+    for sync in [seconds(1), Duration::from_millis(2_500)] {
+        let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
+        play_so_often(1, setup, |world, client| {
+            world.sent(client);
+            world.slow_syncs(B, sync);
+            load_for(world, client, seconds(5));
+            world.kill(A);
+
+            let end = world.now() + seconds(10);
+            let (_, hold) = world.attach(client, &chat(), GROUP);
+            world.send(client, &chat(), 100);
+            while world.hold(hold).taken.len() < 2 {
+                assert!(world.now() < end, "nothing is delivered for 10 s with syncs of {sync:?}");
+                load_for(world, client, STEP);
+            }
+        });
+    }
+}
+
 /// The 10 s assume quicker syncs. Each step of a failover takes two of them, however slow they are.
 #[test]
 fn a_killed_leader_is_replaced_beside_a_very_slow_disk_and_status_explains_the_wait() {
