@@ -14,7 +14,7 @@ use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Code, Position, ShardId, Token};
 
 use crate::append::Append;
-use crate::channel::{Evidence, Extent, Key};
+use crate::channel::{Evidence, Extent, Key, Lead};
 use crate::codec::{Malformed, Put, Reader};
 use crate::cold::ColdExtent;
 use crate::fingerprint::Fingerprint;
@@ -96,6 +96,14 @@ pub enum Command<'a> {
     Doubt(u64),
     /// The entry's messages from this time on may have been sent up to so many milliseconds after their times.
     DatedEarly(u64, u64),
+    /// The same, because most wall clocks have leapt ahead by so many milliseconds.
+    DatedInLeap(u64, u64),
+    /// Most wall clocks are not ahead of this entry's time, so a leap that the log has not followed was false.
+    ClocksAgree,
+    /// How far the log's time may be ahead of the time of day from here on.
+    Lead(Lead),
+    /// From here on, a topic's resume times and `expires_at` allow for the lead. In format 6 they did not.
+    TimesOfDay(TopicId),
     Call(Origin, Action<'a>),
 }
 
@@ -186,6 +194,10 @@ mod tag {
     pub const VOID_EARLIER_OFFSETS: u8 = 22;
     pub const DOUBT: u8 = 25;
     pub const DATED_EARLY: u8 = 26;
+    pub const DATED_IN_LEAP: u8 = 27;
+    pub const CLOCKS_AGREE: u8 = 28;
+    pub const LEAD: u8 = 74;
+    pub const TIMES_OF_DAY: u8 = 75;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
@@ -350,6 +362,21 @@ impl<'a> Command<'a> {
                 out.number(from);
                 out.number(millis);
             }
+            Command::DatedInLeap(from, millis) => {
+                out.push(tag::DATED_IN_LEAP);
+                out.number(from);
+                out.number(millis);
+            }
+            Command::ClocksAgree => out.push(tag::CLOCKS_AGREE),
+            Command::Lead(Lead { millis, shrinks_from }) => {
+                out.push(tag::LEAD);
+                out.number(millis);
+                out.number(shrinks_from);
+            }
+            Command::TimesOfDay(topic) => {
+                out.push(tag::TIMES_OF_DAY);
+                out.number(topic.0);
+            }
             Command::Doubt(millis) => {
                 out.push(tag::DOUBT);
                 out.number(millis);
@@ -495,6 +522,12 @@ impl<'a> Command<'a> {
             }
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::DATED_EARLY => return Ok(Command::DatedEarly(reader.number()?, reader.number()?)),
+            tag::DATED_IN_LEAP => return Ok(Command::DatedInLeap(reader.number()?, reader.number()?)),
+            tag::CLOCKS_AGREE => return Ok(Command::ClocksAgree),
+            tag::LEAD => {
+                return Ok(Command::Lead(Lead { millis: reader.number()?, shrinks_from: reader.number()? }));
+            }
+            tag::TIMES_OF_DAY => return Ok(Command::TimesOfDay(TopicId(reader.number()?))),
             tag::DOUBT => return Ok(Command::Doubt(reader.number()?)),
             tag::FORGET_ERAS => return Ok(Command::ForgetEras(TopicId(reader.number()?), reader.number()?)),
             tag::RESTAMP => {
@@ -784,6 +817,10 @@ mod tests {
                 Command::VoidEarlierOffsets,
                 Command::Doubt(a),
                 Command::DatedEarly(a, b),
+                Command::DatedInLeap(a, b),
+                Command::ClocksAgree,
+                Command::Lead(Lead { millis: a, shrinks_from: b }),
+                Command::TimesOfDay(TopicId(a as u32)),
                 Command::OnBehalfOf(SubjectId(a)),
                 Command::Unpaid(Code::QuotaExceeded),
                 Command::Full(TopicId(small), Full { of_channels: a, of_bytes: b, of_loan_headroom: c }),

@@ -48,6 +48,11 @@ impl EarlyDates {
         periods.iter().filter_map(earliest).fold(sent, u64::min)
     }
 
+    /// Whether its last message can't have been sent as late as it says, given that the true time is about `now`.
+    pub fn is_refuted_at(&self, now: LogTime) -> bool {
+        self.to.saturating_add(self.width) > now + 2 * USUAL_ERROR
+    }
+
     fn merged(self, other: EarlyDates) -> EarlyDates {
         EarlyDates {
             from: self.from.min(other.from),

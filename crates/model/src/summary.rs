@@ -7,7 +7,7 @@ use prost::Message;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{Position, Token, name};
 
-use crate::channel::{Cursor, Eras, Key, Record};
+use crate::channel::{Cursor, Eras, Key, Lead, Record};
 use crate::codec::Malformed;
 use crate::cold::LastPack;
 use crate::early_dates::EarlyDates;
@@ -98,6 +98,12 @@ pub struct Summary {
     /// When messages may have been dated too early.
     #[prost(message, repeated, tag = "28")]
     pub early_dates: Vec<EarlyDates>,
+    /// The same for messages that were sent while most wall clocks had leapt ahead, unless those have come back since.
+    #[prost(message, repeated, tag = "29")]
+    pub leap_dates: Vec<EarlyDates>,
+    /// How far `time` may be ahead of the time of day.
+    #[prost(message, optional, tag = "73")]
+    pub lead: Option<Lead>,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,
@@ -209,6 +215,7 @@ impl Summary {
             going: self.going.clone(),
             doubts: self.doubts.clone(),
             early_dates: self.early_dates.clone(),
+            leap_dates: self.leap_dates.clone(),
             generations: self.generations.clone(),
             ended_terms: self.ended_terms.clone(),
             landmarks: self.landmarks.clone(),

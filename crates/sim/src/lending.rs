@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use runnel_check::history::Event;
 use runnel_check::history::HoldEndReason;
 use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_client::{GroupInfo, Position, ShardId};
@@ -107,15 +106,6 @@ impl World {
                 unread += owed.iter().map(|group| group.unread).sum::<u64>();
                 is_paused |=
                     owed.iter().any(|it| it.paused.is_some_and(|it| it.suspended_until.max(it.retry_at) > 0));
-                // A leap back of a day lengthens a suspension by a day. The judge checks its end, and nobody waits for it.
-                let far = (crate::EPOCH + self.now() + Duration::from_secs(120)).as_millis() as u64;
-                let is_leap = |it: &Event| matches!(it, Event::Header(header) if header.leap_at.is_some());
-                if owed.iter().any(|it| it.paused.is_some_and(|it| it.suspended_until > far))
-                    && self.history.iter().any(is_leap)
-                {
-                    self.insist(|world| world.call(reader, &subject, None, Operation::Resume))
-                        .expect("a resume is taken");
-                }
                 if !owed.is_empty() {
                     example = Some((subject.clone(), owed));
                     left.push(subject);

@@ -50,11 +50,7 @@ impl<'a> Pause<'a> {
     pub fn resume_times(run: &Run, step: &Step<'_>) -> Option<Span> {
         let Operation::Suspend { end, outcome, .. } = step.operation() else { return None };
         let asked = match *end {
-            SuspendEnd::UntilMs(until) => {
-                let earlier = run.leaps_back.iter().filter(|(at, _)| *at <= step.span.end);
-                let leap = earlier.map(|&(_, leap)| leap).max().unwrap_or(0);
-                Span::new(millis(until), millis(until).saturating_add(leap).min(FOREVER).max(millis(until)))
-            }
+            SuspendEnd::UntilMs(until) => Span::at(millis(until)),
             SuspendEnd::ForMs(duration) => Span::new(
                 (step.span.start + millis(duration) - run.cluster_tolerance).min(FOREVER),
                 step.span.end + millis(duration) + run.cluster_tolerance,
@@ -143,6 +139,15 @@ impl<'a> Sources<'_, 'a> {
         let tolerance = self.run.cluster_tolerance;
         let resume = Pause::resume_times(self.run, step)?;
         let (mut must_last_until, mut may_last_until) = (resume.start - tolerance, resume.end + tolerance);
+        if let Operation::Suspend { end: SuspendEnd::UntilMs(_), .. } = step.operation() {
+            // It lasts until the clocks that have leapt back show its time, or are right again.
+            for &(span, leap) in &self.run.leaps_back {
+                if span.start <= may_last_until.max(step.span.end) {
+                    may_last_until =
+                        may_last_until.max(span.end.min(resume.end.saturating_add(leap)) + tolerance);
+                }
+            }
+        }
         for other in self.controls.touching(Span::new(step.span.start, FOREVER)) {
             if other.span.start > must_last_until.max(may_last_until) {
                 break;

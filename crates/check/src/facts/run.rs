@@ -11,14 +11,18 @@ use crate::timeline::{FOREVER, Micros, Span, Spans, micros, millis, moment};
 
 /// The cluster counts whole milliseconds.
 const CLUSTER_TICK: Micros = 1_000;
+/// For so long a node goes by the last that it has heard of a peer's clock.
+const NEWS_OF_CLOCKS: Micros = 3_000_000;
 
 pub struct Run {
     pub clock_tolerance: Micros,
     /// How far a time on the cluster's clock may be from the same time on a client's. A duration that the
     /// cluster measures may be out by twice this.
     pub cluster_tolerance: Micros,
-    /// Each [`Header::leap_at`] with its [`Header::leap_back_us`].
-    pub leaps_back: Vec<(Micros, Micros)>,
+    /// Each [`Header::leap_back_us`], with the span in which nodes may have gone by it.
+    pub leaps_back: Vec<(Span, Micros)>,
+    /// The same for [`Header::leap_ahead_us`].
+    pub leaps_ahead: Vec<(Span, Micros)>,
     pub patience: Micros,
     /// Until when progress is required, if it is.
     pub end: Option<Micros>,
@@ -88,6 +92,14 @@ impl Run {
         let largest = |field: fn(&Header) -> u64| {
             headers.iter().map(|header| micros(field(header))).fold(0, Micros::max)
         };
+        let leaps = |field: fn(&Header) -> Option<u64>| {
+            Vec::from_iter(headers.iter().filter_map(|header| {
+                let from = moment(header.leap_at?);
+                let changes = headers.iter().filter_map(|it| it.leap_at.map(moment));
+                let until = changes.filter(|&at| at > from).min().map_or(FOREVER, |at| at + NEWS_OF_CLOCKS);
+                Some((Span::new(from, until), micros(field(header)?)))
+            }))
+        };
         let clock_tolerance = largest(|header| header.clock_tolerance_us);
         let first = |chosen: fn(FaultKind) -> bool| {
             faults.iter().filter(|(_, kind)| chosen(*kind)).map(|(at, _)| *at).fold(FOREVER, Micros::min)
@@ -103,10 +115,8 @@ impl Run {
         Ok(Run {
             clock_tolerance,
             cluster_tolerance: largest(|header| header.cluster_tolerance_us) + CLUSTER_TICK,
-            leaps_back: headers
-                .iter()
-                .filter_map(|it| Some((moment(it.leap_at?), micros(it.leap_back_us?))))
-                .collect(),
+            leaps_back: leaps(|header| header.leap_back_us),
+            leaps_ahead: leaps(|header| header.leap_ahead_us),
             patience: largest(|header| header.patience_us),
             end: ends.into_iter().min(),
             first_fault: first(|_| true),

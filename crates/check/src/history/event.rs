@@ -88,10 +88,13 @@ pub struct Header {
     pub cluster_tolerance_us: u64,
     /// How long a healed cluster may take over a delivery that is due.
     pub patience_us: u64,
-    /// How far most of the nodes' clocks have leapt back. A suspension until a time may be answered with one so much later.
+    /// How far most of the nodes' clocks have leapt back. Meanwhile a suspension until a time may last so much longer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_back_us: Option<u64>,
-    /// When they did so. It excuses no call that had ended by then, and none at all if this is absent.
+    /// How far they have leapt ahead. A read since a time may begin so much earlier, among the messages that are sent meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap_ahead_us: Option<u64>,
+    /// From when those two hold, until the next header that has this field. Without it they excuse nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_at: Option<Time>,
 }
@@ -105,6 +108,7 @@ impl Header {
             cluster_tolerance_us: cluster_tolerance.as_micros() as u64,
             patience_us: patience.as_micros() as u64,
             leap_back_us: None,
+            leap_ahead_us: None,
             leap_at: None,
         }
     }

@@ -77,7 +77,14 @@ fn check_page(
             (from_end > count, from_end < count.min(limit), false)
         }
         ReadStart::SinceMs(since) => (
-            channel.log.entry(first).is_some_and(|entry| entry.span.end + tolerance < millis(since)),
+            channel.log.entry(first).is_some_and(|entry| {
+                let leaps = channel
+                    .run
+                    .leaps_ahead
+                    .iter()
+                    .filter(|(span, _)| span.start <= entry.span.end && entry.span.start <= span.end);
+                entry.span.end + tolerance < millis(since) - leaps.map(|&(_, leap)| leap).max().unwrap_or(0)
+            }),
             channel.log.entry(left_out).is_some_and(|entry| entry.span.start - tolerance >= millis(since)),
             true,
         ),

@@ -62,6 +62,12 @@ fn leap_margin(bounds: Interval) -> Micros {
     (SMALLEST_LEAP - bounds.width() / 2).clamp(0, NEAR)
 }
 
+/// By how many milliseconds a wall clock is after its node's bounds, or before them if that is negative. It is 0 without bounds.
+pub fn wall_error(wall: LogTime, earliest: LogTime, latest: LogTime) -> i64 {
+    let distance = |from: LogTime, to: LogTime| to.saturating_sub(from).min(1 << 52) as i64;
+    if earliest == 0 { 0 } else { distance(latest, wall) - distance(wall, earliest) }
+}
+
 /// A disagreement between a node's wall clock and its bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Leap {
@@ -129,6 +135,8 @@ pub struct Clock {
     settled_latest: LogTime,
     /// By how many milliseconds most wall clocks are behind their nodes' earliest bounds, whether they have a vote or not.
     walls_lag: u64,
+    /// By how many they are ahead of the latest bounds.
+    walls_lead: u64,
 }
 
 impl Clock {
@@ -239,16 +247,31 @@ impl Clock {
         if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
     }
 
-    /// Takes how far each peer's wall clock is behind that peer's earliest bound. `members` is as for [`Clock::check`].
-    pub fn hear_lags(&mut self, peers: impl Iterator<Item = u64> + Clone, members: usize) {
-        let own = self
-            .bounds
-            .map_or(0, |it| time(it.at(self.own.at).least, self.own.at))
-            .saturating_sub(self.wall());
-        let all = peers.chain([own]);
-        let mut behind = Vec::from_iter(all.clone().filter(|&lag| lag > NEAR as u64 / 1_000));
-        behind.sort_unstable_by(|one, other| other.cmp(one));
-        self.walls_lag = behind.get(all.count().max(members.min(2)) / 2).copied().unwrap_or(0);
+    /// Takes each peer's [`wall_error`]. `members` is as for [`Clock::check`].
+    pub fn hear_wall_errors(&mut self, peers: impl Iterator<Item = i64> + Clone, members: usize) {
+        let now = Instant::from_micros(self.own.at.max(0) as u64);
+        let all = peers.chain([wall_error(self.wall(), self.earliest(now), self.latest(now))]);
+        let count = all.clone().count().max(members.min(2));
+        let of_most = |sign: i64, before: u64| {
+            let out = all.clone().filter(|error| sign * error > NEAR / 1_000);
+            let mut out = Vec::from_iter(out.map(i64::unsigned_abs));
+            out.sort_unstable_by(|one, other| other.cmp(one));
+            let at = |place: usize| out.get(place).copied().unwrap_or(0);
+            // Half of the clocks can keep up what most have shown, so that it does not end with the loss of a node.
+            at(count / 2).max(at((count - 1) / 2).min(before))
+        };
+        (self.walls_lag, self.walls_lead) = (of_most(-1, self.walls_lag), of_most(1, self.walls_lead));
+    }
+
+    /// By how many milliseconds the log's `time` is behind most wall clocks, if those have leapt ahead. They may have been set right.
+    #[inline]
+    pub fn possible_lag(&self, time: LogTime, now: Instant) -> u64 {
+        if self.walls_lead == 0 { 0 } else { (self.latest(now) + self.walls_lead).saturating_sub(time) }
+    }
+
+    /// Whether neither this node's wall clock nor most others have leapt ahead.
+    pub fn has_no_walls_ahead(&self) -> bool {
+        self.walls_lead == 0 && self.leap_millis() <= 0
     }
 
     /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been

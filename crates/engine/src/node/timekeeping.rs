@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_cluster::clock::Leap;
-use runnel_cluster::clock::Reading;
+use runnel_cluster::clock::{Leap, Reading, wall_error};
 use runnel_cluster::peer::{Heartbeat, Moment, Trust};
 use runnel_model::config::{Boot, TICK};
 use runnel_model::notes::{Note, SavedClock};
@@ -98,7 +97,7 @@ impl Node {
         let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
-        peer.wall_lag = heartbeat.earliest.saturating_sub(heartbeat.wall);
+        peer.wall_error = wall_error(heartbeat.wall, heartbeat.earliest, heartbeat.latest);
         let round_trips = peer.round_trips.extremes(now);
         // A heartbeat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
@@ -137,7 +136,7 @@ impl Node {
         let witnesses = self.view.cluster.member(self.view.node).map_or(0, |member| member.witnesses.len());
         self.view.clock.check(walls, witnesses + 1);
         let heard = self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, STALE));
-        self.view.clock.hear_lags(heard.map(|peer| peer.wall_lag), witnesses + 1);
+        self.view.clock.hear_wall_errors(heard.map(|peer| peer.wall_error), witnesses + 1);
         self.report_leap();
     }
 

@@ -47,7 +47,7 @@ impl Record {
                 self.backlog.keep(self.last - self.read_by_all());
             }
             // The skipped turn may have been postponed.
-            Some(Group::Skip(_)) => cursor.suspended_until = cursor.operator_suspended_until,
+            Some(Group::Skip(_)) => cursor.end_holder_s_suspension(),
             Some(Group::Commit(_)) | None => {}
         }
         if let Some(through) = effects.trim_through {
@@ -92,7 +92,7 @@ impl Cursor {
         if first_unread > wake.through && first_unread != wake.also {
             return;
         }
-        self.suspended_until = self.operator_suspended_until;
+        self.end_holder_s_suspension();
         if !wake.keeps_failures {
             (self.retry_at, self.parked) = (0, false);
             self.clear_attempts();

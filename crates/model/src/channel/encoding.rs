@@ -7,13 +7,14 @@
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
-//! cursor  group | last - committed | token | session | lease | served? | before? | skip? | failure? | rare
+//! cursor  group | last - committed | token | session | lease | served? | before? | skip? | failure? | timed? | rare
 //! lease   span | lapses_at, only if there is a token and the session is 0
 //! served  10 | active_at - served_at, only if served_at is not 0
 //! before  11 | active_at - served_before_loan, likewise
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
+//! timed   12, only if a suspension is until a time of day
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         with 8 in place of 4 if that is for every group,
@@ -44,6 +45,8 @@ const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
 const SERVED: u8 = 10;
 /// Precedes a cursor's `served_before_loan`.
 const SERVED_BEFORE_LOAN: u8 = 11;
+/// Precedes the last tag of a cursor that is suspended until a time of day.
+const UNTIL_TIME: u8 = 12;
 /// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
 const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
 /// Stands in place of the count of cursors, and is followed by the record's writers and then by that count.
@@ -134,6 +137,9 @@ impl Record {
                 let deaths = [cursor.worker_deaths, cursor.doubtful_deaths, cursor.awaits_parking.into(), 0];
                 out.number(u32::from_le_bytes(deaths));
                 out.string(reason.as_bytes());
+            }
+            if cursor.is_until_time {
+                out.push(UNTIL_TIME);
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
             if let Some(loan) = cursor.loan() {
@@ -247,6 +253,10 @@ impl Record {
                 cursor.awaits_parking = awaits_parking != 0;
                 let reason = str::from_utf8(reader.string()?).map_err(|_| Malformed)?;
                 record.set_failure_reason(cursor.group, reason);
+                paused = reader.number()?;
+            }
+            if paused == UNTIL_TIME {
+                cursor.is_until_time = true;
                 paused = reader.number()?;
             }
             if paused == LOAN {

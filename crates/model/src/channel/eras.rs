@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use runnel_proto::wire::Topic;
 
+use super::Lead;
 use crate::ids::LogTime;
 use crate::stats::Stats;
 
@@ -28,6 +29,9 @@ pub struct Era {
     /// How many earlier eras have been forgotten. With its place, that is the number that records know it by.
     #[prost(uint32, tag = "3")]
     pub forgotten: u32,
+    /// By how much the topic's times of day are put off.
+    #[prost(message, optional, tag = "4")]
+    pub lead: Option<Lead>,
 }
 
 /// A list that its copies share until one of them changes. Each checkpoint copies and compares every topic's eras.
@@ -81,12 +85,18 @@ pub struct Eras {
     /// What was sent before this time had outlived the `history` of an era that has ended.
     #[prost(uint64, tag = "80")]
     pub(super) outlived_before: LogTime,
+    /// Whether a call has given the topic a time of day, so that its eras follow the shard's lead.
+    #[prost(bool, tag = "4")]
+    pub has_times_of_day: bool,
 }
 
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras { all: SharedEras(vec![Era { from: now, topic, forgotten: 0 }].into()), ..Eras::default() }
+        Eras {
+            all: SharedEras(vec![Era { from: now, topic, forgotten: 0, lead: None }].into()),
+            ..Eras::default()
+        }
     }
 
     /// A copy whose stats are empty.
@@ -96,9 +106,11 @@ impl Eras {
 
     /// Whether two differ in nothing but their stats.
     pub fn equals_but_for_stats(&self, other: &Eras) -> bool {
-        let Eras { all, stats: _, oldest_alive, periods_changed_in, outlived_before } = self;
+        let Eras { all, stats: _, oldest_alive, periods_changed_in, outlived_before, has_times_of_day } =
+            self;
         (all, oldest_alive, periods_changed_in, outlived_before)
             == (&other.all, &other.oldest_alive, &other.periods_changed_in, &other.outlived_before)
+            && *has_times_of_day == other.has_times_of_day
     }
 
     /// The era that is in force.
@@ -148,11 +160,16 @@ impl Eras {
 
     /// Ends the present era. Every record is then uncounted until it is written again.
     pub fn begin_era(&mut self, topic: Topic, now: LogTime) {
+        self.begin_era_with(topic, self.present().lead, now);
+    }
+
+    /// The same, with another lead.
+    pub fn begin_era_with(&mut self, topic: Topic, lead: Option<Lead>, now: LogTime) {
         self.outlived_before = self.outlived_before.max(now.saturating_sub(self.topic().history));
         let ended = self.all.last_mut().expect("a topic has an era");
         ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
         let forgotten = self.present().forgotten;
-        self.all.push(Era { from: now, topic, forgotten });
+        self.all.push(Era { from: now, topic, forgotten, lead });
         self.forget_outdone();
     }
 
@@ -175,6 +192,7 @@ impl Eras {
             if !ended.topic.groups.iter().all(|group| had_group(group.id))
                 || ended.topic.groups.is_empty() && !earlier.topic.groups.is_empty()
                 || earlier_end.saturating_sub(earlier.topic.idle) > end.saturating_sub(ended.topic.idle)
+                || ended.lead.is_some_and(|it| earlier.lead != ended.lead && it.millis > end - earlier_end)
             {
                 return;
             }

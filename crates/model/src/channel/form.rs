@@ -27,6 +27,8 @@ const HAS_COLD_EXTENTS: u8 = 65;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Extras {
     pub form: Form,
+    /// By how much the log's time must pass its `expires_at`, because of the log's [`Lead`](super::Lead).
+    pub overtime: u64,
     /// The last one that was accepted.
     pub order: Vec<u8>,
     pub producers: Producers,
@@ -112,7 +114,9 @@ impl Record {
         match self.extras.as_ref().and_then(|extras| extras.form.expiry) {
             None => idle_at,
             Some(Expiry::Ttl(ttl)) => idle_at.min(self.active_at.saturating_add(ttl)),
-            Some(Expiry::ExpiresAt(time)) => idle_at.min(time),
+            Some(Expiry::ExpiresAt(time)) => {
+                idle_at.min(time.saturating_add(self.extras.as_ref().map_or(0, |extras| extras.overtime)))
+            }
         }
     }
 }
@@ -191,6 +195,9 @@ impl Extras {
             0 => 0,
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
         };
-        Ok((Box::new(Extras { form, order, producers, borrowed, written_at, boundaries, cold }), reader.0))
+        Ok((
+            Box::new(Extras { form, overtime: 0, order, producers, borrowed, written_at, boundaries, cold }),
+            reader.0,
+        ))
     }
 }

@@ -15,6 +15,7 @@ mod encoding;
 mod eras;
 mod form;
 mod generations;
+mod lead;
 mod lease;
 mod owner;
 mod producers;
@@ -34,6 +35,7 @@ pub use borrowed::Borrowed;
 pub use encoding::{decode_run, encode_run};
 pub use eras::{Era, Eras};
 pub use form::{decode_form, encode_form};
+pub use lead::Lead;
 pub use lease::{NO_SESSION, lease_slack};
 pub use owner::{Lease, Loan, Owner, Tenure};
 pub use producers::Producer;
@@ -112,6 +114,10 @@ pub struct Cursor {
     pub may_fail_late: bool,
     /// The end of the latest suspension.
     pub suspended_until: LogTime,
+    /// Whether a suspension that is in force is until a time of day, and not for a duration.
+    pub is_until_time: bool,
+    /// If so, by how much the log's time must pass that end, because of its [`Lead`].
+    pub overtime: u64,
     /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring
     /// `suspended_until` forward to before this time.
     pub operator_suspended_until: LogTime,
@@ -213,7 +219,7 @@ impl Record {
     /// When the last of its suspensions ends, or 0 if it has none.
     #[inline]
     fn suspended_until(&self) -> LogTime {
-        let ends = self.cursors.iter().map(|cursor| cursor.suspended_until);
+        let ends = self.cursors.iter().map(Cursor::resumes_at);
         ends.fold(self.suspended_without_groups_until, LogTime::max)
     }
 
@@ -356,7 +362,13 @@ impl Record {
 impl Cursor {
     /// The time from which the group may get deliveries.
     pub fn open_at(&self) -> LogTime {
-        if self.parked { runnel_proto::NEVER } else { self.suspended_until.max(self.retry_at) }
+        if self.parked { runnel_proto::NEVER } else { self.resumes_at().max(self.retry_at) }
+    }
+
+    /// The log's time at which its suspension ends, or 0 if it has none.
+    #[inline]
+    fn resumes_at(&self) -> LogTime {
+        self.suspended_until.saturating_add(self.overtime)
     }
 
     /// What clients are told of it.

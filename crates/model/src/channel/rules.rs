@@ -51,6 +51,9 @@ impl Record {
             self.is_uncounted = true;
         }
         self.era = eras.number();
+        if let Some(lead) = eras.present().lead {
+            self.follow(lead);
+        }
         self.age(eras.topic(), now);
         for cursor in &mut self.cursors {
             if cursor.has_lapsed(now, &has_owner) {
@@ -108,6 +111,7 @@ impl Record {
     fn walk(&mut self, eras: &[Era]) {
         for (at, era) in eras.iter().enumerate() {
             self.regroup(&era.topic);
+            self.follow(era.lead.unwrap_or_default());
             self.backlog.keep(self.last - self.read_by_all());
             if let Some(next) = eras.get(at + 1) {
                 self.age(&era.topic, next.from);
@@ -150,6 +154,7 @@ impl Record {
         let suspended = self.cursors.iter().find(|cursor| cursor.suspends_new_groups);
         let until = suspended.map_or(self.suspended_without_groups_until, |it| it.operator_suspended_until);
         new.suspend_with_every_group(until);
+        new.is_until_time = suspended.is_some_and(|it| it.is_until_time);
         self.suspended_without_groups_until = if topic.groups.is_empty() { until } else { 0 };
         let was_read = self.read_by_all();
         let cursor = |group| self.cursor(group).copied().unwrap_or(Cursor { group, ..new });
@@ -470,17 +475,32 @@ impl Cursor {
     /// Forgets the suspensions and the back-off that have ended by `now`.
     #[inline]
     pub fn clear_ended_pauses(&mut self, now: LogTime) {
-        for end in [&mut self.suspended_until, &mut self.operator_suspended_until, &mut self.retry_at] {
-            if *end <= now {
-                *end = 0;
-            }
+        if self.retry_at <= now {
+            self.retry_at = 0;
         }
-        self.suspends_new_groups &= self.operator_suspended_until != 0;
+        if self.operator_suspended_until.saturating_add(self.overtime) <= now {
+            (self.operator_suspended_until, self.suspends_new_groups) = (0, false);
+        }
+        if self.resumes_at() <= now {
+            self.end_holder_s_suspension();
+        }
+    }
+
+    /// Leaves only an operator's suspension, if there is one.
+    #[inline]
+    pub(super) fn end_holder_s_suspension(&mut self) {
+        self.suspended_until = self.operator_suspended_until;
+        if self.suspended_until == 0 {
+            (self.is_until_time, self.overtime) = (false, 0);
+        }
     }
 
     /// Replaces any earlier suspension, and hands back what is uncommitted. A holder's suspension lasts at
     /// least until an operator's ends.
     pub fn suspend(&mut self, by: Requester, until: LogTime) {
+        if by == Requester::Operator || self.operator_suspended_until == 0 {
+            (self.is_until_time, self.overtime) = (false, 0);
+        }
         if by == Requester::Operator {
             (self.operator_suspended_until, self.suspends_new_groups) = (until, false);
         }
@@ -518,8 +538,8 @@ impl Cursor {
         if by == Requester::Holder && (self.operator_suspended_until != 0 || has_parked_message) {
             return Err(Code::SuspendedByOperator);
         }
-        *self =
-            Cursor { suspended_until: 0, operator_suspended_until: 0, retry_at: 0, parked: false, ..*self };
+        *self = Cursor { operator_suspended_until: 0, retry_at: 0, parked: false, ..*self };
+        self.end_holder_s_suspension();
         self.suspends_new_groups = false;
         self.clear_attempts();
         Ok(())

@@ -44,7 +44,9 @@ impl Shard {
         self.bytes.clear();
         if !record.is_vacant() {
             record.encode(&mut self.bytes);
-            assert_eq!(Record::decode(&self.bytes).as_ref(), Ok(record));
+            let mut both = [Record::decode(&self.bytes).unwrap(), record.clone()];
+            both.iter_mut().for_each(|it| it.follow(self.eras.present().lead.unwrap_or_default()));
+            assert_eq!(both[0], both[1]);
         }
     }
 
@@ -83,6 +85,10 @@ impl Shard {
             "suspend" => record.check_fencing_token(hold.0, hold.1, hold.2)?.suspend(Requester::Holder, b),
             "operator_suspend" => record.cursors[0].suspend(Requester::Operator, a),
             "suspend_all" => record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(a)),
+            "suspend_all_until" => record.cursors.iter_mut().for_each(|it| {
+                it.suspend_with_every_group(a);
+                it.is_until_time = true;
+            }),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.check_fencing_token(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
             "fail" => drop(record.fail(hold, "", &settings, now)?),
@@ -354,7 +360,7 @@ fn settings_that_change_back_and_forth_leave_few_eras() {
 
 proptest! {
     #[test]
-    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..17u8, 0..90u64, 0..90u64), 0..120)) {
+    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..21u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut forgetful, mut mindful) = (Shard::new(), Shard::new());
         // Every record that was ever stored, as if its channel had lain dormant since.
         let mut dormant = Vec::new();
@@ -369,13 +375,22 @@ proptest! {
                 8 => ("suspend", [token, now + a, 0]),
                 9 => ("resume", [token, 0, 0]),
                 15 | 16 => ("create", [a, b, 0]),
+                17 | 18 => ("suspend_all_until", [now + 1 + a, 0, 0]),
+                19 | 20 => {
+                    let lead = (a % 3 != 0).then_some(super::Lead { millis: a, shrinks_from: now * (b % 2) });
+                    let topic = mindful.eras.topic().clone();
+                    forgetful.eras.begin_era_with(topic.clone(), lead, now);
+                    mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
+                    ("at", [now, 0, 0])
+                }
                 _ => {
                     let long = |time| if time % 7 == 0 { NEVER } else { 2 * time };
                     let groups = if kind >= 13 { b as u32 % 4 } else { mindful.eras.topic().groups.len() as u32 };
                     let topic = topic(long(a), long(b), groups);
                     if topic != *mindful.eras.topic() {
                         forgetful.eras.change(&topic, now);
-                        mindful.eras.all.push(Era { from: now, topic, forgotten: 0 });
+                        let lead = mindful.eras.present().lead;
+mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
                     }
                     ("at", [now, 0, 0])
                 }

@@ -97,6 +97,9 @@ impl Leading<'_> {
         unpaid: Option<Code>,
     ) -> Result<(), Error> {
         let bytes = encode_append(target, append, &mut self.cx)?;
+        if let Some(Expiry::ExpiresAt(_)) = append.form.as_ref().and_then(|form| form.expiry) {
+            self.parts.leaps.expect_time_of_day(target.key.topic, &mut self.cx);
+        }
         let result = self.log_as(reply_to, call, Action::Append(&bytes), unpaid);
         self.cx.local.clients.spare_buffers.give_back(bytes);
         result

@@ -243,6 +243,9 @@ impl Leading<'_> {
             self.await_outcome(reply_to, call, Condition::Fence, None);
             return Ok(());
         }
+        if let Change::SuspendUntil(_) | Change::CommitAndSuspend { is_time: true, .. } = change {
+            self.parts.leaps.expect_time_of_day(target.key.topic, &mut self.cx);
+        }
         let is_loan = matches!(change, Change::Borrow { .. });
         if is_loan && self.has_or_expects_holder(target, token) {
             return Err(Code::NotAvailable.into());
@@ -293,10 +296,7 @@ impl Leading<'_> {
 
     fn suspension(&mut self, suspend: &Suspend, token: Token) -> Result<Change<'static>, Error> {
         let (end, is_time) = match suspend.end {
-            Some(suspend::End::Until(time)) => {
-                let logged = self.cx.time();
-                (time.saturating_add(self.cx.view.clock.possible_lead(logged, self.cx.now)), true)
-            }
+            Some(suspend::End::Until(time)) => (time, true),
             Some(suspend::End::Duration(duration)) => {
                 // Counted from the latest that it can be now, and not from the log's time.
                 let doubt = self.cx.view.clock.latest(self.cx.now).saturating_sub(self.cx.time());
@@ -451,8 +451,8 @@ impl Leading<'_> {
             self.cx.proposals.push_limited(origin, action, leave, due);
         }
         if has_messages {
-            let time = self.cx.time();
-            self.cx.proposals.note_doubt(time, self.cx.view.clock.doubt(time, now));
+            let (time, clock) = (self.cx.time(), &self.cx.view.clock);
+            self.cx.proposals.note_doubt(time, clock.doubt(time, now), clock.possible_lag(time, now));
         }
         self.cx.note_activity();
         Ok(())

@@ -21,6 +21,7 @@ use super::holders::Holders;
 use super::holds::Holds;
 use super::invitations::Invitations;
 use super::latecomers::Latecomers;
+use super::leaps::Leaps;
 use super::pages::Pages;
 use super::pools::Pools;
 use super::query::{JoinCall, Query};
@@ -50,6 +51,7 @@ pub struct Parts {
     pub pools: Pools,
     pub departures: Departures,
     pub recounts: Recounts,
+    pub leaps: Leaps,
     pub restamps: Restamps,
     pub stored_count: StoredCount,
     pub discounts: Discounts,
@@ -76,6 +78,7 @@ impl Parts {
             archiving: Archiving::default(),
             departures: Departures::default(),
             recounts: Recounts::default(),
+            leaps: Leaps::default(),
             restamps: Restamps::default(),
             deaths: DeathCount::default(),
             forecasts: Forecasts::default(),

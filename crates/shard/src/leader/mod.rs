@@ -8,7 +8,7 @@
 //! | Layer | Files |
 //! |---|---|
 //! | [`Leading`] takes the inputs, and owns nothing. | `calls` and `connections` from clients; `turn`, `watch` and `answers` from the log; `jobs` from the disk; `timers`; `recalls` |
-//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp`, `stored_count`, `discounts`, `archiving` |
+//! | Each part owns one kind of state. `leading` lists them. | `topics`, `bindings`, `holds`, `follows`, `invitations`, `pages`, `pools`, `departures`, `recount`, `restamp`, `stored_count`, `discounts`, `archiving`, `leaps` |
 //! | Every part may use what is in the `context`. | `term`, `proposals`, `rate_limit`, `reads` |
 
 mod abandonment;
@@ -36,6 +36,7 @@ mod invitations;
 mod jobs;
 mod latecomers;
 mod leading;
+mod leaps;
 mod loans;
 mod pages;
 mod pools;

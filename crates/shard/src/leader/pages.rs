@@ -102,10 +102,11 @@ pub fn begin_read(
         return Err(Code::NoSuchChannel.into());
     }
     let (oldest, end) = (record.position(record.first()), record.position(record.last));
+    let before_leaps = |time| EarlyDates::earliest_date(&cx.state.summary.leap_dates, time);
     let (first, since) = match read.start {
         None => (oldest, 0),
         Some(read::Start::Since(time)) => {
-            (oldest, EarlyDates::earliest_date(&cx.state.summary.early_dates, time))
+            (oldest, EarlyDates::earliest_date(&cx.state.summary.early_dates, time).min(before_leaps(time)))
         }
         Some(read::Start::Last(count)) => {
             (oldest.max(record.position(record.last.saturating_sub(count) + 1)), 0)
@@ -113,7 +114,8 @@ pub fn begin_read(
         Some(read::Start::From(from)) if from.life == 0 => (record.position(1), 0),
         Some(read::Start::From(from)) => (Position::new(from.life, from.seq.max(1)), 0),
     };
-    let gone_since = matches!(read.start, Some(read::Start::Since(time)) if record.may_have_lost_since(time));
+    // A record's own times allow for doubt, but not for leaps.
+    let gone_since = matches!(read.start, Some(read::Start::Since(time)) if record.may_have_lost_since(before_leaps(time)));
     if first < oldest || (gone_since && first > end) {
         return Err(not_held(oldest, end));
     }

@@ -34,7 +34,9 @@ struct Batch {
     due: Instant,
     /// By how many milliseconds the true time may have been after the time that one of its messages was given.
     doubt: u64,
-    /// The time of the first message that had any.
+    /// The same if most wall clocks, which have leapt ahead, are right.
+    leap: u64,
+    /// The time of the first message that had either.
     doubted_from: LogTime,
     queries: Vec<Query>,
 }
@@ -103,7 +105,7 @@ impl Proposals {
             let mut data = std::mem::take(&mut self.spare);
             data.reserve(USUAL_BYTES);
             data.resize(TIME_BYTES, 0);
-            self.open.push_back(Batch { data, due, doubt: 0, doubted_from: 0, queries: Vec::new() });
+            self.open.push_back(Batch { data, due, doubt: 0, leap: 0, doubted_from: 0, queries: Vec::new() });
         }
         let batch = self.open.back_mut().expect("there is one now");
         batch.due = batch.due.min(due);
@@ -185,12 +187,12 @@ impl Proposals {
         self.proposed_at.since(self.active_at)
     }
 
-    /// The messages of the last command may have been sent so many milliseconds after their time.
+    /// The messages of the last command may have been sent so many milliseconds after their time, by the bounds or by clocks that have leapt.
     #[inline]
-    pub fn note_doubt(&mut self, time: LogTime, doubt: u64) {
+    pub fn note_doubt(&mut self, time: LogTime, doubt: u64, leap: u64) {
         if let Some(batch) = self.open.back_mut() {
-            batch.doubted_from = if batch.doubt == 0 { time } else { batch.doubted_from };
-            batch.doubt = batch.doubt.max(doubt);
+            batch.doubted_from = if batch.doubt | batch.leap == 0 { time } else { batch.doubted_from };
+            (batch.doubt, batch.leap) = (batch.doubt.max(doubt), batch.leap.max(leap));
         }
     }
 
@@ -254,6 +256,9 @@ impl Proposals {
         }
         if earlier_doubt != 0 {
             Command::DatedEarly(batch.doubted_from, earlier_doubt).encode(&mut data);
+        }
+        if batch.leap != 0 {
+            Command::DatedInLeap(batch.doubted_from, batch.leap).encode(&mut data);
         }
         // The entry stays in memory for seconds, so it gets just the room that it needs.
         let entry = Bytes::copy_from_slice(&data);

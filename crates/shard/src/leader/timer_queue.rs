@@ -10,6 +10,7 @@ use crate::timer::Due;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timer {
     Topics,
+    Leaps,
     DiskFull,
     Lease,
     DeferredCalls,
@@ -36,10 +37,11 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Timer; 24] = {
+    pub const ALL: [Timer; 25] = {
         use Timer::*;
         [
             Topics,
+            Leaps,
             DiskFull,
             Lease,
             DeferredCalls,

@@ -53,7 +53,7 @@ impl Standing<'_> {
         let Standing { parts, proposals, .. } = self;
         match timer {
             // These follow the node's view, whose changes arm nothing.
-            Timer::Topics | Timer::Sessions | Timer::Erasure => Due::AnyTick,
+            Timer::Topics | Timer::Leaps | Timer::Sessions | Timer::Erasure => Due::AnyTick,
             Timer::DiskFull if self.rate_limit.is_disk_full() => Due::EveryTick,
             Timer::DiskFull => Due::lazy_if(proposals.says_disk_full(&state.summary)),
             Timer::Lease => Due::lazy_if(proposals.oldest_lease_asked().is_some() || self.is_lease_awaited()),
@@ -143,6 +143,7 @@ impl Leading<'_> {
         let Leading { parts, cx } = self;
         match timer {
             Timer::Topics => parts.topics.propose_topics(cx),
+            Timer::Leaps => parts.leaps.review(cx),
             Timer::DiskFull => self.propose_disk_full(),
             Timer::Lease => {
                 if self.standing().wants_lease(self.cx.now) {

@@ -90,6 +90,10 @@ impl Observer for Watch<'_> {
         }
     }
 
+    fn retimed(&mut self, state: &mut State, subject: Subject) {
+        self.acquitted(state, subject);
+    }
+
     fn renewed(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             leader.at_work(state, &mut self.cx).reconsider(subject.slot, subject.record);

@@ -95,6 +95,7 @@ pub trait Observer {
     fn abandoned(&mut self, _: &mut State, _: Subject) {}
     fn acquitted(&mut self, _: &mut State, _: Subject) {}
     fn renewed(&mut self, _: &mut State, _: Subject) {}
+    fn retimed(&mut self, _: &mut State, _: Subject) {}
     fn restamped(&mut self, _: &mut State, _: TopicId, _era: u32) {}
     fn groups_removed(&mut self, state: &mut State, groups: &[GroupId]);
 }
@@ -412,6 +413,22 @@ impl State {
                 Command::DatedEarly(from, width) => {
                     EarlyDates { from, to: self.summary.time, width }.add_to(&mut self.summary.early_dates)
                 }
+                Command::DatedInLeap(from, width) => {
+                    EarlyDates { from, to: self.summary.time, width }.add_to(&mut self.summary.leap_dates)
+                }
+                Command::ClocksAgree => self.summary.leap_dates.retain(|it| !it.is_refuted_at(self.latest)),
+                Command::Lead(lead) => {
+                    self.summary.lead = Some(lead).filter(|lead| lead.millis != 0);
+                    self.spread_lead();
+                    observer.groups_removed(self, &[]);
+                }
+                Command::TimesOfDay(topic) => {
+                    self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.has_times_of_day = true);
+                    if self.summary.lead.is_some() {
+                        self.spread_lead();
+                        observer.groups_removed(self, &[]);
+                    }
+                }
                 Command::OnBehalfOf(subject) => self.on_behalf_of = Some(subject),
                 Command::Unpaid(code) => self.unpaid = Some(code),
                 Command::DiskFull(is_full) => self.summary.disk_full = is_full,
@@ -453,6 +470,13 @@ impl State {
                         self.table.give_back(slot, record);
                     }
                 }
+            }
+        }
+        // A recount passes over a record that has been written, so this must tell what that would have.
+        while let Some(slot) = self.retimed.pop() {
+            if self.summary.eras(self.table.key(slot).topic).is_some() {
+                let record = self.record(slot);
+                observer.retimed(self, Subject { slot, record: &record });
             }
         }
     }
@@ -664,11 +688,17 @@ impl State {
         (topic, before): (TopicId, Option<Entry>),
     ) {
         let now = self.summary.time;
-        record.is_uncounted = false;
+        let was_uncounted = std::mem::take(&mut record.is_uncounted);
         record.drop_stale_reasons();
         record.drop_stale_extents();
         debug_assert!(self.summary.eras(topic).is_none() || self.summary.owns(self.table.key(slot)));
         if let Some(eras) = self.summary.eras_mut(topic) {
+            if was_uncounted && eras.has_times_of_day {
+                self.retimed.push(slot);
+            }
+            if let Some(lead) = eras.present().lead {
+                record.follow(lead);
+            }
             let after = record.stats_entry(eras.topic());
             eras.stats.replace(before, after, now);
             self.unsaved_parts.stats_changed(eras);
@@ -723,16 +753,23 @@ impl State {
                 return Ok(Outcome::Attached(lent));
             }
             Change::Detach { untaken } => record.check_fencing_token(group, token, session)?.detach(untaken),
-            Change::SuspendUntil(end) => return suspend(record, hold, by, end, eras, now),
+            Change::SuspendUntil(end) => return suspend(record, hold, by, (end, true), eras, now),
             Change::SuspendFor(duration) => {
-                return suspend(record, hold, by, end_after(duration, now), eras, now);
+                return suspend(record, hold, by, (end_after(duration, now), false), eras, now);
             }
             Change::CommitAndSuspend { position, end, is_time } => {
                 // If the suspension is refused, the name has no channel, so the commit has changed nothing.
                 record.commit(hold, position, latest, self.summary.lives)?;
                 let until = if is_time { end } else { end_after(end, now) };
                 // The commit has passed the fence and may have ended a loan, so the token is not checked again.
-                return suspend(record, (group, Token(0), session), Requester::Holder, until, eras, now);
+                return suspend(
+                    record,
+                    (group, Token(0), session),
+                    Requester::Holder,
+                    (until, is_time),
+                    eras,
+                    now,
+                );
             }
             Change::Resume if group == EVERY_GROUP && record.suspended_without_groups_until != 0 => {
                 record.suspended_without_groups_until = 0;
@@ -779,11 +816,13 @@ fn suspend(
     record: &mut Record,
     hold: (GroupId, Token, SessionId),
     by: Requester,
-    until: LogTime,
+    (until, is_time): (LogTime, bool),
     eras: &Eras,
     now: LogTime,
 ) -> Result<Outcome, Code> {
-    let until = if until > now { until } else { 0 };
+    let is_time = is_time && eras.has_times_of_day;
+    let overtime = eras.present().lead.filter(|_| is_time).map_or(0, |lead| lead.at(until));
+    let until = if until.saturating_add(overtime) > now { until } else { 0 };
     let is_new_name = until != 0 && !record.is_in_use();
     let cursors = named_cursors(record, hold)?;
     eras.stats.admit(eras.topic(), is_new_name, false, now)?;
@@ -794,6 +833,7 @@ fn suspend(
         } else {
             cursor.suspend(by, until);
         }
+        cursor.is_until_time |= is_time && until != 0;
         paused = cursor.paused();
     }
     Ok(paused.into())

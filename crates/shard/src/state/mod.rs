@@ -75,6 +75,8 @@ pub struct State {
     on_behalf_of: Option<SubjectId>,
     /// How the next call is refused if it would store anything new. It too is set only within an entry.
     unpaid: Option<runnel_proto::Code>,
+    /// The records that this entry has written for the first time in an era, which may have moved their resume times.
+    retimed: Vec<SlotId>,
     pending: VecDeque<Pending>,
     /// How many of those, at the end, have not been prepared.
     unprepared: usize,
@@ -109,6 +111,7 @@ impl State {
             latest: 0,
             on_behalf_of: None,
             unpaid: None,
+            retimed: Vec::new(),
             pending: VecDeque::new(),
             unprepared: 0,
             pending_bytes: 0,

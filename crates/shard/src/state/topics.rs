@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use prost::Message;
 use runnel_model::channel::Eras;
 use runnel_model::ids::{GroupId, TopicId};
+use runnel_model::summary::Summary;
 use runnel_proto::wire::{Cluster, ClusterDiff, Group, Topic};
 
 use super::State;
@@ -60,6 +62,19 @@ impl State {
                 self.table.dirty().iter().map(|&slot| self.table.checkpoint_bytes(slot, groups(slot))).sum();
         }
         removed
+    }
+
+    /// Begins an era in each topic that has times of day, and another lead than the shard.
+    pub(super) fn spread_lead(&mut self) {
+        let Summary { lead, time, topics, .. } = &mut self.summary;
+        for eras in topics.iter_mut().filter(|eras| eras.has_times_of_day && eras.present().lead != *lead) {
+            eras.begin_era_with(eras.topic().clone(), *lead, *time);
+            // No description or split has this version, so an earlier recount is never taken for this one.
+            eras.stats.recount = 1 << 63 | u64::from(eras.number());
+            eras.stats.clear();
+            self.unsaved_parts.stats_changed(eras);
+            self.unsaved_parts.topics_changed(eras.encoded_len());
+        }
     }
 
     fn change_topic(&mut self, at: usize, topic: &Topic) {

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use runnel_model::channel::Evidence;
-use runnel_model::channel::Terms;
+use runnel_model::channel::{Evidence, Lead, Terms};
 use runnel_model::ids::GroupId;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
@@ -42,6 +41,8 @@ pub struct Cursor {
     pub paused: Paused,
     /// The end of the latest suspension by an operator, which may have passed.
     pub operator_until: u64,
+    /// If a suspension is until a time of day, by how much the log's time is ahead of that.
+    pub lead: Option<Lead>,
     /// Whether that operator named no group.
     pub is_for_all: bool,
     /// How many of the attempts were deaths of workers.
@@ -81,11 +82,23 @@ pub struct Channel {
     pub cursors: BTreeMap<u32, Cursor>,
     /// The end of a suspension of every group that waits for the topic to have one again, or 0.
     pub awaiting_until: u64,
+    /// The log's lead, if the topic's times of day allow for it.
+    pub lead: Option<Lead>,
 }
 
 impl Cursor {
     pub fn opens_at(&self) -> u64 {
-        if self.paused.parked { NEVER } else { self.paused.suspended_until.max(self.paused.retry_at) }
+        if self.paused.parked {
+            NEVER
+        } else {
+            self.in_log(self.paused.suspended_until).max(self.paused.retry_at)
+        }
+    }
+
+    /// The log's time at which the end of one of its suspensions comes.
+    pub fn in_log(&self, end: u64) -> u64 {
+        let lead = self.lead.filter(|_| end != 0).unwrap_or_default();
+        end.saturating_add(lead.at(self.paused.suspended_until))
     }
 
     /// Counts the death of the worker that has this loan, if it still does.
@@ -157,7 +170,7 @@ fn essence(form: &Form) -> String {
 impl Channel {
     pub fn new(topic: Rc<Topic>) -> Channel {
         let cursors = topic.groups.iter().map(|group| (group.id, Cursor::default())).collect();
-        Channel { topic, life: Life::default(), cursors, awaiting_until: 0 }
+        Channel { topic, life: Life::default(), cursors, awaiting_until: 0, lead: None }
     }
 
     pub fn exists(&self) -> bool {
@@ -196,20 +209,26 @@ impl Channel {
     pub fn is_past_its_expiry(&self, now: u64) -> bool {
         match self.life.form.expiry {
             Some(Expiry::Ttl(ttl)) => self.life.active_at + ttl < now,
-            Some(Expiry::ExpiresAt(time)) => time < now,
+            Some(Expiry::ExpiresAt(time)) => {
+                time.saturating_add(self.lead.unwrap_or_default().at(time)) < now
+            }
             None => false,
         }
     }
 
     /// Lets time pass. `is_forgotten` says whether a session has ended.
     pub fn age(&mut self, now: u64, is_forgotten: impl Fn(u64) -> bool) {
-        for Cursor { paused, hold, .. } in self.cursors.values_mut() {
-            for end in
-                [&mut paused.suspended_until, &mut paused.retry_at].into_iter().filter(|end| **end <= now)
-            {
-                *end = 0;
+        for cursor in self.cursors.values_mut() {
+            if cursor.in_log(cursor.operator_until) <= now {
+                cursor.operator_until = 0;
             }
-            hold.take_if(|hold| match hold.owner {
+            if cursor.in_log(cursor.paused.suspended_until) <= now {
+                (cursor.paused.suspended_until, cursor.lead) = (0, None);
+            }
+            if cursor.paused.retry_at <= now {
+                cursor.paused.retry_at = 0;
+            }
+            cursor.hold.take_if(|hold| match hold.owner {
                 Owner::Session(session) | Owner::Loan(session, _) => is_forgotten(session),
                 Owner::Lease { lapses_at, .. } => lapses_at <= now,
             });
@@ -243,6 +262,7 @@ impl Channel {
         let for_all = self.cursors.values().find(|it| it.is_for_all).map(|it| it.operator_until);
         let until = for_all.unwrap_or(std::mem::take(&mut self.awaiting_until));
         (new.paused.suspended_until, new.operator_until, new.is_for_all) = (until, until, until != 0);
+        new.lead = self.cursors.values().find(|it| it.is_for_all).and_then(|it| it.lead);
         if topic.groups.is_empty() {
             self.awaiting_until = until;
         }

@@ -16,7 +16,8 @@ impl Cursor {
     pub fn wake(&mut self, effects: &Effects, now: u64) -> bool {
         let (Some(Group::Wake(wake)), before) = (effects.group, self.paused) else { return false };
         if self.committed < wake.through || self.committed + 1 == wake.also {
-            self.paused.suspended_until = if self.operator_until > now { self.operator_until } else { 0 };
+            self.paused.suspended_until =
+                if self.in_log(self.operator_until) > now { self.operator_until } else { 0 };
             if !wake.keeps_failures {
                 self.forget_failures();
             }
@@ -40,7 +41,7 @@ impl Channel {
         }
         match effects.group {
             Some(Group::SuspendFor(span)) => {
-                super::replay::suspend(cursor, span.saturating_add(latest + 1), false, now);
+                super::replay::suspend(cursor, span.saturating_add(latest + 1), None, false, now);
                 coverage.reach("suspensions_by_appends");
             }
             Some(Group::Commit(_)) if cursor.hold.is_none() => {

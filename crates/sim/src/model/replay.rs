@@ -9,7 +9,7 @@ use prost::Message as _;
 use runnel_check::history::Body;
 use runnel_model::append::Append;
 use runnel_model::channel::Evidence;
-use runnel_model::channel::{Key, Terms};
+use runnel_model::channel::{Key, Lead, Terms};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP};
 use runnel_model::ids::SessionId;
 use runnel_model::message::Stored;
@@ -76,6 +76,8 @@ pub struct Replay {
     /// What spans are counted from. It is after `now` in an entry whose time is in doubt.
     latest: u64,
     is_disk_full: bool,
+    lead: Lead,
+    topics_with_times_of_day: BTreeSet<u32>,
 }
 
 /// The time of day as the log counts it.
@@ -202,6 +204,15 @@ impl Replay {
             Command::OnBehalfOf(_) | Command::Archive(..) | Command::Packed { .. } => {}
             Command::Resealed(_) | Command::Discount(..) => {}
             Command::Unpaid(_) => unreachable!("only plain sends have a subject here"),
+            Command::Lead(lead) => {
+                self.lead = lead;
+                self.spread_lead();
+                coverage.reach("leads_logged");
+            }
+            Command::TimesOfDay(topic) => {
+                self.topics_with_times_of_day.insert(topic.0);
+                self.spread_lead();
+            }
             Command::DiskFull(is_full) => self.is_disk_full = is_full,
             Command::Call(origin, action) => {
                 let outcome = if origin.previous == 0
@@ -263,11 +274,24 @@ impl Replay {
         }
     }
 
+    fn spread_lead(&mut self) {
+        for ((topic, _), steps) in &mut self.steps {
+            if self.topics_with_times_of_day.contains(topic) {
+                let mut channel = steps.last().expect("it has had a call").channel.clone();
+                channel.age(self.now, |session| self.forgotten.contains_key(&session));
+                channel.lead = Some(self.lead);
+                channel.cursors.values_mut().for_each(|cursor| cursor.lead = cursor.lead.and(channel.lead));
+                steps.push(Step { place: self.times.len() - 1, channel, is_deletion: false });
+            }
+        }
+    }
+
     fn load(&self, key: Key, coverage: &mut Coverage) -> Result<(Name, Channel), Code> {
         let topic = self.topics.get(&key.topic.0).ok_or(Code::UnknownTopic)?;
         let name = (key.topic.0, Bytes::copy_from_slice(key.name));
         let Some(Step { channel: before, .. }) = self.step(&name, usize::MAX) else {
-            return Ok((name, Channel::new(topic.clone())));
+            let lead = self.topics_with_times_of_day.contains(&topic.id).then_some(self.lead);
+            return Ok((name, Channel { lead, ..Channel::new(topic.clone()) }));
         };
         let mut channel = before.clone();
         channel.age(self.now, |session| self.forgotten.contains_key(&session));
@@ -421,7 +445,7 @@ impl Replay {
             channel.cursors.values_mut().for_each(|cursor| cursor.is_for_all = true);
             return outcome;
         }
-        let Channel { topic, life, cursors, .. } = channel;
+        let Channel { topic, life, cursors, lead, .. } = channel;
         let cursor = cursors.get_mut(&group).ok_or(Code::UnknownGroup)?;
         let owner = match change {
             Change::Attach => Some(Owner::Session(session)),
@@ -485,14 +509,14 @@ impl Replay {
             Change::Resume if !is_operator && cursor.paused.parked && cursor.paused.attempts > 0 => {
                 return Err(Code::SuspendedByOperator);
             }
-            Change::Resume if !is_operator && cursor.operator_until > now => {
+            Change::Resume if !is_operator && cursor.in_log(cursor.operator_until) > now => {
                 return Err(Code::SuspendedByOperator);
             }
             Change::SuspendUntil(end) | Change::CommitAndSuspend { end, is_time: true, .. } => {
-                suspend(cursor, end, is_operator, now)
+                suspend(cursor, end, *lead, is_operator, now)
             }
             Change::SuspendFor(span) | Change::CommitAndSuspend { end: span, .. } => {
-                suspend(cursor, span.saturating_add(now + 1), is_operator, now)
+                suspend(cursor, span.saturating_add(now + 1), None, is_operator, now)
             }
             Change::Fail { .. } | Change::Skip(_) if cursor.committed == life.last => {
                 return Err(Code::NothingUnread);
@@ -550,12 +574,20 @@ impl Replay {
     }
 }
 
-pub fn suspend(cursor: &mut Cursor, until: u64, is_operator: bool, now: u64) -> answer::Kind {
+pub fn suspend(
+    cursor: &mut Cursor,
+    until: u64,
+    lead: Option<Lead>,
+    is_operator: bool,
+    now: u64,
+) -> answer::Kind {
+    let is_over = until.saturating_add(lead.unwrap_or_default().at(until)) <= now;
+    let (until, lead) = if is_over { (0, None) } else { (until, lead) };
+    cursor.lead = lead.or(cursor.lead.filter(|_| !is_operator && cursor.operator_until != 0));
     if is_operator {
         (cursor.operator_until, cursor.is_for_all) = (until, false);
     }
-    let until = until.max(cursor.operator_until);
-    cursor.paused.suspended_until = if until > now { until } else { 0 };
+    cursor.paused.suspended_until = until.max(cursor.operator_until);
     cursor.hand_back();
     answer::Kind::Paused(cursor.paused)
 }

@@ -585,9 +585,8 @@ fn a_clock_that_gains_over_slow_links_lengthens_a_suspension_by_at_most_a_round_
     world.finish(&[chat(), probe()]);
 }
 
-/// The guarantees assume quicker links. Journal 683 shows that nothing can tell how a round trip divides.
 #[test]
-fn a_read_since_a_time_over_very_slow_links_has_what_was_sent_a_round_trip_after_it() {
+fn a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links() {
     const ROUND_TRIP: Duration = seconds(2);
     let (mut world, client, _) = over_slow_links(ROUND_TRIP.as_millis() as u64 / 2);
     world.allow_time_error(ROUND_TRIP);
@@ -599,10 +598,8 @@ fn a_read_since_a_time_over_very_slow_links_has_what_was_sent_a_round_trip_after
     let since = |moment: Duration| Start::Since((EPOCH + moment).as_millis() as u64);
     let (first, between) = (world.sent(client), world.now());
     world.run_for(Duration::from_millis(400));
-    let (sent_at, message) = (world.now(), world.sent(client));
-    // This one may leave the message out.
-    read(&mut world, since(between));
-    assert!(read(&mut world, since(sent_at - ROUND_TRIP)).contains(&message), "the message is left out");
+    let message = world.sent(client);
+    assert!(read(&mut world, since(between)).contains(&message), "the message is left out");
     assert_eq!(read(&mut world, Start::From(first)), [first, message]);
 
     world.heal();

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use runnel_client::protocol::{Operation, Suspension};
+use runnel_client::wire::form::Expiry;
+use runnel_client::wire::{Append, Form};
 use runnel_client::{NodeId, Reply, Start};
-use runnel_sim::{ClientId, EPOCH, LEAPING, Setup, Subject, World, simulate_all};
+use runnel_sim::{ClientId, EPOCH, LEAPING, Setup, Subject, Terms, World, simulate_all};
 
 use crate::cast::*;
 
@@ -429,6 +431,115 @@ fn a_suspension_until_a_time_does_not_end_early_after_clocks_have_been_set_right
             assert_eq!(world.hold(hold).taken, []);
             world.run_for(seconds(5));
             assert_eq!(world.hold(hold).taken, [message]);
+        });
+    }
+}
+
+fn suspend(world: &mut World, client: ClientId, channel: &Subject, suspension: Suspension) {
+    let suspend = world.call(client, channel, None, |it| Operation::Suspend(it, suspension));
+    world.outcome(suspend).unwrap();
+}
+
+/// Requires that something comes true at a moment, to within the tolerance.
+#[track_caller]
+fn assert_comes_at(world: &mut World, moment: Duration, mut is_so: impl FnMut(&mut World) -> bool) {
+    let tolerance = Duration::from_millis(TOLERANCE_MS as u64);
+    world.run_for(moment - tolerance - world.now());
+    assert!(!is_so(world), "it is early");
+    world.run_for(moment + tolerance - world.now());
+    assert!(is_so(world), "it is late");
+}
+
+#[test]
+fn an_earlier_suspension_ends_on_time_by_clocks_that_have_been_set_right() {
+    // The log is 20 s ahead for ten minutes, and then takes 160 s to fall back.
+    for (wait, fails_over) in [(25, false), (25, true), (680, false), (800, false)] {
+        unjudged(3, |world, client| {
+            let ends = world.now() + seconds(wait);
+            suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+            let hold = world.attached(client);
+            step_clocks(world, &ALL, -20_000);
+            if fails_over {
+                world.cut_power(A);
+            }
+            world.run_for(seconds(wait + 10));
+            let message = world.sent(client);
+            assert_comes_at(world, ends + seconds(20), |world| world.hold(hold).taken == [message]);
+        });
+    }
+}
+
+#[test]
+fn a_suspension_for_a_duration_keeps_its_length_when_clocks_are_set_back() {
+    unjudged(3, |world, client| {
+        let (message, ends) = (world.sent(client), world.now() + seconds(25));
+        suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+        suspend(world, client, &chat(), Suspension::For(seconds(25)));
+        let hold = world.attached(client);
+        step_clocks(world, &ALL, -20_000);
+        assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+    });
+}
+
+#[test]
+fn a_suspension_from_within_a_false_leap_back_ends_on_time_for_holders_and_pools() {
+    play(3, |world, client| {
+        let send = world.send(client, &probe(), 1);
+        world.outcome(send).unwrap();
+        let (message, ends) = (world.sent(client), world.now() + seconds(25));
+        step_clocks(world, &ALL, -DAY_MS);
+        world.run_for(seconds(2));
+        suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+        suspend(world, client, &probe(), Suspension::Until(EPOCH + ends + seconds(2)));
+        let (hold, member) = (world.attached(client), world.add_client());
+        let worker = world.join_pool(member, Terms::new("default", GROUP));
+        world.run_for(seconds(5));
+        step_clocks(world, &ALL, 0);
+        assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+        assert_comes_at(world, ends + seconds(2), |world| !world.worker(worker).loans.is_empty());
+    });
+}
+
+#[test]
+fn a_stream_expires_on_time_by_clocks_that_have_been_set_right() {
+    for is_made_first in [true, false] {
+        unjudged(3, |world, client| {
+            let expires = world.now() + seconds(5);
+            if !is_made_first {
+                step_clocks(world, &ALL, -20_000);
+                world.run_for(seconds(10));
+            }
+            let expiry = Some(Expiry::ExpiresAt((EPOCH + expires).as_millis() as u64));
+            let create =
+                Box::new(Append { form: Some(Form { expiry, ..Form::default() }), ..Append::default() });
+            let create = world.call(client, &chat(), None, |it| Operation::Append(it, create));
+            world.outcome(create).unwrap();
+            step_clocks(world, &ALL, -20_000);
+            assert_comes_at(world, expires + seconds(20), |world| {
+                !world.inspect(client, &chat()).unwrap().exists
+            });
+        });
+    }
+}
+
+#[test]
+fn a_read_since_a_time_goes_by_clocks_that_were_set_forward_unless_they_came_back() {
+    for (leap, lasting, wait) in [(20_000, 20_000, 0), (20_000, 20_000, 620), (DAY_MS, 0, 2)] {
+        unjudged(3, |world, client| {
+            step_clocks(world, &ALL, leap);
+            world.run_for(seconds(2));
+            world.sent(client);
+            world.run_for(seconds(2));
+            let since = Start::Since((EPOCH + world.now()).as_millis() as u64 + lasting as u64);
+            world.run_for(Duration::from_millis(TOLERANCE_MS as u64));
+            let later = [world.sent(client), world.sent(client)];
+            step_clocks(world, &ALL, lasting);
+            world.run_for(seconds(wait));
+            world.cut_power(A);
+
+            let read = world.call(client, &chat(), None, |it| Operation::Read(it, since, 9));
+            let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+            assert_eq!(Vec::from_iter(page.messages.iter().map(|it| it.position)), later);
         });
     }
 }

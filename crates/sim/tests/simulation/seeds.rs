@@ -28,8 +28,8 @@ fn a_seed_with_very_slow_links_keeps_every_promise_with_times_that_are_right_to_
 const STAMPS_OVER_SLOW_LINKS: u64 = LASTING + 9;
 
 #[test]
-fn a_seed_that_stamps_a_message_over_very_slow_links_keeps_every_promise_but_for_that_stamp() {
-    simulate_lasting(STAMPS_OVER_SLOW_LINKS, Some(Allowance::OneEarlyStamp(Duration::from_millis(1_360))));
+fn a_seed_that_stamps_a_message_over_very_slow_links_keeps_every_promise() {
+    simulate_lasting(STAMPS_OVER_SLOW_LINKS, None);
 }
 
 #[test]

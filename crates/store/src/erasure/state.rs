@@ -155,7 +155,9 @@ impl CheckpointEffects {
         }
         self.is_reset |= (before.first_hash, before.end_hash) != (summary.first_hash, summary.end_hash);
         self.has_ended_holds |= before.tokens_at_salvage != summary.tokens_at_salvage;
-        for eras in before.topics.iter().filter(|_| before.topics_version != summary.topics_version) {
+        let may_have_new_eras =
+            (before.topics_version, before.lead) != (summary.topics_version, summary.lead);
+        for eras in before.topics.iter().filter(|_| may_have_new_eras) {
             let topic = TopicId(eras.topic().id);
             match summary.eras(topic) {
                 Some(after) => self.changed_topics.extend((after.number() != eras.number()).then_some(topic)),

@@ -1,0 +1,46 @@
+//! How far the log's time is ahead of the time of day, after fast clocks have been set right.
+//!
+//! The log's time never goes back, so spans keep their lengths. But a caller's resume time or `expires_at` is a time of day, which
+//! comes later than the log's by the **lead**. Each change of the lead begins an [era](super::Eras) in the topics that have such
+//! times, so that what had ended by then stays ended.
+
+use runnel_proto::wire::form::Expiry;
+
+use super::Record;
+use crate::ids::LogTime;
+
+/// A log that runs slowly loses one millisecond in so many.
+const SLOWDOWN: u64 = 8;
+
+/// See the module.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Lead {
+    /// Its size, until it shrinks.
+    #[prost(uint64, tag = "1")]
+    pub millis: u64,
+    /// The log's time from which that runs slowly, or 0 if it does not.
+    #[prost(uint64, tag = "2")]
+    pub shrinks_from: LogTime,
+}
+
+impl Lead {
+    /// Its size at a time of day.
+    pub fn at(self, time_of_day: u64) -> u64 {
+        let passed = time_of_day.saturating_add(self.millis).saturating_sub(self.shrinks_from);
+        if self.shrinks_from == 0 { self.millis } else { self.millis.saturating_sub(passed / SLOWDOWN) }
+    }
+}
+
+impl Record {
+    /// Works out by how much the log must pass each of the record's times of day. That is not stored, since the era has the lead.
+    pub fn follow(&mut self, lead: Lead) {
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_until_time) {
+            cursor.overtime = lead.at(cursor.suspended_until);
+        }
+        if let Some(extras) = &mut self.extras
+            && let Some(Expiry::ExpiresAt(time)) = extras.form.expiry
+        {
+            extras.overtime = lead.at(time);
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! What a leader says in the log while most wall clocks disagree with the log's time. They may have been set right.
+
+use std::time::Duration;
+
+use runnel_model::channel::Lead;
+use runnel_model::command::Command;
+use runnel_model::ids::TopicId;
+use runnel_model::time::Instant;
+use runnel_proto::ShardId;
+
+use super::context::LeaderContext;
+
+/// The lead is logged again once it is out by more than so many milliseconds.
+const LEAD_TOLERANCE: u64 = 300;
+/// The end of a false leap is logged again after this long, if it has not been applied.
+const REPEAT_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Leaps {
+    proposed_lead: Option<Lead>,
+    may_repeat_at: Instant,
+}
+
+impl Leaps {
+    /// Logs what has changed about the clocks.
+    pub fn review(&mut self, cx: &mut LeaderContext) {
+        if cx.shard == ShardId::CONTROL || !cx.view.clock.is_settled(cx.now) {
+            return;
+        }
+        let (time, logged) =
+            (cx.time(), self.proposed_lead.unwrap_or(cx.state.summary.lead.unwrap_or_default()));
+        let millis = cx.view.clock.possible_lead(time, cx.now);
+        let expected = logged.at(time.saturating_sub(millis));
+        if millis.abs_diff(expected) > LEAD_TOLERANCE || millis == 0 && logged.millis != 0 {
+            // A lead that has lost only a little is being made up. If that guess is wrong, the next change corrects it.
+            let shrinks = millis != 0 && (millis..millis + 2 * LEAD_TOLERANCE).contains(&expected);
+            let lead =
+                *self.proposed_lead.insert(Lead { millis, shrinks_from: if shrinks { time } else { 0 } });
+            cx.proposals.push(Command::Lead(lead), cx.now);
+        }
+        if cx.now >= self.may_repeat_at
+            && cx.view.clock.has_no_walls_ahead()
+            && cx.state.summary.leap_dates.iter().any(|period| period.is_refuted_at(time))
+        {
+            self.may_repeat_at = cx.now + REPEAT_GAP;
+            cx.proposals.push(Command::ClocksAgree, cx.now);
+        }
+    }
+
+    /// Call before logging a call that has a time of day.
+    pub fn expect_time_of_day(&mut self, topic: TopicId, cx: &mut LeaderContext) {
+        self.review(cx);
+        if !cx.state.summary.eras(topic).is_some_and(|eras| eras.has_times_of_day) {
+            cx.proposals.push(Command::TimesOfDay(topic), cx.now);
+        }
+    }
+}
