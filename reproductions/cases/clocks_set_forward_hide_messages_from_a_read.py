@@ -1,6 +1,7 @@
 """The nodes start with wall clocks 20 s behind, as before a first synchronisation, and these are then set right.
 
-Every clock is right from 5 s before the first call. A read since a time must leave nothing out, and a suspension must end on time.
+Every clock is right from 5 s before the first call. A read since a time must leave nothing out, and a suspension must not end early.
+It may be late by the correction, which nothing tells from a false leap.
 CONTROL=1: the clocks are always right. OFF=20000 starts them ahead instead. NODES=1 uses a single node.
 """
 
@@ -21,7 +22,8 @@ def at(seconds: float) -> datetime:
 
 async def main() -> None:
     machine = Machine()
-    correct = machine.add("clock_ms", 0 if os.environ.get("CONTROL") else int(os.environ.get("OFF", -20_000)))
+    off = 0 if os.environ.get("CONTROL") else int(os.environ.get("OFF", -20_000))
+    correct = machine.add("clock_ms", off)
     cluster = Cluster(int(os.environ.get("NODES", 3)), shards=1, env=lambda node: machine.env)
     client, _ = await connect(cluster)
     correct()
@@ -39,7 +41,7 @@ async def main() -> None:
     await asyncio.wait_for((await client.attach("job")).next(), 60)
     late = time.time() - resume_at
     judge(
-        got == sent and abs(late) < 1,
+        got == sent and -0.4 < late < 1 + max(-off, 0) / 1000,
         f"With all clocks right, a read since a time left out {len(sent - got)} of 8 later messages, and gave "
         f"{len(got - sent)} older. A suspension ended {late:.1f} s late.",
     )

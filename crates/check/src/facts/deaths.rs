@@ -112,7 +112,10 @@ impl<'d, 'a> Deaths<'d, 'a> {
         let backoffs = self.possible.iter().filter(|death| self.may_isolate(death.span)).map(|death| {
             let longest =
                 self.retry().map_or(FOREVER, |retry| retry.backoff_after(self.most_attempts(death)));
-            let end = death.span.end + longest + 2 * self.channel.run.cluster_tolerance;
+            let end = death.span.end
+                + longest
+                + 2 * self.channel.run.cluster_tolerance
+                + self.channel.run.lateness(death.span);
             Span::new(death.span.start, end.min(FOREVER))
         });
         backoffs.chain(self.parkings()).collect()

@@ -53,7 +53,7 @@ impl<'a> Pause<'a> {
             SuspendEnd::UntilMs(until) => Span::at(millis(until)),
             SuspendEnd::ForMs(duration) => Span::new(
                 (step.span.start + millis(duration) - run.cluster_tolerance).min(FOREVER),
-                step.span.end + millis(duration) + run.cluster_tolerance,
+                step.span.end + millis(duration) + run.cluster_tolerance + run.lateness(step.span),
             ),
         };
         Some(match outcome {
@@ -223,7 +223,7 @@ impl<'a> Sources<'_, 'a> {
                 Span::new(retry_at - tolerance, step.span.end.max(retry_at + tolerance))
             }
             (_, Some(retry)) if retry.max_attempts == 0 => {
-                Span::new(0, step.span.end + retry.max_backoff + 2 * tolerance)
+                Span::new(0, step.span.end + retry.max_backoff + 2 * tolerance + self.run.lateness(step.span))
             }
             _ => Span::new(0, FOREVER),
         }

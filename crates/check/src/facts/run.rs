@@ -22,7 +22,9 @@ pub struct Run {
     /// Each [`Header::leap_back_us`], with the span in which nodes may have gone by it.
     pub leaps_back: Vec<(Span, Micros)>,
     /// The same for [`Header::leap_ahead_us`].
-    pub leaps_ahead: Vec<(Span, Micros)>,
+    leaps_ahead: Vec<(Span, Micros)>,
+    /// The same for [`Header::round_trip_us`].
+    round_trips: Vec<(Span, Micros)>,
     pub patience: Micros,
     /// Until when progress is required, if it is.
     pub end: Option<Micros>,
@@ -57,6 +59,11 @@ pub struct Retry {
     pub max_attempts: u32,
     pub backoff: Micros,
     pub max_backoff: Micros,
+}
+
+fn largest_in(periods: &[(Span, Micros)], span: Span) -> Micros {
+    let touching = periods.iter().filter(|(period, _)| period.start <= span.end && span.start <= period.end);
+    touching.map(|&(_, amount)| amount).max().unwrap_or(0)
 }
 
 impl Run {
@@ -117,6 +124,7 @@ impl Run {
             cluster_tolerance: largest(|header| header.cluster_tolerance_us) + CLUSTER_TICK,
             leaps_back: leaps(|header| header.leap_back_us),
             leaps_ahead: leaps(|header| header.leap_ahead_us),
+            round_trips: leaps(|header| header.round_trip_us),
             patience: largest(|header| header.patience_us),
             end: ends.into_iter().min(),
             first_fault: first(|_| true),
@@ -140,6 +148,16 @@ impl Run {
     /// The latest that any client's clock can have shown when one showed this.
     pub fn latest(&self, time: Time) -> Micros {
         moment(time) + self.clock_tolerance
+    }
+
+    /// By how much very slow links may lengthen a suspension or a back-off that begins in this span.
+    pub fn lateness(&self, span: Span) -> Micros {
+        largest_in(&self.round_trips, span)
+    }
+
+    /// By how much the nodes may doubt the time of a message that is sent in this span.
+    pub fn doubt(&self, span: Span) -> Micros {
+        self.lateness(span) + largest_in(&self.leaps_ahead, span)
     }
 
     pub fn settings(&self, topic: &str) -> Option<&Settings> {

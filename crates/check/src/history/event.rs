@@ -94,7 +94,10 @@ pub struct Header {
     /// How far they have leapt ahead. A read since a time may begin so much earlier, among the messages that are sent meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_ahead_us: Option<u64>,
-    /// From when those two hold, until the next header that has this field. Without it they excuse nothing.
+    /// The round trip between nodes, while it is very long. A span that begins meanwhile may end so much later, and reads as above.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub round_trip_us: Option<u64>,
+    /// From when those three hold, until the next header that has this field. Without it they excuse nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_at: Option<Time>,
 }
@@ -109,6 +112,7 @@ impl Header {
             patience_us: patience.as_micros() as u64,
             leap_back_us: None,
             leap_ahead_us: None,
+            round_trip_us: None,
             leap_at: None,
         }
     }

@@ -166,7 +166,10 @@ fn check_backoff<'a>(
         return;
     }
     let (backoff, tolerance) = (retry.backoff_after(paused.attempts), channel.run.cluster_tolerance);
-    let due = Span::new(step.span.start + backoff - tolerance, step.span.end + backoff + tolerance);
+    let due = Span::new(
+        step.span.start + backoff - tolerance,
+        step.span.end + backoff + tolerance + channel.run.lateness(step.span),
+    );
     let is_right = match paused.retry_at_ms {
         0 => due.start - tolerance <= step.span.end,
         retry_at => due.contains(millis(retry_at)),

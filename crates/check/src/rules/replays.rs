@@ -78,12 +78,7 @@ fn check_page(
         }
         ReadStart::SinceMs(since) => (
             channel.log.entry(first).is_some_and(|entry| {
-                let leaps = channel
-                    .run
-                    .leaps_ahead
-                    .iter()
-                    .filter(|(span, _)| span.start <= entry.span.end && entry.span.start <= span.end);
-                entry.span.end + tolerance < millis(since) - leaps.map(|&(_, leap)| leap).max().unwrap_or(0)
+                entry.span.end + tolerance < millis(since) - channel.run.doubt(entry.span)
             }),
             channel.log.entry(left_out).is_some_and(|entry| entry.span.start - tolerance >= millis(since)),
             true,

@@ -38,6 +38,8 @@ const SMALLEST_LEAP: Micros = 2 * NEAR;
 /// How far beyond the earliest time that the vote allows a node's own clock may pick the time. That clock may have crept,
 /// so this is well under [`NEAR`]. Otherwise it could carry the bounds so far that a right clock no longer fits them.
 const BLUR: Micros = 100_000;
+/// How far before the latest time that the vote allows a node's own clock may put the latest bound. Spans can end so much early.
+const HIDDEN_LOSS: Micros = 350_000;
 /// In a longer gap between readings, drift could hide a jump or carry the bounds too far apart.
 const UNWATCHED: Micros = 1_000_000;
 /// After a longer gap between readings, the log's time waits for a vote, because both of this node's clocks may have jumped.
@@ -641,8 +643,8 @@ impl Clock {
         self.has_drifted |= self.reckons() && !self.reckoning.agrees_with(Interval { least, most });
         // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
         let fitting = self.sound_vote().map(|own| own.most.max(least) + NEAR);
-        // But this node's clock may have lost as much as a link's delay, unseen. Over even links the time is in the middle.
-        let floor = least.midpoint(latest) - NEAR;
+        // But this node's clock may have lost as much as a link's delay, unseen. So over very slow links they are lengthened.
+        let floor = latest - HIDDEN_LOSS;
         self.narrow_with_own(least, most, fitting.map_or(latest, |it| it.min(latest)), floor);
     }
 

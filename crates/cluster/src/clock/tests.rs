@@ -365,9 +365,8 @@ fn a_node_that_restarts_in_quarantine_does_not_vote_with_the_time_of_the_peer_th
     assert!(node.clock.reckoning().unwrap().latest < time + 50);
 }
 
-/// The guarantees assume under 400 ms each way. Journal 683 shows that this error can only be exchanged for another.
 #[test]
-fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_spans_by_at_most_their_delay() {
+fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_span() {
     const DELAY: u64 = 700;
     let mut node = Node::new(100);
     node.run(1_000, 0, &[(0, Trust::Right); 2]);
@@ -380,7 +379,7 @@ fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_spans_by_at_mo
         node.clock.check([late; 2].into_iter(), 3);
 
         let (earliest, latest) = node.errors();
-        assert!(earliest <= 0 && latest >= -(DELAY as i64), "the bounds are out by {:?}", node.errors());
+        assert!(earliest <= 0 && latest >= -400, "the bounds are out by {:?}", node.errors());
         assert!(node.clock.confirmed(now) >= confirmed, "the time has gone back");
         confirmed = node.clock.confirmed(now);
     }

@@ -14,7 +14,7 @@
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
-//! timed   12, only if a suspension is until a time of day
+//! timed   12 | overtime, only if a suspension is until a time of day
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         with 8 in place of 4 if that is for every group,
@@ -140,6 +140,7 @@ impl Record {
             }
             if cursor.is_until_time {
                 out.push(UNTIL_TIME);
+                out.number(cursor.overtime);
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
             if let Some(loan) = cursor.loan() {
@@ -256,7 +257,7 @@ impl Record {
                 paused = reader.number()?;
             }
             if paused == UNTIL_TIME {
-                cursor.is_until_time = true;
+                (cursor.is_until_time, cursor.overtime) = (true, reader.number()?);
                 paused = reader.number()?;
             }
             if paused == LOAN {

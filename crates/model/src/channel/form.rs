@@ -22,6 +22,7 @@ const ABANDONED: u8 = 16;
 /// Above any flags of a form, which otherwise come first.
 const HAS_BOUNDARIES: u8 = 64;
 const HAS_COLD_EXTENTS: u8 = 65;
+const HAS_OVERTIME: u8 = 66;
 
 /// A record that has none of these does not have this at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -160,6 +161,10 @@ pub fn decode_form(reader: &mut Reader) -> Result<Form, Malformed> {
 impl Extras {
     #[cold]
     pub fn encode(&self, active_at: LogTime, out: &mut Vec<u8>) {
+        if self.overtime != 0 {
+            out.push(HAS_OVERTIME);
+            out.number(self.overtime);
+        }
         if let Some(cold) = &self.cold {
             out.push(HAS_COLD_EXTENTS);
             out.string(cold.from(0));
@@ -180,7 +185,11 @@ impl Extras {
     /// Also gives the bytes that are left. To lend it the reader would keep that out of the registers for every record.
     #[cold]
     pub fn decode(active_at: LogTime, mut bytes: &[u8]) -> Result<(Box<Extras>, &[u8]), Malformed> {
-        let mut cold = None;
+        let (mut overtime, mut cold) = (0, None);
+        if let Some(mut reader) = bytes.strip_prefix(&[HAS_OVERTIME]).map(Reader) {
+            overtime = reader.number()?;
+            bytes = reader.0;
+        }
         if let Some(mut reader) = bytes.strip_prefix(&[HAS_COLD_EXTENTS]).map(Reader) {
             cold = Some(Box::new(ColdExtents::decode(reader.string()?)?));
             bytes = reader.0;
@@ -196,7 +205,7 @@ impl Extras {
             _ => active_at.checked_sub(reader.number()?).ok_or(Malformed)?,
         };
         Ok((
-            Box::new(Extras { form, overtime: 0, order, producers, borrowed, written_at, boundaries, cold }),
+            Box::new(Extras { form, overtime, order, producers, borrowed, written_at, boundaries, cold }),
             reader.0,
         ))
     }

@@ -32,7 +32,7 @@ impl Lead {
 }
 
 impl Record {
-    /// Works out by how much the log must pass each of the record's times of day. That is not stored, since the era has the lead.
+    /// Works out by how much the log must pass each of the record's times of day.
     pub fn follow(&mut self, lead: Lead) {
         for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_until_time) {
             cursor.overtime = lead.at(cursor.suspended_until);

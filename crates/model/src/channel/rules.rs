@@ -51,9 +51,6 @@ impl Record {
             self.is_uncounted = true;
         }
         self.era = eras.number();
-        if let Some(lead) = eras.present().lead {
-            self.follow(lead);
-        }
         self.age(eras.topic(), now);
         for cursor in &mut self.cursors {
             if cursor.has_lapsed(now, &has_owner) {
@@ -100,6 +97,11 @@ impl Record {
         // Nor was the name suspended any more, so no group may inherit that.
         self.cursors.iter_mut().for_each(|cursor| cursor.suspends_new_groups = false);
         self.suspended_without_groups_until = 0;
+        // A later lead must not bring such a suspension back either.
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_until_time) {
+            cursor.operator_suspended_until = 0;
+            cursor.end_holder_s_suspension();
+        }
         let still_exists = |group: GroupId| topic.groups.iter().any(|it| it.id == group.0);
         if self.exists() && !self.unread_groups().any(still_exists) {
             self.end_life();

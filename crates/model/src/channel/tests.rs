@@ -43,10 +43,10 @@ impl Shard {
     fn store(&mut self, record: &Record) {
         self.bytes.clear();
         if !record.is_vacant() {
+            let mut record = record.clone();
+            record.follow(self.eras.present().lead.unwrap_or_default());
             record.encode(&mut self.bytes);
-            let mut both = [Record::decode(&self.bytes).unwrap(), record.clone()];
-            both.iter_mut().for_each(|it| it.follow(self.eras.present().lead.unwrap_or_default()));
-            assert_eq!(both[0], both[1]);
+            assert_eq!(Record::decode(&self.bytes), Ok(record));
         }
     }
 
@@ -406,7 +406,7 @@ mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
 
     /// A recount writes only a record that is in use. Settings may change again before its eras are forgotten.
     #[test]
-    fn forgetting_eras_after_a_recount_changes_no_record(steps in prop::collection::vec((0..19u8, 0..90u64, 0..90u64), 0..120)) {
+    fn forgetting_eras_after_a_recount_changes_no_record(steps in prop::collection::vec((0..23u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut forgetful, mut mindful, mut recounted, mut last_group) = (Shard::new(), Shard::new(), 0, 1);
         for (kind, a, b) in steps {
             let (record, token, now) = (mindful.record(), mindful.tokens, mindful.now);
@@ -419,6 +419,14 @@ mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
                 7 => ("suspend", [token, now + a, 0]),
                 8 => ("lease", [1 + a, 0, 0]),
                 9 => ("create", [a, b, 0]),
+                19 | 20 => ("suspend_all_until", [now + 1 + a, 0, 0]),
+                21 | 22 => {
+                    let lead = (a % 3 != 0).then_some(super::Lead { millis: 9 * a, shrinks_from: now * (b % 2) });
+                    for shard in [&mut forgetful, &mut mindful] {
+                        shard.eras.begin_era_with(shard.eras.topic().clone(), lead, now);
+                    }
+                    ("at", [now, 0, 0])
+                }
                 10 | 11 => {
                     recounted = forgetful.eras.number();
                     if record.is_uncounted {

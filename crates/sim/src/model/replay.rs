@@ -207,7 +207,6 @@ impl Replay {
             Command::Lead(lead) => {
                 self.lead = lead;
                 self.spread_lead();
-                coverage.reach("leads_logged");
             }
             Command::TimesOfDay(topic) => {
                 self.topics_with_times_of_day.insert(topic.0);

@@ -201,10 +201,11 @@ fn a_clock_that_drifts_during_a_leap_over_slow_links_ends_no_suspension_early() 
         play_drifts(&[8, -8, 30], |world, client, drift| {
             world.slow_links(None, Duration::from_millis(250));
             world.run_for(seconds(5));
-            let (message, ends) = (world.sent(client), world.now() + seconds(20));
-            let suspension = Suspension::Until(EPOCH + ends);
+            // One until a time would wait for the clocks that have leapt, since they may have been set right.
+            let (message, suspension) = (world.sent(client), Suspension::For(seconds(20)));
             let suspend = world.call(client, &chat(), None, |chat| Operation::Suspend(chat, suspension));
-            world.outcome(suspend).unwrap();
+            let Ok(Reply::Paused(paused)) = world.outcome(suspend) else { panic!("a suspend has failed") };
+            let ends = Duration::from_millis(paused.suspended_until) - EPOCH;
             let hold = world.attached(client);
             step_clocks(world, leaping, -60_000);
             drift(world);

@@ -504,7 +504,7 @@ fn a_suspension_from_within_a_false_leap_back_ends_on_time_for_holders_and_pools
 fn a_stream_expires_on_time_by_clocks_that_have_been_set_right() {
     for is_made_first in [true, false] {
         unjudged(3, |world, client| {
-            let expires = world.now() + seconds(5);
+            let (stream, expires) = (Subject::new("streams", "answer"), world.now() + seconds(5));
             if !is_made_first {
                 step_clocks(world, &ALL, -20_000);
                 world.run_for(seconds(10));
@@ -512,11 +512,11 @@ fn a_stream_expires_on_time_by_clocks_that_have_been_set_right() {
             let expiry = Some(Expiry::ExpiresAt((EPOCH + expires).as_millis() as u64));
             let create =
                 Box::new(Append { form: Some(Form { expiry, ..Form::default() }), ..Append::default() });
-            let create = world.call(client, &chat(), None, |it| Operation::Append(it, create));
+            let create = world.call(client, &stream, None, |it| Operation::Append(it, create));
             world.outcome(create).unwrap();
             step_clocks(world, &ALL, -20_000);
             assert_comes_at(world, expires + seconds(20), |world| {
-                !world.inspect(client, &chat()).unwrap().exists
+                !world.inspect(client, &stream).unwrap().exists
             });
         });
     }
