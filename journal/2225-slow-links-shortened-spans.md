@@ -10,3 +10,4 @@ The doubt that messages record then covers such a clock too. With right clocks, 
 **Tests.** `a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_span` and `drift::a_read_since_a_time_has_what_was_sent_after_it_over_very_slow_links` are strict again.
 
 **Cost.** If a leader's packets take over 300 ms, its spans end late by the excess. The judge allows up to a round trip for that, only in and just after round trips of over 600 ms. Seed 22000703 had needed that already.
+A unit test had required the opposite of a reading with a round trip of 1 s. It now allows that lateness until the next timely one.

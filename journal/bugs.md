@@ -653,6 +653,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2223](2223-corrected-clocks-moved-resume-times-and-expiry.md) Corrected clocks moved resume times and expiry.
 - [2224](2224-clocks-set-forward-hid-messages.md) Clocks that were set forward hid messages from a read.
 - [2225](2225-slow-links-shortened-spans.md) Links that were slow one way shortened spans.
+- [2226](2226-one-racing-clock-stopped-deliveries.md) One racing clock stopped deliveries.
 - [2321](2321-a-producer-no-longer-waited-for-readers.md) A fix kept an HTTP producer from waiting for its readers.
 - [2443](2443-an-unlisted-answer-outlasted-its-trim.md) An unlisted answer outlasted its trim.
 - [2444](2444-a-late-entry-kept-a-deleted-name.md) A late entry kept a deleted name.

@@ -56,6 +56,8 @@ const WIDEST_AT_START: Micros = 9_000_000;
 const WIDEST_RECKONING: Micros = NEAR + JUMP;
 /// For how long after a jump peers can show that it was the monotonic clock that stood still, however small the jump.
 const RECENT: Micros = 500_000;
+/// A wall clock that jumps again so soon after a false jump is erratic. It is longer than any round trip that gets a lease.
+const ERRATIC: Micros = 3_000_000;
 /// How long a wall clock that has leapt must keep its new time before it may vote again.
 const QUARANTINE: Duration = Duration::from_secs(10 * 60);
 
@@ -361,6 +363,13 @@ impl Clock {
     pub fn has_jumped(&self, wall: LogTime, now: Instant) -> bool {
         let (step, gap) = (offset(wall, micros(now)) - self.wall_offset(), micros(now) - self.own.at);
         self.has_bounds() && step.abs() > JUMP + drift_micros(gap)
+    }
+
+    /// Whether the wall clock has jumped ahead as if the machine had been suspended. One that keeps jumping is only wrong.
+    pub fn shows_standstill(&self, wall: LogTime, now: Instant) -> bool {
+        let (step, at) = self.last_jump;
+        let is_erratic = micros(now) < at + ERRATIC && (step < 0 || self.own.trust == Trust::Wrong);
+        wall > self.wall() && self.has_jumped(wall, now) && !is_erratic
     }
 
     /// Records this node's wall clock, and notices if it has jumped or could have done so unseen.

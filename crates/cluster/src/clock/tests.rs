@@ -268,12 +268,14 @@ fn a_node_that_hears_no_peer_does_not_follow_its_own_clock() {
 }
 
 #[test]
-fn a_late_reading_leaves_the_bounds_of_a_node_that_was_cut_off_within_the_tolerance() {
+fn a_late_reading_makes_a_node_that_was_cut_off_late_by_less_than_its_round_trip_until_a_timely_one() {
     let mut node = Node::new(100);
     node.run(20_000, 0, &[]);
     let late =
         Reading::new(DAY + node.elapsed - 10, Trust::Right, node.now() - Duration::from_secs(1), node.now());
     node.clock.check([late].into_iter(), 3);
+    assert!(matches!(node.errors(), (-400..=0, 0..=650)), "{:?}", node.errors());
+    node.run(STEP, 0, &[(0, Trust::Right)]);
     assert!(node.is_within(400), "{:?}", node.errors());
 }
 

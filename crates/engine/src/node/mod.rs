@@ -180,7 +180,7 @@ impl Node {
         self.now = now;
         let is_due = self.timekeeping.is_check_due(self.view.clock.wall() != wall, now);
         // A virtual machine may have been suspended, while its monotonic clock stood still.
-        if wall > self.view.clock.wall() && self.view.clock.has_jumped(wall, now) {
+        if self.view.clock.shows_standstill(wall, now) {
             self.with_shards(|replica, cx| replica.void_leases(cx.now));
         }
         self.view.clock.read_wall(wall, now);

@@ -543,3 +543,22 @@ fn a_read_since_a_time_goes_by_clocks_that_were_set_forward_unless_they_came_bac
         });
     }
 }
+
+#[test]
+fn a_leader_delivers_although_its_clock_keeps_jumping() {
+    let errors: [fn(i64) -> i64; 2] = [|step| 300 * step, |step| 300 * (step % 2)];
+    for error in errors {
+        play(3, |world, client| {
+            world.slow_links(None, Duration::from_millis(75));
+            let hold = world.attached(client);
+            for step in 0..100 {
+                world.step_clock(A, error(step));
+                world.run_for(Duration::from_millis(50));
+                if step == 20 {
+                    world.send(client, &chat(), 1);
+                }
+            }
+            assert_eq!(world.hold(hold).taken.len(), 1);
+        });
+    }
+}
