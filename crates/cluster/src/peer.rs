@@ -324,7 +324,6 @@ pub struct Membership {
 }
 
 /// A shard has committed a version of the topics, and no earlier leader can still be serving it under older ones.
-/// A shard with `unsplit` topics also reports the newest version for which it has none.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct TopicsInForce {
     /// The shard.
@@ -333,9 +332,9 @@ pub struct TopicsInForce {
     /// The `topics_version` of the description that the topics come from.
     #[prost(uint64, tag = "2")]
     pub version: u64,
-    /// The topics whose stamps have yet to be split for a new `history`.
-    #[prost(uint32, repeated, tag = "3")]
-    pub unsplit: Vec<u32>,
+    /// The topics whose stamps have yet to be split for a new `history`, each with the newest version for which they have been.
+    #[prost(btree_map = "uint32, uint64", tag = "4")]
+    pub unsplit: std::collections::BTreeMap<u32, u64>,
 }
 
 /// What counts against a topic's limits.

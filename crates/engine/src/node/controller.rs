@@ -90,11 +90,10 @@ impl Node {
 
     /// The topics that are in force in the shards which this node leads.
     pub(super) fn topics_in_force(&self) -> impl Iterator<Item = TopicsInForce> {
-        let reports = self.workers.shards().filter_map(|replica| {
+        self.workers.shards().filter_map(|replica| {
             let leader = replica.leader().filter(|it| it.is_established())?;
             Some(leader.topics_in_force(replica.state.summary.topics_version))
-        });
-        reports.flatten()
+        })
     }
 
     /// Tells the control group's leader the oldest version of the topics that any shard may still have.
@@ -111,13 +110,7 @@ impl Node {
         }
         let mut shards = vec![TopicsInForce::default(); self.view.cluster.shards.len()];
         let reported = self.view.peers.all.values().flat_map(|peer| peer.topics_in_force.iter().cloned());
-        let mut split_versions = vec![0; shards.len()];
         for report in reported.chain(self.topics_in_force()) {
-            if let Some(version) = split_versions.get_mut(report.shard as usize)
-                && report.unsplit.is_empty()
-            {
-                *version = report.version.max(*version);
-            }
             // Under one version, topics only leave the list, so the shortest is the newest.
             if let Some(newest) = shards.get_mut(report.shard as usize)
                 && (report.version, newest.unsplit.len()) > (newest.version, report.unsplit.len())
@@ -126,9 +119,11 @@ impl Node {
             }
         }
         let oldest = shards.iter().skip(1).map(|it| it.version).min().unwrap_or(0);
-        let unsplit = shards.into_iter().flat_map(|it| it.unsplit).collect();
-        let done_version = split_versions.into_iter().skip(1).min().unwrap_or(0);
-        self.view.restamp_progress = RestampProgress { version: oldest, unsplit, done_version };
+        let mut unsplit = BTreeMap::new();
+        for (topic, version) in shards.into_iter().flat_map(|it| it.unsplit) {
+            unsplit.entry(topic).and_modify(|oldest| *oldest = version.min(*oldest)).or_insert(version);
+        }
+        self.view.restamp_progress = RestampProgress { version: oldest, unsplit };
         self.with_leader(ShardId::CONTROL, |mut seat| seat.confirm_topics(oldest));
     }
 

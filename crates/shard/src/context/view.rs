@@ -39,16 +39,14 @@ impl Load {
 pub struct RestampProgress {
     /// Every shard has reported this version of the topics, or a later one.
     pub version: u64,
-    /// The topics that some shard had yet to finish by that report.
-    pub unsplit: BTreeSet<u32>,
-    /// Every shard has finished all topics for this version, whatever later ones have left it to do.
-    pub done_version: u64,
+    /// The topics that some shard had yet to finish by that report, each with a version for which every shard has.
+    pub unsplit: BTreeMap<u32, u64>,
 }
 
 impl RestampProgress {
     /// Whether every shard keeps to the `history` that a topic had in a version of the topics, or to a later one.
     pub fn is_done(&self, topic: u32, version: u64) -> bool {
-        version <= self.done_version || version <= self.version && !self.unsplit.contains(&topic)
+        version <= self.version && self.unsplit.get(&topic).is_none_or(|&done| version <= done)
     }
 
     /// The same for all topics.

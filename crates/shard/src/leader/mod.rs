@@ -216,7 +216,7 @@ impl Leader {
     }
 
     /// What the control group is told of a shard that has this version of the topics.
-    pub fn topics_in_force(&self, version: u64) -> impl Iterator<Item = TopicsInForce> {
+    pub fn topics_in_force(&self, version: u64) -> TopicsInForce {
         self.parts.restamps.topics_in_force(self.shard, version)
     }
 

@@ -166,17 +166,10 @@ pub struct Restamps {
 }
 
 impl Restamps {
-    /// What the control group is told of a shard that has this version of the topics. While passes are due, a second
-    /// report names the newest version that needs none, so that an answer need not wait for later changes.
-    pub fn topics_in_force(
-        &self,
-        ShardId(shard): ShardId,
-        version: u64,
-    ) -> impl Iterator<Item = TopicsInForce> {
-        let unsplit = self.unsplit_topics.keys().map(|topic| topic.0).collect();
-        let split_version = self.unsplit_topics.values().map(|it| it.split_version).min();
-        let earlier = split_version.map(|version| TopicsInForce { shard, version, unsplit: Vec::new() });
-        std::iter::once(TopicsInForce { shard, version, unsplit }).chain(earlier)
+    /// What the control group is told of a shard that has this version of the topics.
+    pub fn topics_in_force(&self, ShardId(shard): ShardId, version: u64) -> TopicsInForce {
+        let unsplit = self.unsplit_topics.iter().map(|(topic, it)| (topic.0, it.split_version)).collect();
+        TopicsInForce { shard, version, unsplit }
     }
 
     pub fn due(&self) -> Due {

@@ -323,9 +323,8 @@ fn a_change_of_a_small_topic_s_history_does_not_wait_for_a_large_one_s() {
     });
 }
 
-/// The guarantees ask for one change at a time, so these may wait for the other topic or end as unknown.
 #[test]
-fn a_history_that_keeps_changing_beside_another_topic_s_pass_is_changed_all_the_same() {
+fn a_history_that_keeps_changing_does_not_wait_for_another_topic_s_pass() {
     play_so_often(1, with_short_memory, |world, client| {
         create_logs(world, client);
         for (topic, prefix) in [("logs", "a"), ("default", "a"), ("default", "b"), ("default", "c")] {
@@ -342,6 +341,11 @@ fn a_history_that_keeps_changing_beside_another_topic_s_pass_is_changed_all_the_
             last = 20_000 - 4 * number;
             small.push(begin_change(world, client, "logs", last));
         }
+        assert!(
+            !world.has_ended(large) && world.has_ended(small[0]),
+            "a changing history waits for another topic's pass"
+        );
+        world.outcome(small.remove(0)).unwrap();
         world.outcome(large).unwrap();
         for change in small {
             let outcome = world.outcome(change);
