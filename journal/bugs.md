@@ -657,6 +657,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2227](2227-a-changing-history-waited.md) A changing history waited for other topics.
 - [2228](2228-two-limits-of-erasure.md) Two limits of erasure, of which one is open.
 - [2229](2229-what-clocks-cannot-promise.md) What clocks cannot promise: the arguments, checked.
+- [2230](2230-writes-beside-a-failing-bucket-were-blind.md) Writes beside a failing bucket were blind.
+- [2231](2231-two-copies-passed-the-marks.md) Two kinds of copy passed the marks.
 - [2321](2321-a-producer-no-longer-waited-for-readers.md) A fix kept an HTTP producer from waiting for its readers.
 - [2443](2443-an-unlisted-answer-outlasted-its-trim.md) An unlisted answer outlasted its trim.
 - [2444](2444-a-late-entry-kept-a-deleted-name.md) A late entry kept a deleted name.

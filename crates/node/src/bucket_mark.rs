@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::Scope;
+use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use parking_lot::Mutex;
@@ -13,6 +14,9 @@ use tokio::sync::watch;
 
 /// The log has only one of so many failures.
 const FAILURES_PER_WARNING: u64 = 24;
+
+/// A bucket that hangs delays the node's stop by no more than this.
+const LAST_MARK_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 struct Shared {
@@ -53,6 +57,10 @@ impl BucketMark {
                     }
                 }
             }
+            let address = shared.lock().address.clone();
+            if let Some(address) = address {
+                renew_at_the_end(&mut marker, &address);
+            }
         })?;
         Ok(mark)
     }
@@ -65,5 +73,17 @@ impl BucketMark {
         }
         (shared.address, shared.packed_bytes) = (address, packed_bytes);
         shared.checks
+    }
+}
+
+/// Leaves a mark that no snapshot of the running machine knows.
+fn renew_at_the_end(marker: &mut Marker, address: &str) {
+    let (running, stop) = watch::channel(());
+    let timer = std::thread::Builder::new().spawn(move || {
+        std::thread::sleep(LAST_MARK_TIME);
+        drop(running);
+    });
+    if timer.is_ok() {
+        _ = ColdFolder::open(address, stop).and_then(|bucket| marker.check(&bucket, true));
     }
 }

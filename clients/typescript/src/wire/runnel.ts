@@ -931,6 +931,7 @@ export interface ChannelInfo {
   form: Form | undefined;
   suspendedWithoutGroupsUntil: bigint;
   lastCold: Position | undefined;
+  historyBytes: bigint;
   time: bigint;
   generation: bigint;
 }
@@ -6345,6 +6346,7 @@ function createBaseChannelInfo(): ChannelInfo {
     form: undefined,
     suspendedWithoutGroupsUntil: 0n,
     lastCold: undefined,
+    historyBytes: 0n,
     time: 0n,
     generation: 0n,
   };
@@ -6411,6 +6413,12 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
     }
     if (message.lastCold !== undefined) {
       Position.encode(message.lastCold, writer.uint32(1762).fork()).join();
+    }
+    if (message.historyBytes !== 0n) {
+      if (BigInt.asUintN(64, message.historyBytes) !== message.historyBytes) {
+        throw new globalThis.Error("value provided for field message.historyBytes of type uint64 too large");
+      }
+      writer.uint32(1768).uint64(message.historyBytes);
     }
     if (message.time !== 0n) {
       if (BigInt.asUintN(64, message.time) !== message.time) {
@@ -6560,6 +6568,14 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             }
 
             message.lastCold = Position.decode(reader, reader.uint32());
+            continue;
+          }
+          case 221: {
+            if (tag !== 1768) {
+              break;
+            }
+
+            message.historyBytes = reader.uint64() as bigint;
             continue;
           }
           case 2400: {

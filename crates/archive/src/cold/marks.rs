@@ -12,6 +12,8 @@ use crate::Error;
 
 /// While this object exists, only an operator can say which copy of the cluster counts.
 pub(super) const COPIED: &str = "copied";
+/// The folder of the marks, which are named after their disks.
+pub(super) const MARKS: &str = "marks/";
 /// A node checks its mark this often.
 pub const MARK_CHECK_GAP: Duration = Duration::from_millis(2_500);
 /// The counter of a node's checks.
@@ -39,6 +41,10 @@ impl Mark {
     }
 }
 
+pub(super) fn mark_name(disk: u64) -> String {
+    format!("{MARKS}{disk:016x}")
+}
+
 /// Keeps one node's mark.
 pub struct Marker<'a> {
     folder: &'a Folder,
@@ -54,7 +60,7 @@ impl<'a> Marker<'a> {
     pub fn new(folder: &'a Folder, disk: u64) -> Marker<'a> {
         Marker {
             folder,
-            name: format!("marks/{disk:016x}"),
+            name: mark_name(disk),
             known: folder.bucket_marks().as_chunks().0.iter().copied().map(Mark::from_bytes).collect(),
             own: Mark { process: rand::random(), count: 0 },
             checks: 0,
@@ -62,14 +68,14 @@ impl<'a> Marker<'a> {
     }
 
     /// Checks the mark, and renews it if that is due. Gives how many checks have succeeded.
-    pub fn check(&mut self, bucket: &ColdFolder, has_packed: bool) -> Result<u64, Error> {
+    pub fn check(&mut self, bucket: &ColdFolder, must_renew: bool) -> Result<u64, Error> {
         let found = bucket.get_note(&self.name)?.map(Mark::from_bytes);
         let is_known =
             |mark: Mark| self.known.iter().any(|it| it.process == mark.process && it.count >= mark.count);
         if !found.is_none_or(is_known) {
             bucket.put_note(COPIED, self.name.as_bytes())?;
         }
-        if found != Some(self.own) || has_packed || self.checks.is_multiple_of(CHECKS_PER_MARK) {
+        if found != Some(self.own) || must_renew || self.checks.is_multiple_of(CHECKS_PER_MARK) {
             self.own.count += 1;
             self.known = found.into_iter().chain([self.own]).collect();
             let bytes = Vec::from_iter(self.known.iter().flat_map(|it| it.to_bytes()));

@@ -11,7 +11,7 @@ use runnel_proto::wire::node_status::State;
 
 use super::PackCensus;
 use super::folder::open_objects;
-use super::marks::{CHECKS_BEFORE_A_PRUNE, COPIED, MARK_CHECKS};
+use super::marks::{CHECKS_BEFORE_A_PRUNE, COPIED, MARK_CHECKS, MARKS, mark_name};
 use crate::objects::Objects;
 use crate::{Error, RUNTIME, RunningCluster};
 
@@ -86,6 +86,8 @@ pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Res
     let has_rival = |node: &NodeStatus| claims.iter().any(|name| name.starts_with(&claim_prefix(node)));
     let is_copy =
         |node: &&NodeStatus| !is_claimed(node) && (node.place != node.first_place || has_rival(node));
+    let is_foreign_mark =
+        |name: &String| name.starts_with(MARKS) && nodes.iter().all(|it| mark_name(it.disk) != *name);
     let why = match nodes.iter().find(is_copy) {
         Some(copy) => format!("node {}'s data folder has been copied or moved", copy.node),
         None if files.contains_key(COPIED) => {
@@ -94,6 +96,9 @@ pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Res
         // A copy whose folders have all been rebuilt shows in no other way.
         None if !claims.is_empty() && !nodes.iter().any(is_claimed) => {
             "every data folder has been replaced since the last prune".into()
+        }
+        None if claims.is_empty() && files.keys().any(is_foreign_mark) => {
+            "a disk that is no member's has used the bucket".into()
         }
         None => return Ok(()),
     };
@@ -139,5 +144,12 @@ mod tests {
         assert!(!may_prune(&[node(1, 1), node(3, 30)]));
         assert!(!may_prune(&[node(1, 1), node(2, 2)]));
         assert!(!may_prune(&[node(3, 3), node(4, 4)]));
+    }
+
+    #[test]
+    fn a_cluster_without_claims_may_not_prune_beside_the_mark_of_another_disk() {
+        let files = BTreeMap::from([(mark_name(1), 16)]);
+        let may_prune = |disk| refuse_copies(&[NodeStatus { disk, ..NodeStatus::default() }], &files).is_ok();
+        assert_eq!([1, 2].map(may_prune), [true, false]);
     }
 }

@@ -218,9 +218,15 @@ impl Record {
     #[inline]
     fn limited_bytes(&self) -> u64 {
         if self.cursors.is_empty() {
-            return self.stamps.iter().fold(0, |sum, stamp| sum.saturating_add(stamp.bytes));
+            return self.history_bytes();
         }
         self.backlog.bytes()
+    }
+
+    /// At least the size of the messages that are within the topic's `history`, wherever they are.
+    #[inline]
+    pub fn history_bytes(&self) -> u64 {
+        self.stamps.iter().fold(0, |sum, stamp| sum.saturating_add(stamp.bytes))
     }
 
     #[inline(always)]

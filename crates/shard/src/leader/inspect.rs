@@ -45,6 +45,7 @@ pub fn describe_channel(
         first: position(record.first()).filter(|first| first.seq <= record.last),
         last: position(record.last),
         last_cold: record.cold_extents().last().map(|extent| record.position(extent.last())),
+        history_bytes: record.cold_extents().next().map_or(0, |_| record.history_bytes()),
         active_at: record.active_at,
         unread_bytes: record.backlog.bytes(),
         unread_since: record.backlog.since().unwrap_or(0),

@@ -16,13 +16,14 @@ use crate::transcript::Transcript;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Conversation {
-    /// Loads the conversation. If the bucket holds that up and the caller `can_do_without`, it leaves the conversation unread and
-    /// gives its channel's state instead.
+    /// Loads the conversation. If the bucket holds that up and the caller `can_do_without`, it reads only the uncommitted records,
+    /// which never leave the disks. A worker commits all that is before a turn's message and no more, so they have the unfinished turns.
+    /// It says whether it has loaded all that was wanted.
     pub(super) async fn load_unless_cold(
         &mut self,
         want: Want,
         can_do_without: impl Fn(&ChannelInfo) -> bool,
-    ) -> Outcome<Option<Box<ChannelInfo>>> {
+    ) -> Outcome<bool> {
         let (topic, name) = (self.topic.clone(), self.name.clone());
         let patience = PATIENCE.min(topic.io.deadline().saturating_duration_since(topic.io.now()) / 2);
         let mut load = pin!(Conversation::loaded(&topic, &name, want));
@@ -34,18 +35,23 @@ impl Conversation {
             let info = topic.io.inspect(self.channel()).await?;
             if info.last_cold.is_some() && can_do_without(&info) {
                 *self = Conversation::new(&topic, &name);
-                return Ok(Some(info));
+                let committed =
+                    info.groups.iter().find(|group| group.name == DEFAULT).and_then(|group| group.committed);
+                (self.transcript, self.generation) =
+                    (Transcript::after(committed.unwrap_or_default()), info.generation);
+                self.catch_up().await?;
+                self.note_standing(&info);
+                return Ok(false);
             }
         }
         *self = match early {
             Some(outcome) => outcome?,
             None => load.await?,
         };
-        Ok(None)
+        Ok(true)
     }
 
-    /// Loads enough to answer the wait of the turn `id`. A worker commits all that is before a turn's message and no more, so a
-    /// turn that waits begins the uncommitted records, which never leave the disks.
+    /// Loads enough to answer the wait of the turn `id`.
     pub(super) async fn loaded_for_wait(
         topic: &Topic,
         name: &str,
@@ -53,16 +59,9 @@ impl Conversation {
         id: &str,
     ) -> Outcome<Conversation> {
         let mut conversation = Conversation::new(topic, name);
-        let Some(info) = conversation.load_unless_cold(want, |_| true).await? else {
-            return Ok(conversation);
-        };
-        let committed =
-            info.groups.iter().find(|group| group.name == DEFAULT).and_then(|group| group.committed);
-        (conversation.transcript, conversation.generation) =
-            (Transcript::after(committed.unwrap_or_default()), info.generation);
-        conversation.catch_up().await?;
-        conversation.note_standing(&info);
-        if conversation.transcript.current().is_none_or(|turn| turn.id != id || turn.attempt == 0) {
+        if !conversation.load_unless_cold(want, |_| true).await?
+            && conversation.transcript.current().is_none_or(|turn| turn.id != id || turn.attempt == 0)
+        {
             conversation.load(want).await?;
         }
         Ok(conversation)

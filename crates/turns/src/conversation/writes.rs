@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use runnel_client_core::{Failure, Outcome};
-use runnel_proto::Code;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::appended::Verdict;
 use runnel_proto::wire::{Append, ChannelInfo, Effects, Header, Producer, Send, Wake, effects};
+use runnel_proto::{Code, Position};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -19,7 +19,7 @@ use super::{Conversation, GONE, Want, index};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
 use crate::topic::{Topic, check_conversation, check_label};
-use crate::transcript::{ARCHIVED_IDS, Status, size_of_message};
+use crate::transcript::{ARCHIVED_IDS, Status, Transcript, size_of_message};
 use crate::watched::lock;
 
 /// After other records have got in first this often, a writer no longer requires the last position.
@@ -108,10 +108,12 @@ impl Drop for Ticket {
 }
 
 impl Conversation {
-    /// Says whether it has loaded. A token that may only send still gets its record in, as may any while the bucket fails.
-    async fn load_if_possible(&mut self, can_do_without: impl Fn(&ChannelInfo) -> bool) -> Outcome<bool> {
-        let loaded = self.load_unless_cold(Want::Last(0), can_do_without).await;
-        Ok(matches!(unless(&[Code::Forbidden], loaded)?, Some(None)))
+    /// As [`Conversation::load_unless_cold`], but `None` for a token that may only send, which still gets its record in.
+    async fn load_if_allowed(
+        &mut self,
+        can_do_without: impl Fn(&ChannelInfo) -> bool,
+    ) -> Outcome<Option<bool>> {
+        unless(&[Code::Forbidden], self.load_unless_cold(Want::Last(0), can_do_without).await)
     }
 
     /// A turn that readers show as skipped gets its `skip` first, so that the record passes over it.
@@ -140,11 +142,15 @@ impl Message {
         }
     }
 
-    /// Whether readers make the right turn of it unchecked. They ignore a repeated id only until that is archived or trimmed.
-    fn needs_no_history(&self, info: &ChannelInfo) -> bool {
+    /// Whether readers make the right turn of it unchecked, and it fits. They ignore a repeated id only until that is archived or trimmed.
+    fn needs_no_history(&self, info: &ChannelInfo, max_bytes: u64) -> bool {
+        let uncommitted = info.groups.iter().map(|group| group.unread).max().unwrap_or(0);
+        let records = info.first.zip(info.last).map_or(0, |(first, last)| last.seq + 1 - first.seq);
+        let most = Transcript::most_size(records, uncommitted, info.history_bytes);
+        let fits = most.saturating_add(size_of_message(&self.content, self.content.get().len())) <= max_bytes;
         let are_ids_known = info.first.is_some_and(|first| first.seq == 1)
             && info.last.is_some_and(|last| last.seq < ARCHIVED_IDS as u64);
-        (self.is_id_new || are_ids_known) && !matches!(self.parent, Some([Some(_)]))
+        fits && (self.is_id_new || are_ids_known) && !matches!(self.parent, Some([Some(_)]))
     }
 
     /// Says whether the message has yet to be stored.
@@ -202,8 +208,16 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
         races += 1;
         if message.when_busy == WhenBusy::Reject {
             conversation.load(Want::Last(0)).await?;
-        } else if !conversation.load_if_possible(|info| message.needs_no_history(info)).await? {
-            return conversation.append(message.to_append(&conversation, false)).await.map(drop);
+        } else if let loaded @ (None | Some(false)) =
+            conversation.load_if_allowed(|info| message.needs_no_history(info, topic.max_bytes)).await?
+        {
+            let end = conversation.append(message.to_append(&conversation, false)).await?.end;
+            drop(ticket);
+            if loaded.is_some() {
+                // The earliest position leaves the title as it is.
+                index::touch(&conversation, Position::new(end.unwrap_or_default().life, 0), None).await;
+            }
+            return Ok(());
         }
         let position = conversation.transcript.position;
         match unless(GONE, message.check(&conversation).await)? {
@@ -237,7 +251,12 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
     key.iter().try_for_each(|key| check_label("a stop's key", key))?;
     let _ticket = Ticket::wait(&topic, &name).await?;
     let mut conversation = Conversation::new(&topic, &name);
-    let may_read = conversation.load_if_possible(|_| true).await?;
+    // Only the old records can say whether a key is repeated, and a repeat must not clear the next turn's failures.
+    let has_failures = |info: &ChannelInfo| {
+        info.groups.iter().filter_map(|group| group.paused).any(|it| it.parked || it.attempts != 0)
+    };
+    let can_do_without = |info: &ChannelInfo| id.is_some() || key.is_none() || !has_failures(info);
+    let may_read = conversation.load_if_allowed(can_do_without).await?.is_some();
     let transcript = &conversation.transcript;
     let is_repeat = key.as_ref().is_some_and(|key| transcript.summary.stop_keys.contains(key));
     let target = transcript.unfinished().find(|turn| !is_repeat && Some(&turn.id) == id.as_ref());

@@ -120,6 +120,12 @@ impl Transcript {
             .saturating_add(unfinished)
     }
 
+    /// The most that [`Transcript::size`] can be for so many records with so many bytes. A JSON value takes at least two.
+    pub fn most_size(records: u64, uncommitted: u64, bytes: u64) -> u64 {
+        let overhead = records * turn::TURN_BYTES as u64 + uncommitted * UNFINISHED_BYTES;
+        bytes.saturating_mul(1 + turn::VALUE_BYTES as u64 / 2).saturating_add(overhead)
+    }
+
     /// Frees the turns before the oldest unfinished one, and counts them.
     pub fn forget_finished(&mut self) -> usize {
         let kept = self.turns.split_off(self.unfinished.first().unwrap_or(&u64::MAX));

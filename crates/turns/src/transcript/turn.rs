@@ -10,8 +10,8 @@ use crate::json::{Fields, Json};
 
 /// A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for each
 /// parsed JSON value, and for each turn.
-const VALUE_BYTES: usize = 64;
-const TURN_BYTES: usize = 512;
+pub(super) const VALUE_BYTES: usize = 64;
+pub(super) const TURN_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -1,0 +1,59 @@
+"""A user stops a parked turn, by its id, while the bucket answers 503. The bucket returns, and the user sends another message.
+
+T6: a stop ends its turn's parking in the same step. CONTROL=1 leaves the bucket well. SLOW=1 has it answer after 2.5 s instead.
+"""
+
+import asyncio
+import os
+import time
+
+from cluster import Cluster
+from s3 import Bucket
+from turn_servers import Fleet, comes_to, statuses, until
+from verdict import judge, require, say
+
+import runnel
+from runnel.turns import Turns
+
+bucket = Bucket()
+
+
+async def main() -> None:
+    cluster = Cluster(1, shards=1)
+    async with runnel.Client(cluster.servers) as client:
+        turns, fleet = await Turns.open(client), Fleet(cluster, 1)
+        _supervising = asyncio.create_task(fleet.supervise())
+
+        async def is_parked() -> bool:
+            paused = (await client.inspect("c", topic="turns")).groups["default"].paused
+            return bool(paused and paused.parked)
+
+        await turns.send("c", "count 1")
+        require(await comes_to(turns, "c", ["completed"], 40), "The first turn did not end.")
+        await turns.send("c", "crash 1", id="poison")
+        require(await until(is_parked, 90), "The turn was not parked.")
+        # An erase takes a checkpoint, from which packs are made.
+        for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
+            await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
+        require(await until(bucket.packs, 60), "No pack was written.")
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
+
+        if os.environ.get("SLOW"):
+            bucket.interfere = lambda request: time.sleep(2.5)
+        elif not os.environ.get("CONTROL"):
+            bucket.failure = (503, b"")
+        [refusal] = await asyncio.gather(turns.stop("c", "poison"), return_exceptions=True)
+        bucket.failure, bucket.interfere = None, lambda request: False
+        say("The stop got:", refusal or "ok")
+        if refusal:
+            await asyncio.sleep(5)
+            await turns.stop("c", "poison")
+        await turns.send("c", "count 1")
+        is_answered = await comes_to(turns, "c", ["completed", "stopped", "completed"], 30)
+        judge(
+            is_answered,
+            f"After an ok stop the turns are {await statuses(turns, 'c')}. Parked: {await is_parked()}.",
+        )
+
+
+asyncio.run(main())
