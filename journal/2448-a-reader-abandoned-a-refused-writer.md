@@ -4,11 +4,10 @@
 
 **Cause.** A writer's only sign of life was an append, which a quota refuses too.
 
-**Fix.** Reads have no quota, and a follow that does not go on from another renews a channel's time of activity. A writer whose append is held up makes one in place of each heartbeat. A reader that hears nothing inspects the channel, and counts the silence from the latest change of that time.
-Readers' own follows of an open stream no longer renew it, or a page that kept reloading would keep a dead stream open.
+**Fix.** Closes and reads pass a quota. A writer whose append is held up creates a closed, empty channel with a ttl of two heartbeats, and renews it by reading it. A reader that has missed two heartbeats looks for that beacon.
 
-Smaller pieces would do nothing at a quota of stored bytes, and a second channel for heartbeats would count against `max_channels`.
+The first fix had the writer read the stream itself, and readers watch its time of activity. An independent test showed that anybody's GETs then kept a dead stream open (`a-poller-keeps-a-dead-stream-open`). Smaller pieces would do nothing at a quota of stored bytes.
 
-**Cost.** One inspect for each resume, and one for each reader and 2.5 s of silence. A reader of `a6452b6b`, or one over HTTP, puts an abandonment off with each new read.
+**Cost.** None while a writer is well. One that dies while it is refused is abandoned a quarter later. There is no beacon if the topic is also at `max_channels`, or if the name or the token leaves no room for a suffix.
 
-**Test.** "another server's reader waits for a refused writer" in `resumable-stream.test.ts`.
+**Test.** "another server's reader waits for a refused writer" in `resumable-stream.test.ts`, and the test after it.

@@ -761,3 +761,10 @@ async def test_a_part_that_is_too_large_for_a_quota_is_split(
     monkeypatch.setattr(client, "append", refuse_large)
     await store.append(KEY, entries := [message("1") | {"text": "x" * 3_000}])
     assert await store.load(KEY) == entries
+
+
+async def test_a_session_that_was_deleted_before_it_was_stored_is_not_listed(client: runnel.Client) -> None:
+    store, other = (RunnelSessionStore(client, prefix="never stored") for _ in range(2))
+    await give_up(store, client, [message("1")])
+    await other.delete(KEY)
+    assert await store.list_sessions(KEY["project_key"]) == []

@@ -6,8 +6,8 @@
  * or replaced. A writer with nothing to say appends empty messages, and a reader that hears nothing at all for
  * `abandonAfter` closes the stream as abandoned.
  *
- * A quota refuses empty messages too, but no reads. So a writer whose append is held up makes follows that count as
- * activity, and readers watch the channel's time of activity. Their own follows of an open stream do not count.
+ * A quota refuses empty messages too, but neither closes nor reads. So a writer whose append is held up creates a
+ * beacon, which is a closed, empty channel with a short ttl, and renews that by reading it.
  */
 
 import type { UnderlyingSource } from "node:stream/web";
@@ -128,10 +128,7 @@ export class ResumableStreamContext {
     skipCharacters = 0,
   ): Promise<ReadableStream<string> | null | undefined> {
     const channel = this.#channel(streamId);
-    const state = await this.hasExistingStream(streamId);
-    if (state === null) return undefined;
-    const options = { topic: channel.topic, goesOn: state === true };
-    const first = await channel.client.follow(channel.name, options).catch(ignoreAbsence);
+    const first = await channel.client.follow(channel.name, { topic: channel.topic }).catch(ignoreAbsence);
     if (!first) return undefined;
     if (first.form.closed) return null;
 
@@ -261,7 +258,6 @@ async function* readPieces(
   // several follows, and an outage of any length passes for only one of them.
   const wait = Math.ceil(abandonAfter / HEARTBEATS);
   let emptyAnswers = 0;
-  let activeAtMs = 0;
   for (;;) {
     if (!answer) {
       const options = { topic, after, generation, wait, goesOn: true, signal };
@@ -275,10 +271,9 @@ async function* readPieces(
     if (answer.isFinished) return;
     const isAlive = answer.messages.length > 0 || ("isWriting" in start && start.isWriting);
     emptyAnswers = isAlive ? 0 : emptyAnswers + 1;
-    if (!isAlive) {
-      const before = activeAtMs;
-      ({ activeAtMs } = await client.inspect(name, { topic, signal }));
-      if (activeAtMs !== before) emptyAnswers = 1;
+    if (emptyAnswers > 1) {
+      const beacon = await client.inspect(beaconOf(name, after), { topic, signal }).catch(ignoreLasting);
+      if (beacon?.form.closed && beacon.last?.seq === 0) emptyAnswers = 1;
     }
     if (emptyAnswers >= HEARTBEATS) {
       // The expected position settles a race with a writer that is only late, and with other readers.
@@ -319,7 +314,7 @@ async function writePieces(
       const { text, ending } = source.take();
       const message = { body: text, headers: ending === "failed" ? { [ERROR]: ending } : undefined };
       const options = { close: ending !== undefined, expectedLast: last };
-      const pulse = keepActive(channel, heartbeatMs);
+      const pulse = keepBeacon(channel, last, heartbeatMs, Math.min(Math.ceil(2 * heartbeatMs), patienceMs));
       try {
         last = await appendDespiteOutage(channel, message, options, patienceMs);
         if (ending) return;
@@ -337,13 +332,26 @@ async function writePieces(
   }
 }
 
-/** Shows readers that the writer lives, without storing anything, until the timer is cleared. */
-function keepActive({ client, name, topic }: Channel, everyMs: number): NodeJS.Timeout {
+function beaconOf(name: string, { life }: Position): string {
+  return `${name}#writer-${life}`;
+}
+
+/** Shows readers that the writer lives, until the timer is cleared. */
+function keepBeacon(
+  { client, name, topic }: Channel,
+  last: Position,
+  everyMs: number,
+  expires: number,
+): NodeJS.Timeout {
+  const beacon = { client, name: beaconOf(name, last), topic };
   let isCalling = false;
   return setInterval(async () => {
     if (isCalling) return;
     isCalling = true;
-    await client.follow(name, { topic, after: "end" }).catch(ignore);
+    await client
+      .follow(beacon.name, { topic })
+      .catch(() => append(beacon, [], { mode: "new", close: true, expires }))
+      .catch(ignore);
     isCalling = false;
   }, everyMs);
 }
@@ -477,6 +485,12 @@ function header(message: Message | undefined, name: string): string | undefined 
 /** Turns the refusals which say that a channel is gone, or has been deleted and made again, into `undefined`. */
 function ignoreAbsence(error: unknown): undefined {
   if (error instanceof Refused && ["NO_SUCH_CHANNEL", "NOT_HELD"].includes(error.code)) return undefined;
+  throw error;
+}
+
+/** A stream has no beacon if its name leaves no room for one, or if a token is for its channel alone. */
+function ignoreLasting(error: unknown): undefined {
+  if (error instanceof Refused && !isTransient(error)) return undefined;
   throw error;
 }
 

@@ -263,33 +263,39 @@ test("a transient refusal delays a writer, and neither aborts its model nor aban
   equal(await textOf(stream), "two");
 });
 
-test("another server's reader waits for a refused writer, until that shows no more life", async (t) => {
+test("another server's reader waits for a refused writer", async (t) => {
   const model = new Model();
   await using writer = await connect(cluster.servers, { timeout: PATIENCE_MS });
-  const hasty = createResumableStreamContext({ client: writer, abandonAfter: 40 });
-  await hasty.createNewResumableStream("held up", model.make);
-  t.mock.method(console, "error", () => {});
-  t.mock.method(writer, "append", () => Promise.reject(new Refused(isDead ? "FORBIDDEN" : "QUOTA_EXCEEDED")));
-  const [follow, writersFollow] = [client.follow.bind(client), writer.follow.bind(writer)];
-  let [signs, waits, isDead] = [0, 0, false];
-  t.mock.method(writer, "follow", async (...[name, options]: Parameters<typeof follow>) => {
-    const answer = await writersFollow(name, options);
-    if (!options?.goesOn) signs++;
-    return answer;
+  await createResumableStreamContext({ client: writer, abandonAfter: 30_000 }).createNewResumableStream(
+    "held",
+    model.make,
+  );
+  const [append, follow] = [writer.append.bind(writer), client.follow.bind(client)];
+  let [hasBeacon, waits] = [false, 0];
+  t.after(() => (waits = Infinity));
+  t.mock.method(writer, "append", async (...[name, messages, options]: Parameters<typeof append>) => {
+    if (name.endsWith("/held") && waits < 12) throw new Refused("QUOTA_EXCEEDED");
+    return append(name, messages, options).finally(() => (hasBeacon = true));
   });
-  t.mock.method(client, "follow", async (...[name, options]: Parameters<typeof follow>) => {
-    if (!options?.wait) return follow(name, options);
-    // Each of the reader's waits spans one of the writer's, however slow the machine is.
-    const before = signs;
-    isDead = ++waits > 12;
-    await until(async () => isDead || signs > before);
-    // Pages that keep resuming the stream must not pass for its writer.
-    await (await streams.resumeExistingStream("held up"))?.cancel();
-    return follow(name, options);
+  model.finish("whole");
+  await until(() => hasBeacon);
+  // The reader sits through three times `abandonAfter` in no time.
+  t.mock.method(client, "follow", (...[name, options]: Parameters<typeof follow>) =>
+    follow(name, ++waits < 12 ? { ...options, wait: 0 } : options),
+  );
+  equal(await textOf(await streams.resumeExistingStream("held")), "whole");
+});
+
+test("other readers do not pass for a dead writer", async (t) => {
+  const opening = { body: "", headers: { "abandon-after": "40" } };
+  await client.append("resumable-stream/dead", [opening], { topic: "streams", expires: 86_400_000 });
+  const follow = client.follow.bind(client);
+  let follows = 0;
+  t.mock.method(client, "follow", (...[name, options]: Parameters<typeof follow>) => {
+    ok(++follows < 12, "the reader still waits");
+    return follow(name, { ...options, goesOn: false });
   });
-  t.after(() => (isDead = true));
-  await rejects(textOf(await streams.resumeExistingStream("held up")), { reason: "abandoned" });
-  ok(isDead);
+  await rejects(textOf(await streams.resumeExistingStream("dead")), { reason: "abandoned" });
 });
 
 test("a piece that is too large for a quota is split", async (t) => {
