@@ -1,4 +1,4 @@
-"""While the bucket answers 503, a user sends 22 messages of 900 kB to an old conversation.
+"""While the bucket answers 503, a user sends 22 messages of 900 kB to an old conversation, and as many clients send one at once.
 
 T7: a `send` past `max_bytes` (16 MiB) is refused. CONTROL=1 leaves the bucket well.
 """
@@ -37,7 +37,9 @@ async def main() -> None:
         await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
 
         bucket.failure = None if os.environ.get("CONTROL") else (503, b"")
-        outcomes = []
+        rivals = [await Turns.open(await runnel.Client(cluster.servers)) for _ in range(22)]
+        sends = (rival.send("ada/waiting", "x" * 900_000) for rival in rivals)
+        outcomes = await asyncio.gather(*sends, return_exceptions=True)
         for _ in range(22):
             outcomes += await asyncio.gather(turns.send("ada/waiting", "x" * 900_000), return_exceptions=True)
             if isinstance(outcomes[-1], runnel.Error):

@@ -22,7 +22,7 @@ impl Conversation {
     pub(super) async fn load_unless_cold(
         &mut self,
         want: Want,
-        can_do_without: impl Fn(&ChannelInfo) -> bool,
+        can_do_without: impl FnOnce(&ChannelInfo) -> bool,
     ) -> Outcome<bool> {
         let (topic, name) = (self.topic.clone(), self.name.clone());
         let patience = PATIENCE.min(topic.io.deadline().saturating_duration_since(topic.io.now()) / 2);

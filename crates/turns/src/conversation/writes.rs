@@ -111,7 +111,7 @@ impl Conversation {
     /// As [`Conversation::load_unless_cold`], but `None` for a token that may only send, which still gets its record in.
     async fn load_if_allowed(
         &mut self,
-        can_do_without: impl Fn(&ChannelInfo) -> bool,
+        can_do_without: impl FnOnce(&ChannelInfo) -> bool,
     ) -> Outcome<Option<bool>> {
         unless(&[Code::Forbidden], self.load_unless_cold(Want::Last(0), can_do_without).await)
     }
@@ -206,16 +206,24 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
             return Err(refused(Code::Overloaded, why));
         }
         races += 1;
+        let mut measured = None;
+        let can_do_without = |info: &ChannelInfo| {
+            measured = info.last;
+            message.needs_no_history(info, topic.max_bytes)
+        };
         if message.when_busy == WhenBusy::Reject {
             conversation.load(Want::Last(0)).await?;
-        } else if let loaded @ (None | Some(false)) =
-            conversation.load_if_allowed(|info| message.needs_no_history(info, topic.max_bytes)).await?
-        {
-            let end = conversation.append(message.to_append(&conversation, false)).await?.end;
+        } else if let loaded @ (None | Some(false)) = conversation.load_if_allowed(can_do_without).await? {
+            let append =
+                Append { expected_last: loaded.and(measured), ..message.to_append(&conversation, false) };
+            let Some(appended) = unless(&[Code::WrongPosition], conversation.append(append).await)? else {
+                continue;
+            };
             drop(ticket);
             if loaded.is_some() {
                 // The earliest position leaves the title as it is.
-                index::touch(&conversation, Position::new(end.unwrap_or_default().life, 0), None).await;
+                index::touch(&conversation, Position::new(appended.end.unwrap_or_default().life, 0), None)
+                    .await;
             }
             return Ok(());
         }
