@@ -10,4 +10,4 @@
 
 **Test.** The case, which `scripts/test` runs.
 
-**Cost.** After damage that was only in memory, a large index takes days to be trusted again. That matters only to a damaged peer that reaches no other copy, and keeps its data meanwhile.
+**Cost.** After damage that was only in memory, a large index takes days to be trusted again. Meanwhile a full peer discards no copy, and a damaged one that reaches no other copy keeps its data.

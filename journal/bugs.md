@@ -641,6 +641,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2054](2054-splits-shrank-a-small-budget-for-sessions.md) Splits left a small budget no room for a new client.
 - [2055](2055-removing-one-of-two-lost-nodes.md) Removing one of two lost nodes never ended.
 - [2056](2056-waits-that-remain.md) Waits of the core that remain, and why.
+- [2057](2057-nodes-counted-on-an-outdated-or-damaged-copy.md) Nodes gave their copies up for an outdated or a damaged one.
 - [2320](2320-a-quota-refused-pipelined-repeats.md) A quota refused pipelined repeats after a restart.
 - [2009](2009-a-crash-in-a-split-lost-the-last-copy-of-a-half.md) The same loss as in 2003, for a node that died in the middle of the split.
 - [2216](2216-a-dead-first-pack-hung-an-erase.md) A dead first pack hung an erase.

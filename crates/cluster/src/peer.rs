@@ -525,6 +525,17 @@ pub enum Reluctance {
     Drained = 2,
 }
 
+/// How far a node's copy of a shard reaches.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct CopyEnd {
+    /// The shard.
+    #[prost(uint32, tag = "1")]
+    pub shard: u32,
+    /// The copy's last entry.
+    #[prost(message, required, tag = "2")]
+    pub end: LogEnd,
+}
+
 /// One replica, in a heartbeat.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct Report {
@@ -573,7 +584,7 @@ pub struct Report {
     /// It may lack a message that a node which the shard is leaving still has.
     #[prost(bool, tag = "122")]
     pub needs_old_copies: bool,
-    /// It may lack a message that any other node still has.
+    /// It may lack a message that any other node still has, or its node's index has shown damage.
     #[prost(bool, tag = "123")]
     pub seeks_messages: bool,
 }

@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use runnel_cluster::peer::CopyEnd;
 use runnel_proto::NodeId;
 use runnel_proto::wire::Cluster;
 
@@ -26,16 +27,19 @@ pub struct Canvass<'a> {
 }
 
 impl Canvass<'_> {
-    /// This node's shards of which fewer than `wanted` other members are heard to have a sound copy.
-    pub fn shards_with_fewer_copies(&self, wanted: usize) -> io::Result<BTreeSet<u32>> {
-        let own = self
-            .cluster
-            .shards_on(self.node)
-            .filter(|it| !it.is_pending && !it.joining.contains(&self.node.0));
+    /// This node's shards of which fewer than `wanted` other members are heard to have a sound copy, with all that this one had `applied`.
+    pub fn shards_with_fewer_copies(&self, wanted: usize, applied: &[CopyEnd]) -> io::Result<BTreeSet<u32>> {
+        let ends = |copies: &[CopyEnd]| BTreeMap::from_iter(copies.iter().map(|it| (it.shard, it.end)));
+        let applied = ends(applied);
+        let own = self.cluster.shards_on(self.node).filter(|it| {
+            !it.is_pending && (!it.joining.contains(&self.node.0) || applied.contains_key(&it.id))
+        });
         let mut holders = BTreeMap::from_iter(own.map(|shard| (shard.id, BTreeSet::new())));
         self.ask_until(SEARCH_FOR_COPIES, |_, answer| {
+            let copies = ends(&answer.copies);
             holders.retain(|shard, nodes| {
-                let has_copy = answer.cluster_id == self.cluster.id && answer.copies.contains(shard);
+                let has_copy = answer.cluster_id == self.cluster.id
+                    && copies.get(shard).is_some_and(|end| Some(end) >= applied.get(shard));
                 nodes.extend(has_copy.then_some(answer.node));
                 nodes.len() < wanted
             });
@@ -95,5 +99,36 @@ impl Canvass<'_> {
                 std::thread::sleep(PAUSE);
             }
         })?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_model::summary::LogEnd;
+    use runnel_proto::wire::Member;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_counts_only_if_it_has_all_that_this_node_had_applied_even_as_a_joining_one() {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        listeners.iter().for_each(|it| it.set_nonblocking(true).unwrap());
+        let member =
+            |it: &TcpListener| Member { address: it.local_addr().unwrap().to_string(), ..Member::default() };
+        let mut cluster = runnel_cluster::control::found(1, listeners.iter().map(member).collect(), 2);
+        let own = cluster.members.iter().find(|it| it.address == member(&listeners[0]).address).unwrap().id;
+        cluster.shards[2].joining = vec![own];
+        let copies = |indexes: [u64; 3]| {
+            Vec::from_iter(
+                (0..).zip(indexes).map(|(shard, index)| CopyEnd { shard, end: LogEnd { term: 1, index } }),
+            )
+        };
+        let (config, stop) = (&Config::default(), &AtomicBool::new(false));
+        let canvass = Canvass { config, cluster: &cluster, node: NodeId(own), listener: &listeners[0], stop };
+        let answer = Greeting { cluster_id: cluster.id, copies: copies([9, 8, 8]), ..Greeting::default() };
+        // A busy machine may let a whole search pass without an answer.
+        let mut searches = (0..20).map(|_| canvass.shards_with_fewer_copies(1, &copies([9; 3])).unwrap());
+        let lacking = while_answering(config, &answer, &listeners[1], |_| searches.find(|it| it.len() < 3));
+        assert_eq!(lacking.unwrap(), Some(BTreeSet::from([1, 2])));
     }
 }

@@ -159,6 +159,7 @@ pub fn run(
         StartError::Distrusted(why) => Error::Distrusted(why),
     })?;
     config.vitals.set_ledger(broker.ledger().clone());
+    broker.set_index_doubted(folder.is_marked_damaged()?);
     broker.count_earlier_damage(membership.damage_found);
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
@@ -178,9 +179,7 @@ pub fn run(
     let post = |keys| TokenChecker::post(keys, move |finding| for_token_checker(News::Found(finding)));
     let token_checker = config.token_keys.clone().map(post).transpose()?;
     let report_dial = move |dialled| for_dials(News::Dialled(dialled));
-    let mut network =
-        Network::new(sleeper.registry().try_clone()?, listener, node, config, clock, report_dial)?;
-    network.doubts_copies = folder.is_marked_damaged()?;
+    let network = Network::new(sleeper.registry().try_clone()?, listener, node, config, clock, report_dial)?;
     let first_worker = WorkerThread::new(0, Poller::new(0, sleeper.registry(), clock)?);
 
     let (untaken, syncs) = (Arc::new(Untaken::default()), Arc::new(Syncs::default()));
@@ -315,7 +314,7 @@ impl Engine<'_, '_> {
             self.housekeeping_due = now + HOUSEKEEPING;
             membership.keep(&mut paused.shared.broker, paused.shared.network.has_links(), now)?;
             self.keep_house(&mut paused.shared)?;
-            if self.store.has_scrubbed_index() && std::mem::take(&mut paused.shared.network.doubts_copies) {
+            if self.store.has_scrubbed_index() && paused.shared.broker.set_index_doubted(false) {
                 self.folder.unmark_damaged()?;
             }
             self.show_life(&mut paused.shared.broker, now);

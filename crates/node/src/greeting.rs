@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use runnel_cluster::identity::ClusterIdentity;
+use runnel_cluster::peer::CopyEnd;
 use runnel_model::storage::Mark;
 use runnel_proto::frame::{self, Caller};
 use runnel_proto::versions::{NODE_PROTOCOL, Versions};
@@ -83,8 +84,8 @@ pub struct Greeting {
     #[prost(bool, tag = "990")]
     pub is_for_clock: bool,
     /// To a node that has no broker: the shards of which this one has a sound copy.
-    #[prost(uint32, repeated, tag = "84")]
-    pub copies: Vec<u32>,
+    #[prost(message, repeated, tag = "87")]
+    pub copies: Vec<CopyEnd>,
     /// From a node that is still looking: it can only be a cluster of one.
     #[prost(bool, tag = "85")]
     pub runs_alone: bool,

@@ -164,6 +164,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         was_admitted: false,
         is_irreplaceable: false,
         has_run: false,
+        applied: Vec::new(),
         damage_found: 0,
         proven_mark: None,
     };
@@ -249,6 +250,8 @@ struct Process<'a> {
     is_irreplaceable: bool,
     /// The last broker opened the disk, and ended only later.
     has_run: bool,
+    /// How far its replicas had applied.
+    applied: Vec<runnel_cluster::peer::CopyEnd>,
     /// How many brokers of this process have ended, or could not start, for damage.
     damage_found: u64,
     /// How far the log had got when the last broker of this process ended, if that was serving.
@@ -304,6 +307,7 @@ impl Process<'_> {
             let (config, cluster) = (self.config, cluster.clone());
             let ended =
                 engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
+            self.applied = std::mem::take(&mut membership.applied);
             self.is_new &= !membership.has_served;
             self.was_admitted |= membership.was_member;
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
@@ -395,7 +399,7 @@ impl Process<'_> {
         let Some(node) = node.filter(|&node| membership::can_rebuild(cluster, node)) else {
             return Ok(false);
         };
-        let shards = self.canvass(cluster, node).shards_with_fewer_copies(1)?;
+        let shards = self.canvass(cluster, node).shards_with_fewer_copies(1, &self.applied)?;
         if !shards.is_empty() {
             tracing::error!(
                 "damage found: {why}. No other node within reach has a copy of the shards {shards:?}, so this one keeps \
@@ -446,7 +450,7 @@ impl Process<'_> {
     /// node which it was leaving calls that node joining, whether or not it still has its copy.
     fn has_copies_in_a_move(&self, cluster: &Cluster, node: NodeId) -> Result<bool, Error> {
         let is_moving = cluster.shards_on(node).any(|shard| !shard.leaving.is_empty());
-        Ok(is_moving && self.canvass(cluster, node).shards_with_fewer_copies(2)?.is_empty())
+        Ok(is_moving && self.canvass(cluster, node).shards_with_fewer_copies(2, &self.applied)?.is_empty())
     }
 
     /// Asks around briefly for a later description than `known`. Fails if that description has removed this node.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use runnel_cluster::control::REPLICAS;
 use runnel_cluster::identity::{Relation, Superseded};
-use runnel_cluster::peer::{Item, Kind};
+use runnel_cluster::peer::{CopyEnd, Item, Kind};
 use runnel_cluster::witness::Proof;
 use runnel_engine::Node;
 use runnel_proto::NodeId;
@@ -49,6 +49,8 @@ pub struct Membership<'a> {
     /// Why that broker had to stop for good, if it had, and whether it had any replica.
     pub superseded: Option<Superseded>,
     pub has_replicas: bool,
+    /// Its [`Node::applied_copies`].
+    pub applied: Vec<CopyEnd>,
     in_touch_at: Instant,
     zone_asked_at: Instant,
     /// The answer to the question that is under way, and how many there have been.
@@ -82,6 +84,7 @@ impl<'a> Membership<'a> {
             proven_mark: None,
             superseded: None,
             has_replicas: true,
+            applied: Vec::new(),
             in_touch_at,
             zone_asked_at,
             asking,
@@ -120,6 +123,7 @@ impl<'a> Membership<'a> {
         self.remember(broker);
         self.has_served |= broker.serves();
         (self.proven_mark, self.superseded) = (broker.proven_mark(), broker.superseded().cloned());
+        self.applied = broker.applied_copies();
         (self.has_replicas, self.has_run) = (broker.has_replicas(), true);
     }
 

@@ -81,8 +81,6 @@ pub struct Network {
     own_ip: IpAddr,
     node: NodeId,
     runs_alone: bool,
-    /// The index has shown damage and has not been scrubbed since, so no other node may count on this one's copies.
-    pub doubts_copies: bool,
     /// It has been told which cluster it belongs to, so no number of strangers makes it doubt that.
     knows_cluster: bool,
     /// The [`Node::link_epoch`] under which the present links to other nodes were made.
@@ -140,7 +138,6 @@ impl Network {
             own_ip,
             node,
             runs_alone: config.runs_alone(),
-            doubts_copies: false,
             knows_cluster: config.cluster_id.is_some(),
             link_epoch: None,
             connections: Connections::default(),

@@ -46,12 +46,14 @@ pub use guard::{Credential, Verified};
 pub use recovery::Start;
 
 use runnel_cluster::identity::Superseded;
+use runnel_cluster::peer::CopyEnd;
 use runnel_cluster::peer::Lane;
 use runnel_cluster::witness::{Proof, Witnessing};
 use runnel_model::counters::Counters;
 use runnel_model::ids::ConnectionId;
 use runnel_model::message::Address;
 use runnel_model::storage::Mark;
+use runnel_model::summary::LogEnd;
 use runnel_model::time::Instant;
 use runnel_shard::context::{Load, NodeView};
 use runnel_shard::shard::Shard;
@@ -448,13 +450,31 @@ impl Node {
         self.workers.shards().any(Shard::misses_messages)
     }
 
-    /// The shards whose data this node has, with no damage that it knows of but to single messages.
-    pub fn sound_copies(&self) -> Vec<u32> {
-        let has_copy = |&shard: &u32| {
-            let replica = self.unsplit_ancestor(ShardId(shard)).unwrap_or(ShardId(shard));
-            self.workers.shard(replica).is_some_and(Shard::has_sound_copy)
+    /// The shards whose data this node has, with no damage that it knows of but to single messages. Each ends where its log does.
+    pub fn sound_copies(&self) -> Vec<CopyEnd> {
+        let sound = self.copies().filter(|(_, it)| it.has_sound_copy() && !self.view.is_index_doubted);
+        // The rest of an ancestor's log may be from after the split.
+        let end = |shard, it: &Shard| {
+            if it.shard.0 == shard { it.log_end() } else { LogEnd::of(&it.state.summary) }
         };
-        self.view.cluster.shards.iter().map(|shard| shard.id).filter(has_copy).collect()
+        sound.map(|(shard, it)| CopyEnd { shard, end: end(shard, it) }).collect()
+    }
+
+    /// How far each of its voters has applied. Only a copy that reaches so far could repair it.
+    pub fn applied_copies(&self) -> Vec<CopyEnd> {
+        let voters = self.copies().filter(|(_, it)| it.state.summary.voters.contains(&it.id().0));
+        voters.map(|(shard, it)| CopyEnd { shard, end: LogEnd::of(&it.state.summary) }).collect()
+    }
+
+    /// Each shard with the replica that has its data here.
+    fn copies(&self) -> impl Iterator<Item = (u32, &Shard)> {
+        let shards = self.view.cluster.shards.iter().map(|shard| ShardId(shard.id));
+        shards.filter_map(|it| Some((it.0, self.workers.shard(self.unsplit_ancestor(it).unwrap_or(it))?)))
+    }
+
+    /// Sets whether the index has shown damage and has not been scrubbed since. Gives what was so before.
+    pub fn set_index_doubted(&mut self, is_doubted: bool) -> bool {
+        std::mem::replace(&mut self.view.is_index_doubted, is_doubted)
     }
 
     /// How many of its disk witnesses it has excused for their absence. It can't write without the others meanwhile.

@@ -126,8 +126,7 @@ impl Network {
         }
         if dialled.is_none() || greeting.cluster_id == 0 {
             let cluster = (greeting.cluster_id == 0).then(|| broker.cluster().clone());
-            let copies =
-                if cluster.is_some() && !self.doubts_copies { broker.sound_copies() } else { Vec::new() };
+            let copies = if cluster.is_some() { broker.sound_copies() } else { Vec::new() };
             let is_current = cluster.is_some() && broker.has_current_description();
             self.send(
                 key,

@@ -92,6 +92,8 @@ pub struct NodeView {
     pub awaited_copies: BTreeMap<(NodeId, ShardId), ShardId>,
     /// The shards that have a sound checkpoint on this node.
     pub own_copies: BTreeSet<ShardId>,
+    /// The index has shown damage and has not been scrubbed since, so no other node may count on this one's copies.
+    pub is_index_doubted: bool,
     /// The node has been removed, and had had heartbeats from most of the present control group, which sends none to a removed node.
     pub ran_before_removal: bool,
 }
@@ -120,6 +122,7 @@ impl NodeView {
             is_repair_backlog_full: false,
             awaited_copies: BTreeMap::new(),
             own_copies: BTreeSet::new(),
+            is_index_doubted: false,
             ran_before_removal: false,
         }
     }

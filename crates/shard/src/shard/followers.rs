@@ -252,8 +252,9 @@ impl Shard {
             damaged_at: self.repair.is_damaged.then(|| LogEnd::of(&self.state.summary)),
             offered_bytes: self.offer_to(node, cx),
             needs_old_copies: self.needs_old_copies(cx),
-            seeks_messages: self.misses_messages()
-                && self.possible_sources(cx).iter().any(|&source| source != cx.view.node),
+            seeks_messages: cx.view.is_index_doubted
+                || self.misses_messages()
+                    && self.possible_sources(cx).iter().any(|&source| source != cx.view.node),
         }
     }
 

@@ -480,6 +480,10 @@ impl Shard {
         self.is_syncing()
     }
 
+    pub fn log_end(&self) -> LogEnd {
+        LogEnd { term: self.consensus.last_term(), index: self.consensus.last_index() }
+    }
+
     pub fn has_unapplied(&self) -> bool {
         self.state.summary.index < self.consensus.last_index()
     }

@@ -178,6 +178,9 @@ impl Shard {
     /// No commit has counted on a learner, so for one it is just the newest committed entry. Otherwise a learner that
     /// needs a second transfer could not make room for it while a voter is down, and would never replace that voter.
     fn on_all_but(&self, follower: ReplicaId, cx: ReadContext) -> Option<LogEnd> {
+        if cx.view.is_index_doubted {
+            return Some(LogEnd::default());
+        }
         let summary = &self.state.summary;
         let is_redundant = summary.voters.len() >= REPLICAS && !summary.is_exchanging();
         let is_learner = summary.learners.contains(&follower.0) && !summary.is_exchanging();
@@ -519,6 +522,16 @@ mod tests {
         };
         assert_eq!(limits_after_reports(false), [Some(3), Some(6)]);
         assert_eq!(limits_after_reports(true), [Some(0), Some(0)], "a log without a copy counts as a copy");
+    }
+
+    #[test]
+    fn nobody_may_discard_a_copy_for_one_whose_index_is_in_doubt() {
+        let (replica, mut fixture) = follower();
+        assert!(replica.report(NodeId(1), fixture.read()).is_whole());
+        assert_ne!(replica.on_all_but(founder(1), fixture.read()), Some(LogEnd::default()));
+        fixture.view.is_index_doubted = true;
+        assert!(!replica.report(NodeId(1), fixture.read()).is_whole());
+        assert_eq!(replica.on_all_but(founder(1), fixture.read()), Some(LogEnd::default()));
     }
 
     #[test]
