@@ -164,7 +164,10 @@ impl<'a> Membership<'a> {
         }
         let others = self.latest.members.iter().filter(|member| member.id != self.node.0);
         let leads: Vec<&String> = self.config.named().chain(others.map(|member| &member.address)).collect();
-        let Some(lead) = leads.get(self.asked % leads.len().max(1)).map(|lead| lead.to_string()) else {
+        // Each node that is out of reach costs seconds, and a removal may come meanwhile.
+        let heard = self.latest.members.iter().find(|it| self.asked == 0 && broker.hears(NodeId(it.id)));
+        let next = leads.get(self.asked % leads.len().max(1)).copied();
+        let Some(lead) = heard.map(|member| &member.address).or(next).map(|lead| lead.to_string()) else {
             return;
         };
         let (own_ip, (sender, answer)) = (self.own_ip, crossbeam_channel::bounded(1));

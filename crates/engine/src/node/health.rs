@@ -66,6 +66,11 @@ impl Node {
         self.view.peers.all.iter().filter(|(_, peer)| peer.needed).map(status).collect()
     }
 
+    /// Whether a node's heartbeats arrive.
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.view.peers.all.get(&node).is_some_and(|peer| peer.heard_within(self.now, STALL))
+    }
+
     pub(super) fn is_disk_stalled(&self) -> bool {
         self.tally.unsynced_since().is_some_and(|since| self.now >= since + STALL)
     }
