@@ -9,3 +9,5 @@
 **Fix.** A copy counts only if its log reaches what the asker had applied. That includes shards in which the asker votes although it is called joining. The broker now has the mark, and reports no marked copy as whole.
 
 **Tests.** `a_copy_counts_only_if_it_has_all_that_this_node_had_applied_even_as_a_joining_one` and `nobody_may_discard_a_copy_for_one_whose_index_is_in_doubt`.
+
+**Limit.** In the first case the shards still stop, as they may beside two bad disks. Each node meets its damage in a merge just after it has opened its folder, so neither can feed the third.
