@@ -7,6 +7,6 @@
 **Fix.** A command needs only the backup that it works on, and those after it. So a manifest that can't be read is listed as `unreadable` if a later one can, and fails just the commands that begin at or before it.
 It does not count as damage, since the error may pass: a prune would then have removed files that it shares, and two nodes of a restore could select differently. An erasure names it.
 
-**Cost.** None.
+**Cost.** It caused 2152.
 
 **Test.** `damaged_archives::an_unreadable_old_manifest_stops_only_what_needs_it`.

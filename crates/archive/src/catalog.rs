@@ -53,6 +53,10 @@ impl Listed {
         self.outline.as_ref().filter(|_| self.state != State::Outdated)
     }
 
+    fn has_lineage(&self) -> bool {
+        self.outline.as_ref().is_some_and(Manifest::has_lineage)
+    }
+
     fn read(archive: &Archive, name: &str, files: &BTreeMap<String, u64>) -> Result<Listed, Error> {
         let mut manifest = match archive.manifest(name) {
             Err(Error::Damaged { .. }) => {
@@ -83,11 +87,12 @@ impl Catalog {
         let read: Vec<_> = with_threads(READING_THREADS, || {
             names.par_iter().map(|name| Listed::read(archive, name, &files)).collect()
         });
-        let last_intact = read.iter().rposition(|it| it.as_ref().is_ok_and(|it| it.outline.is_some()));
+        // Only the manifests before it show whether a backup of format 6 is outdated.
+        let last_sure = read.iter().rposition(|it| it.as_ref().is_ok_and(Listed::has_lineage));
         let (mut backups, mut unreadable) = (Vec::with_capacity(read.len()), None);
         for (place, listed) in read.into_iter().enumerate() {
             backups.push(match listed {
-                Err(error @ Error::Io { .. }) if Some(place) < last_intact => {
+                Err(error @ Error::Io { .. }) if Some(place) < last_sure => {
                     unreadable = Some((place, error.to_string()));
                     Listed { name: names[place].into(), state: State::Unreadable, outline: None }
                 }
@@ -119,11 +124,13 @@ impl Catalog {
         folders(&self.files)
     }
 
-    /// A backup, and all after it. None of them may be unreadable.
+    /// A backup, and all after it. None of them may be unreadable, nor any earlier one if it is of format 6.
     pub fn since(&self, name: &str) -> Result<&[Listed], Error> {
         let why: &str = match self.backups.iter().position(|it| it.name == name) {
             Some(place) => match &self.unreadable {
-                Some((last, why)) if place <= *last => &format!("needs a manifest that can't be read: {why}"),
+                Some((last, why)) if place <= *last || !self.backups[place].has_lineage() => {
+                    &format!("needs a manifest that can't be read: {why}")
+                }
                 _ => return Ok(&self.backups[place..]),
             },
             None if self.folders().contains(&name) => {

@@ -124,10 +124,7 @@ async fn an_outdated_backup_is_never_restored_without_the_erasure_before_it() {
     assert_eq!(listed(root, "outdated", "state").await[3], "outdated");
     let [erasure, outdated] = [1, 3].map(|place| format!("backups/{}/manifest", names[place]));
     for deletions in 0..5 {
-        for file in disk::files(&folder) {
-            let key = format!("archive/{}", file.strip_prefix(&folder).unwrap().display());
-            store.objects().insert(key, fs::read(file).unwrap());
-        }
+        upload(&folder, &store);
         let mut allowed = 0..deletions;
         store.lie(move |it| (it.method == "POST" && allowed.next().is_none()).then_some(Lie::Status(403)));
         let mut prune = runnel(&format!("backup prune --keep-last 1 {ARCHIVE}"));
@@ -137,4 +134,23 @@ async fn an_outdated_backup_is_never_restored_without_the_erasure_before_it() {
     }
     flip_first_bit(&folder.join(erasure));
     restore_backup(root, "outdated", 3).await.failed(1, "is damaged");
+}
+
+fn upload(archive: &Path, store: &LyingStore) {
+    for file in disk::files(archive) {
+        let key = format!("archive/{}", file.strip_prefix(archive).unwrap().display());
+        store.objects().insert(key, fs::read(file).unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outdated_backup_does_not_pass_for_the_newest_while_those_before_it_are_unreadable() {
+    let (root, store) = (unpack(ERASURES), LyingStore::start().await);
+    upload(&root.path().join("outdated"), &store);
+    store.objects().retain(|key, _| !key.contains("/000005-"));
+    store.lie(|it| (it.key.contains("/000002-") || it.key.contains("/000003-")).then_some(Lie::Status(403)));
+    for words in ["restore --as-copy --data restored --from", "backup prune --keep-last 1"] {
+        let mut command = runnel(&format!("{words} {ARCHIVE}"));
+        run(store.introduce_to(&mut command).current_dir(&root)).await.failed(1, "manifest");
+    }
 }
