@@ -727,4 +727,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2341](2341-caveats-of-clients-that-were-tried-and-stay.md) Caveats of clients that were tried and stay.
 - [2342](2342-the-go-client-forgot-its-authority.md) The Go client forgot its authority.
 - [2343](2343-dropped-pools-never-got-past-their-first-names.md) Dropped pools never got past their first names.
+- [2344](2344-running-last-attempts-alone-caused-three-bugs.md) Running last attempts alone caused three bugs.
 - [2503](2503-repeated-pulls-still-choked-a-link.md) Repeated pulls still choked a narrow link.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"log/slog"
@@ -96,13 +97,25 @@ func (c *Config) security() (*tls.Config, error) {
 		return settings, nil
 	}
 	text, err := os.ReadFile(file)
-	if roots := x509.NewCertPool(); err == nil && roots.AppendCertsFromPEM([]byte(trimmed(string(text)))) {
+	if roots := wholeAuthorities(trimmed(string(text))); err == nil && roots != nil {
 		c.authorities.Store(roots)
 	}
 	if settings.RootCAs = c.authorities.Load(); settings.RootCAs == nil {
-		return nil, refusal(wire.Code_BAD_REQUEST, "RUNNEL_TLS_CA: %v", cmp.Or(err, fmt.Errorf("%s holds no PEM certificate", file)))
+		return nil, refusal(wire.Code_BAD_REQUEST, "RUNNEL_TLS_CA: %v", cmp.Or(err, fmt.Errorf("%s holds no PEM certificate, or a broken one", file)))
 	}
 	return settings, nil
+}
+
+// wholeAuthorities returns nil unless every certificate that the text begins is whole. The parser skips any other.
+func wholeAuthorities(text string) *x509.CertPool {
+	missing := strings.Count(text, "-----BEGIN ")
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		missing--
+	}
+	if roots := x509.NewCertPool(); missing == 0 && roots.AppendCertsFromPEM([]byte(text)) {
+		return roots
+	}
+	return nil
 }
 
 // trimmed returns a saved text as UTF-8, without a byte order mark or surrounding space.

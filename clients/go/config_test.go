@@ -15,7 +15,8 @@ func TestAClientKeepsItsLastSoundAuthority(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	write(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
+	whole := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	write(whole)
 	t.Setenv("RUNNEL_TLS_CA", file)
 	var config Config
 	if err := config.complete(); err != nil {
@@ -28,5 +29,9 @@ func TestAClientKeepsItsLastSoundAuthority(t *testing.T) {
 	}
 	if new(Config).complete() == nil {
 		t.Error("a new client takes an empty file")
+	}
+	write(append(whole, whole[:200]...))
+	if new(Config).complete() == nil {
+		t.Error("a half-written file passes for sound")
 	}
 }

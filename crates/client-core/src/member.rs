@@ -106,6 +106,7 @@ pub(crate) struct Terms {
     pub isolation: Isolation,
     /// It was running when its client gave up making room for a last attempt.
     pub has_outlasted_drain: bool,
+    pub granted: Instant,
     /// When it was granted, or its last commit or extend ended, in whatever way.
     renewed: Instant,
     /// The commits and extends that are awaited.
@@ -117,7 +118,16 @@ pub(crate) struct Terms {
 impl Terms {
     pub fn new(now: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
         let (deadline, tended) = (pool.deadline, pool.keeps_alive.then_some(now));
-        Terms { member, deadline, isolation, has_outlasted_drain: false, renewed: now, renewals: 0, tended }
+        Terms {
+            member,
+            deadline,
+            isolation,
+            has_outlasted_drain: false,
+            granted: now,
+            renewed: now,
+            renewals: 0,
+            tended,
+        }
     }
 
     pub fn begin_renewal(&mut self, now: Instant) {

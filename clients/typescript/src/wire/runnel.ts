@@ -892,6 +892,7 @@ export interface Pass {
   offer: bigint;
   leave: boolean;
   hasIsolated: boolean;
+  hasLastAttempt: boolean;
 }
 
 export interface Rejoin {
@@ -5981,7 +5982,15 @@ export const Loan: MessageFns<Loan> = {
 };
 
 function createBasePass(): Pass {
-  return { shard: 0, member: 0n, channel: new Uint8Array(0), offer: 0n, leave: false, hasIsolated: false };
+  return {
+    shard: 0,
+    member: 0n,
+    channel: new Uint8Array(0),
+    offer: 0n,
+    leave: false,
+    hasIsolated: false,
+    hasLastAttempt: false,
+  };
 }
 
 export const Pass: MessageFns<Pass> = {
@@ -6009,6 +6018,9 @@ export const Pass: MessageFns<Pass> = {
     }
     if (message.hasIsolated !== false) {
       writer.uint32(1440).bool(message.hasIsolated);
+    }
+    if (message.hasLastAttempt !== false) {
+      writer.uint32(1448).bool(message.hasLastAttempt);
     }
     return writer;
   },
@@ -6072,6 +6084,14 @@ export const Pass: MessageFns<Pass> = {
             }
 
             message.hasIsolated = reader.bool();
+            continue;
+          }
+          case 181: {
+            if (tag !== 1448) {
+              break;
+            }
+
+            message.hasLastAttempt = reader.bool();
             continue;
           }
         }

@@ -19,6 +19,8 @@ const DEATHS_TO_PARK: usize = 3;
 const DOUBT_MS: u64 = 600_000;
 /// A last attempt has its worker to itself for at least this long.
 const SOLITUDE_MS: u64 = 5_000;
+/// It may be shared from its start if it has waited for a worker for this long.
+const WAIT_BEFORE_SHARING_MS: u64 = 30_000;
 
 /// One death that may have been counted.
 struct Death {
@@ -74,7 +76,7 @@ impl<'d, 'a> Deaths<'d, 'a> {
             .count()
     }
 
-    /// The most deaths before `moment` that can have parked nothing, because their loans lasted long enough to be shared.
+    /// The most deaths before `moment` that can have parked nothing, because their loans may have been shared.
     pub fn most_shared(&self, moment: Micros) -> u32 {
         let run = self.channel.run;
         let loans =
@@ -82,7 +84,10 @@ impl<'d, 'a> Deaths<'d, 'a> {
         let held = loans.map(|loan| Span::new(loan.attach.span.start, loan.let_go_at(run)));
         let is_long =
             |held: &Span| held.start + millis(SOLITUDE_MS) <= held.end.min(moment) + run.clock_tolerance;
-        held.filter(|held| is_long(held) && self.may_isolate(*held)).count() as u32
+        let is_late = |held: &Span| {
+            held.start <= moment && self.may_isolate(Span::at(held.start - millis(WAIT_BEFORE_SHARING_MS)))
+        };
+        held.filter(|held| (is_long(held) || is_late(held)) && self.may_isolate(*held)).count() as u32
     }
 
     /// Whether a back-off is long enough to be the one with which a doubtful death puts off a parking.

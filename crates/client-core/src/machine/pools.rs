@@ -226,7 +226,15 @@ impl Machine {
             None => true,
         };
         let wire::Offer { shard, member, channel, offer, .. } = offer;
-        self.pass(wire::Pass { shard, member, channel, offer, leave, has_isolated });
+        self.pass(wire::Pass {
+            shard,
+            member,
+            channel,
+            offer,
+            leave,
+            has_isolated,
+            has_last_attempt: self.has_last_attempt(),
+        });
     }
 
     /// Only a member's latest join in a shard is awaited, so this is the answer to that one.
@@ -280,7 +288,7 @@ impl Machine {
         let asked = asked.filter(|&asked| now - asked < self.config.borrow_timeout);
         if let Some(answer::Kind::Held(held)) = answer {
             let isolation = Isolation::new(held.isolated, held.last_attempt);
-            let asked = asked.filter(|_| self.may_begin(&held));
+            let asked = asked.filter(|_| self.may_begin(&borrow.wire, &held));
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
             let Some(asked) = asked else {
@@ -296,7 +304,7 @@ impl Machine {
             member.waiting.push_back((hold, Lent { channel, held, asked }));
             self.loans.insert(hold, terms);
             if isolation == Isolation::LastAttempt {
-                self.begin_last_attempt(now, hold);
+                self.begin_last_attempt(now, id, &borrow.wire, hold);
             }
             self.announce_member(id);
         }

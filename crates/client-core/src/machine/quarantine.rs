@@ -5,15 +5,17 @@
 //! 1. A last attempt begins only in a client that has no other loan. A busy client **drains** for it, by taking no new ones.
 //! 2. The client then takes nothing else. If a channel becomes overdue, the client first tells the last attempt's shard that
 //!    this loan is **shared** from now on. Its death then parks nothing, and the next attempt is left alone for twice as long.
+//! 3. Other loans may never end, or may be waiting for this one. So after a long wait it begins beside them, shared from the start.
 //!
 //! The rules are the client's and not a member's, because all of a client's members die together.
 
 use std::time::Duration;
 
-use runnel_proto::{ShardId, wire};
+use runnel_proto::{Code, ShardId, wire};
 
 use super::Machine;
-use crate::agenda::HoldId;
+use crate::agenda::{HoldId, MemberId};
+use crate::hold::Hold;
 use crate::member::{Isolation, Member, Terms};
 use crate::time::Instant;
 
@@ -23,12 +25,18 @@ const OFFERS_LAPSE: Duration = Duration::from_secs(2);
 const FIRST_DRAIN: Duration = Duration::from_secs(5);
 /// That doubling is forgotten if no last attempt has been offered for this long.
 const DRAINS_FORGOTTEN: Duration = Duration::from_secs(3_600);
+/// A last attempt waits for so many times its `solitude` before it begins beside loans that are at least as old.
+const SOLITUDES_BEFORE_SHARING: u32 = 6;
 
 #[derive(Debug, Default)]
 pub(super) struct Quarantine {
     last_attempt: Option<LastAttempt>,
     /// How long the latest last attempt to be borrowed must be left alone.
     solitude: Duration,
+    /// Whether that one may begin beside other loans.
+    may_begin_shared: bool,
+    /// The first and the latest of the offers of last attempts, since the last long gap between them.
+    offered: Option<(Instant, Instant)>,
     drain: Option<Drain>,
     /// How many drains have given way since the latest last attempt.
     failed_drains: u32,
@@ -88,17 +96,31 @@ impl Machine {
     }
 
     /// Whether a loan that has been granted may begin. The answer may be late, or the channel may have changed since the offer.
-    pub(super) fn may_begin(&self, held: &wire::Held) -> bool {
+    pub(super) fn may_begin(&self, borrow: &wire::Call, held: &wire::Held) -> bool {
         match self.last_attempt() {
             Some(running) => running.sharing == Sharing::Confirmed && !held.isolated,
-            None => !held.last_attempt || self.live_loans().next().is_none(),
+            None => !held.last_attempt || self.quarantine.may_begin_shared || !self.has_company(borrow),
         }
     }
 
-    pub(super) fn begin_last_attempt(&mut self, now: Instant, hold: HoldId) {
+    pub(super) fn begin_last_attempt(
+        &mut self,
+        now: Instant,
+        member: MemberId,
+        borrow: &wire::Call,
+        hold: HoldId,
+    ) {
         let alone_until = now + self.quarantine.solitude;
-        self.quarantine.last_attempt = Some(LastAttempt { hold, alone_until, sharing: Sharing::Alone });
+        let sharing = if self.has_company(borrow) { Sharing::Announced } else { Sharing::Alone };
+        self.quarantine.last_attempt = Some(LastAttempt { hold, alone_until, sharing });
         (self.quarantine.drain, self.quarantine.failed_drains) = (None, 0);
+        if sharing == Sharing::Announced {
+            self.ask_to_join(now, member, ShardId(borrow.shard));
+        }
+    }
+
+    pub(super) fn has_last_attempt(&self) -> bool {
+        self.last_attempt().is_some()
     }
 
     /// Call when a hold has been let go of.
@@ -127,8 +149,21 @@ impl Machine {
         self.quarantine.last_attempt.as_ref().filter(|it| self.lost(it.hold).is_none())
     }
 
-    fn live_loans(&self) -> impl Iterator<Item = &Terms> {
-        self.loans.iter().filter(|&(&hold, _)| self.lost(hold).is_none()).map(|(_, terms)| terms)
+    /// The loans whose handlers may be at work. One that has lost its loan can still kill the client, until it lets go.
+    fn live_loans(&self) -> impl Iterator<Item = (&HoldId, &Terms)> {
+        self.loans.iter().filter(|&(&hold, _)| self.lost(hold).is_none_or(|it| it.code() != Code::LoanEnded))
+    }
+
+    /// Those of them that are of other channels than this one.
+    fn company(&self, shard: u32, channel: &[u8]) -> impl Iterator<Item = &Terms> {
+        let is_another = move |hold: &Hold| hold.shard.0 != shard || hold.channel_name() != channel;
+        self.live_loans()
+            .filter(move |(id, _)| is_another(&self.holds[id.0 as usize]))
+            .map(|(_, terms)| terms)
+    }
+
+    fn has_company(&self, borrow: &wire::Call) -> bool {
+        self.company(borrow.shard, &borrow.channel).next().is_some()
     }
 
     /// A join carries the news, because it is answered and changes nothing.
@@ -148,7 +183,8 @@ impl Machine {
         if self.quarantine.kept_out_at.is_some_and(|at| now < at + OFFERS_LAPSE) {
             return false;
         }
-        let is_idle = self.live_loans().next().is_none() && !self.members.values().any(Member::is_borrowing);
+        let is_idle = self.company(offer.shard, &offer.channel).next().is_none()
+            && !self.members.values().any(Member::is_borrowing);
         let is_futile = self.is_draining_futile();
         let Quarantine { drain, failed_drains, solitude, .. } = &mut self.quarantine;
         if is_idle || !offer.another_drains {
@@ -159,12 +195,22 @@ impl Machine {
             *drain = Some(Drain { began_at: present.map_or(now, |it| it.began_at), asked_at: now });
         }
         *solitude = Duration::from_millis(offer.solitude.into());
-        is_idle
+        self.quarantine.may_begin_shared = self.has_waited_in_vain(now, offer) && !offer.another_drains;
+        is_idle || self.quarantine.may_begin_shared
+    }
+
+    fn has_waited_in_vain(&mut self, now: Instant, offer: &wire::Offer) -> bool {
+        let patience = self.quarantine.solitude * SOLITUDES_BEFORE_SHARING;
+        let recent = self.quarantine.offered.filter(|&(_, latest)| now < latest + patience);
+        let first = recent.map_or(now, |(first, _)| first);
+        self.quarantine.offered = Some((first, now));
+        first + patience <= now
+            && self.company(offer.shard, &offer.channel).any(|it| it.granted + patience <= now)
     }
 
     /// Whether a loan that has outlasted one drain is still there. One very long job must not stall its worker again and again.
     fn is_draining_futile(&self) -> bool {
-        self.live_loans().any(|terms| terms.has_outlasted_drain)
+        self.live_loans().any(|(_, terms)| terms.has_outlasted_drain)
     }
 
     fn goes_on_draining(&mut self, now: Instant, is_overdue: bool) -> bool {

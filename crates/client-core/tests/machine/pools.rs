@@ -326,3 +326,26 @@ fn a_late_token_costs_a_server_no_loan_that_its_leader_has_kept_and_never_its_me
         assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
     }
 }
+
+#[test]
+fn a_handler_whose_loan_has_overrun_is_company_for_another_channel_s_last_attempt() {
+    let mut stage = Stage::new(config());
+    let member = stage.machine.join(stage.now, Pool::new()).unwrap();
+    stage.settle();
+    stage.opened(1, 1, SESSION);
+    stage.answer(1, 2, done());
+    offer(&mut stage, "chat");
+    stage.answer(1, 3, held(5, 0));
+    stage.machine.take_loan(stage.now, member).unwrap().unwrap();
+    stage.interrupt(1, Some(Code::LoanOverrun));
+    let last = wire::Offer {
+        shard: 1,
+        member: 1,
+        isolated: true,
+        last_attempt: true,
+        solitude: 5_000,
+        ..Default::default()
+    };
+    let offers = ["other", "chat"].map(|name| wire::Offer { channel: name.into(), ..last.clone() });
+    assert_eq!(offers.map(|offer| is_borrowed(&mut stage, &offer)), [false, true]);
+}

@@ -190,6 +190,7 @@ pub fn request() -> impl Strategy<Value = request::Kind> {
     let pass = (option::weighted(0.1, small_number()), number(), channel(), number(), any::<bool>())
         .prop_map(|(shard, member, channel, offer, leave)| {
             Kind::Pass(wire::Pass {
+                has_last_attempt: false,
                 shard: shard.unwrap_or(SHARD),
                 member,
                 channel,

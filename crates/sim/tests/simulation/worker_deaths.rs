@@ -298,6 +298,55 @@ fn a_poison_message_that_was_there_first_and_kills_slowly_parks_no_bystander() {
     });
 }
 
+/// Has a new worker borrow a channel of its own, and gives that loan too.
+fn worker_with_a_job(
+    world: &mut World,
+    sender: ClientId,
+    name: &str,
+    deadline: Duration,
+) -> (ClientId, WorkerId, HoldId) {
+    let member = world.add_client();
+    let worker = world.join_pool(member, Terms { room: 8, deadline, ..Terms::new("default", GROUP) });
+    world.run_for(millis(100));
+    send_to(world, sender, &Subject::new("default", name));
+    (member, worker, await_loans(world, worker, 1, seconds(1)))
+}
+
+#[test]
+fn a_last_attempt_that_has_long_waited_for_another_loan_begins_beside_it_and_is_not_parked() {
+    play_so_often(2, modelled, |world, client| {
+        reach_last_attempt(world, client);
+        let (member, worker, _) = worker_with_a_job(world, client, "endless", seconds(600));
+        world.run_for(seconds(30));
+        assert_eq!(world.worker(worker).loans.len(), 1);
+        await_loans(world, worker, 2, seconds(5));
+        world.run_for(millis(100));
+        world.kill_client(member);
+        world.run_for(seconds(1));
+        let Paused { attempts, parked, .. } = paused(world, client, &chat());
+        assert_eq!((attempts, parked), (3, false));
+    });
+}
+
+#[test]
+fn a_worker_that_runs_a_last_attempt_keeps_no_other_from_draining() {
+    play_so_often(6, modelled, |world, client| {
+        limit_attempts(world, client, 2);
+        [chat(), Subject::new("default", "second")].iter().for_each(|it| send_to(world, client, it));
+        (0..2).for_each(|_| lose_a_worker(world, 2));
+        let (_, busy, job) = worker_with_a_job(world, client, "job", seconds(30));
+        let (_, idle) = hire(world);
+        await_loans(world, idle, 1, seconds(10));
+        world.run_for(seconds(3));
+        send_to(world, client, &Subject::new("default", "fresh"));
+        world.run_for(seconds(1));
+        commit_all(world, job);
+        let loan = await_loans(world, busy, 2, seconds(1));
+        assert_eq!(world.hold(loan).held.unwrap().paused.attempts, 2);
+        [busy, idle].into_iter().for_each(|worker| world.leave_pool(worker));
+    });
+}
+
 /// Sends a job each second to so many workers, until `chat`, which kills its worker after `fuse`, is parked.
 /// Gives how many its last attempts have killed, and the longest time in which no job began.
 fn park_in_a_busy_pool(

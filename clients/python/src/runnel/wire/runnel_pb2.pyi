@@ -810,20 +810,22 @@ class Loan(_message.Message):
     def __init__(self, member: _Optional[int] = ..., deadline: _Optional[int] = ..., turn: _Optional[int] = ...) -> None: ...
 
 class Pass(_message.Message):
-    __slots__ = ("shard", "member", "channel", "offer", "leave", "has_isolated")
+    __slots__ = ("shard", "member", "channel", "offer", "leave", "has_isolated", "has_last_attempt")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     CHANNEL_FIELD_NUMBER: _ClassVar[int]
     OFFER_FIELD_NUMBER: _ClassVar[int]
     LEAVE_FIELD_NUMBER: _ClassVar[int]
     HAS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
+    HAS_LAST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     shard: int
     member: int
     channel: bytes
     offer: int
     leave: bool
     has_isolated: bool
-    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ..., has_isolated: bool = ...) -> None: ...
+    has_last_attempt: bool
+    def __init__(self, shard: _Optional[int] = ..., member: _Optional[int] = ..., channel: _Optional[bytes] = ..., offer: _Optional[int] = ..., leave: bool = ..., has_isolated: bool = ..., has_last_attempt: bool = ...) -> None: ...
 
 class Rejoin(_message.Message):
     __slots__ = ("shard", "member")

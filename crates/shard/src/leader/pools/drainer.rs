@@ -8,7 +8,7 @@ use std::time::Duration;
 use runnel_model::command::ClientId;
 use runnel_model::time::Instant;
 
-/// A client that has not been offered the channel for this long is full, frozen or gone.
+/// A client that has not been asked for this long is full, frozen or gone, or has begun a last attempt.
 const LAPSE: Duration = Duration::from_secs(2);
 /// The ranking changes once the channel has waited this long, and whenever its wait has doubled, since a job may never end.
 const FIRST_TERM: Duration = Duration::from_secs(60);

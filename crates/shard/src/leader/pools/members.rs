@@ -34,6 +34,8 @@ struct Member {
     /// For each kind of [`Isolation`]: it has declined such a channel to keep loans apart, and is offered no other until then.
     declines_until: [Instant; Isolation::ALL.len()],
     keeps_alive: bool,
+    /// As its latest `Pass` said.
+    has_last_attempt: bool,
     /// How many of the whole pool's members it stands for.
     weight: u32,
     /// Its place in the rotation: a random 32-bit number at first, and then a count above all of those.
@@ -91,6 +93,14 @@ impl Members {
 
     pub fn declines(&mut self, id: MemberId, kind: Isolation, until: Instant) {
         self.change(id, |member| member.declines_until[kind as usize] = until);
+    }
+
+    pub fn set_last_attempt(&mut self, id: MemberId, has_one: bool) {
+        self.all.entry(id).and_modify(|member| member.has_last_attempt = has_one);
+    }
+
+    pub fn can_drain(&self, id: MemberId) -> bool {
+        !self.all[&id].has_last_attempt
     }
 
     pub fn keeps_alive(&self, id: MemberId) -> bool {

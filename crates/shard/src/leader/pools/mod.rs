@@ -313,6 +313,7 @@ impl Pools {
         }
         cx.local.counters.offers_withdrawn += u64::from(pool.waiting.withdraw(&pass.channel, pass.offer));
         pool.members.answered(id, !pass.has_isolated);
+        pool.members.set_last_attempt(id, pass.has_last_attempt);
         if pass.leave {
             self.dismiss_member(id);
         }
@@ -453,7 +454,8 @@ impl Pools {
                     last_attempt,
                     overdue: waited >= candidate.patience,
                     solitude: if last_attempt { candidate.patience.as_millis() as u32 } else { 0 },
-                    another_drains: last_attempt && !pool.drainer.asks(client(), waited, cx.now),
+                    another_drains: last_attempt
+                        && !(pool.members.can_drain(id) && pool.drainer.asks(client(), waited, cx.now)),
                 };
                 cx.local.clients.send(id.connection, event::Kind::Offer(offer));
             }
