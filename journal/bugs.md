@@ -729,3 +729,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2343](2343-dropped-pools-never-got-past-their-first-names.md) Dropped pools never got past their first names.
 - [2344](2344-running-last-attempts-alone-caused-three-bugs.md) Running last attempts alone caused three bugs.
 - [2503](2503-repeated-pulls-still-choked-a-link.md) Repeated pulls still choked a narrow link.
+- [2018](2018-more-tests-that-could-not-be-trusted.md) More tests that could not be trusted.

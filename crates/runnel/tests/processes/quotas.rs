@@ -278,10 +278,13 @@ async fn the_rest_of_an_array_does_not_enter_its_stream_s_successor() {
     poster.join().unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn no_repeat_of_a_pipeline_is_refused_while_its_record_is_being_loaded() {
+/// Repeats a producer's stored appends as the first calls to a restored cluster.
+async fn repeat_while_the_record_is_being_loaded(
+    quota: Quota,
+    first_bytes: usize,
+) -> (Guarded, runnel_client::Client) {
     let mut guarded = Guarded::start(1, &[]);
-    let appends = [(0, 1), (1, 3_000), (2, 1)].map(|(seq, bytes)| Append {
+    let appends = [(0, first_bytes), (1, 3_000), (2, 1)].map(|(seq, bytes)| Append {
         messages: vec![wire::Send { body: vec![b'x'; bytes].into(), headers: Vec::new() }],
         producer: Some(Producer { id: "writer".into(), epoch: 0, seq }),
         ..Append::default()
@@ -296,11 +299,24 @@ async fn no_repeat_of_a_pipeline_is_refused_while_its_record_is_being_loaded() {
     guarded.cluster.restore(archive.path(), "").await;
     guarded.cluster.start_all();
 
-    let alice =
-        guarded.client(&browser(&guarded, "alice", Quota { stored_bytes: 1_000, ..Quota::default() })).await;
+    let alice = guarded.client(&browser(&guarded, "alice", quota)).await;
     for call in appends.map(|append| alice.append(("streams", "log"), append)) {
         assert_eq!(call.await.unwrap().verdict(), Verdict::Repeated);
     }
+    (guarded, alice)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_repeat_of_a_pipeline_is_refused_while_its_record_is_being_loaded() {
+    repeat_while_the_record_is_being_loaded(Quota { stored_bytes: 1_000, ..Quota::default() }, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeats were charged")]
+async fn no_repeat_is_charged_while_its_record_is_being_loaded() {
+    let quota = Quota { bytes_per_second: 60, ..Quota::default() };
+    let (_guarded, alice) = repeat_while_the_record_is_being_loaded(quota, 3_000).await;
+    alice.send(("streams", "other"), "x").await.expect("the repeats were charged");
 }
 
 #[tokio::test(flavor = "multi_thread")]

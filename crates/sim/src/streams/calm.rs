@@ -18,8 +18,8 @@ const SETTLING: Duration = Duration::from_secs(2);
 impl Streams {
     /// Goes on for a while with no fault, so that the model can require prompt answers, and then stops.
     pub fn go_on_in_calm(&mut self, world: &mut World) {
-        let (began, ends) =
-            (world.now(), world.now() + SETTLING + self.chance.span(millis(2_000)..millis(8_000)));
+        let began = world.now().max(world.bucket_hangs_until());
+        let ends = began + SETTLING + self.chance.span(millis(2_000)..millis(8_000));
         self.longest_gap = self.longest_gap.max(millis(200));
         while world.now() < ends {
             let next = self.agenda.earliest().map_or(ends, |next| next.min(ends));

@@ -19,7 +19,7 @@ use runnel_store::SpaceReader;
 
 use super::storage::{DiskEvent, Work};
 use super::{Event, World};
-use crate::agenda::millis;
+use crate::agenda::{Moment, millis};
 use crate::chance::Chance;
 
 /// A real node gives a request up after this long.
@@ -49,6 +49,8 @@ pub struct Bucket {
     /// Reads that together have more bytes than this all run out of time.
     bytes_in_time: u32,
     next_delay: Option<Duration>,
+    /// When the last request that hung is given up. Healing does not hasten that.
+    hangs_until: Moment,
     chance: RefCell<Chance>,
     packs: RefCell<BTreeMap<PackId, Bytes>>,
     keys: RefCell<Vec<[u8; 16]>>,
@@ -67,6 +69,7 @@ impl Bucket {
             unreadable: Vec::new(),
             bytes_in_time: u32::MAX,
             next_delay: None,
+            hangs_until: Moment::ZERO,
             chance: Chance::new(seed.rotate_left(1)).into(),
             packs,
             keys,
@@ -157,6 +160,10 @@ impl World {
             self.bucket.packs.get_mut().keys().copied().filter(|_| are_unreadable).collect();
     }
 
+    pub(crate) fn bucket_hangs_until(&self) -> Moment {
+        self.bucket.hangs_until
+    }
+
     /// How many packs the bucket has.
     pub fn packs(&self) -> usize {
         self.bucket.packs.borrow().len()
@@ -207,6 +214,9 @@ impl World {
         let is_lost = matches!(done, Done::Fetched(_, Err(Missing::Lost)));
         assert!(!is_lost || bucket.has_lost_packs, "the bucket lacks an extent that is needed: {errors:?}");
         let hangs = !errors.is_empty() && bucket.health == BucketHealth::Hung;
+        if hangs {
+            self.bucket.hangs_until = self.now + TIMEOUT;
+        }
         let has_asked = !matches!(&done, Done::Packed(_, Some(packed)) if packed.extents.is_empty());
         let chosen = self.bucket.next_delay.take_if(|_| has_asked);
         let delay = chosen.unwrap_or_else(|| if hangs { TIMEOUT } else { self.bucket_latency() });

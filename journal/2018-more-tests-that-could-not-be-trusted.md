@@ -1,0 +1,12 @@
+# More tests that could not be trusted
+
+**Found by** fresh seeds, and by the runs that [2014](2014-tests-that-could-not-be-trusted.md) began with.
+
+| Test | Cause | Change |
+|---|---|---|
+| Seed 6000015032015: a follow outstayed its wait | It was asked at 10.07 s, while the bucket hung, and answered at 10.07 s plus the timeout of 8 s. The faults had ended at 10.29 s, and the judge took the calm to begin 2 s later. | The calm begins when the last hung request has timed out, and lasts as long as before. |
+| Seeds 2000026400035 and 2000026000006: a healed cluster takes no calls | The first is the small budget for sessions after splits. The second has the same message, and was not traced. | That budget is fixed. |
+| The documents' commands with `--bucket` or port 7500 | They were passed over. | They run, against SeaweedFS and against the example's handler. |
+| The missed plant of reclaiming that trusts the parent's unread lives | It changes nothing, by the code. A split begins an era in both halves, and `Summary::fate` lets no piece from before the present era go unasked. | None |
+| The missed plant of a backup whose leaders go on too early | No call fits into that moment on one machine. | None. The mutant `backup-cuts-nodes-at-different-moments` widens the moment. |
+| `reads-at-once` with three shuffled workers | Not found. It gave a verdict in 4 of 4 runs. The node grew by 1.4 to 1.8 GiB, on `a6452b6b` too, where entry 490 had 0.2 to 0.6. | None |
