@@ -42,7 +42,12 @@ sh(f"ln -f {data}/first-place {data}-clone/", check=False)
 original.send_signal(signal.SIGCONT)
 require("precious" in cluster.cli("read", "c", "--topic", "chat").stdout, "The original can't read.")
 time.sleep(70 if os.environ.get("CONTROL") else 20)
+before, began = dict(bucket.objects), time.time()
 cluster.kill(1, sig=signal.SIGTERM)
+require(
+    bucket.objects != before or time.time() < began + 1,
+    "The machine was too busy for the second that a last mark gets.",
+)
 require(ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0, "The clone got no namespaces.")
 sh(f"ip link set lo up && mount --make-rprivate / && mount --bind {data}-clone {data}")
 Bucket().objects = bucket.objects
