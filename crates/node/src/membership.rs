@@ -102,7 +102,7 @@ impl<'a> Membership<'a> {
         self.remember(broker);
         if broker.is_removed() {
             self.is_data_spare =
-                broker.ran_before_removal() && self.served_epoch == Some(broker.cluster().epoch);
+                broker.has_handed_all_over() && self.served_epoch == Some(broker.cluster().epoch);
             return Err(Error::Removed(self.node));
         }
         if broker.serves() {

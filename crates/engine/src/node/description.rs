@@ -167,9 +167,10 @@ impl Node {
         self.view.cluster.has_removed(self.view.node)
     }
 
-    /// Whether it ran as a member before that. An old copy of its disk has not, and may have served by itself since.
-    pub fn ran_before_removal(&self) -> bool {
-        self.view.ran_before_removal
+    /// Whether this very disk had handed everything over before that. An old copy may have served since, as on a vouch.
+    pub fn has_handed_all_over(&self) -> bool {
+        self.view.was_empty_before_removal
+            || self.view.ran_before_removal && !self.witnessing.is_vouched_for()
     }
 }
 

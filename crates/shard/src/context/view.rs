@@ -96,6 +96,8 @@ pub struct NodeView {
     pub is_index_doubted: bool,
     /// The node has been removed, and had had heartbeats from most of the present control group, which sends none to a removed node.
     pub ran_before_removal: bool,
+    /// It has been removed, and had no shards by the description that it had until then.
+    pub was_empty_before_removal: bool,
 }
 
 impl NodeView {
@@ -124,6 +126,7 @@ impl NodeView {
             own_copies: BTreeSet::new(),
             is_index_doubted: false,
             ran_before_removal: false,
+            was_empty_before_removal: false,
         }
     }
 
@@ -140,6 +143,7 @@ impl NodeView {
                 let seats = || cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.node_ids());
                 let was_heard = |seat: &NodeId| self.peers.all.get(seat).is_some_and(|peer| peer.run > 0);
                 self.ran_before_removal = 2 * seats().filter(was_heard).count() > seats().count();
+                self.was_empty_before_removal = self.cluster.shards_on(self.node).next().is_none();
             }
             self.cluster.clone_from(cluster);
         }
