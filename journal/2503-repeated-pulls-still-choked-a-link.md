@@ -23,3 +23,5 @@ I did not build a window on transfers: slow disks would shrink it too, and a lar
 **Cost.** A lost chunk is replaced one round trip later. The protocol between nodes has one more field.
 
 **Test.** `many_transfers_over_one_narrow_link_all_end` now has a link seven times slower, and allows no pull beyond the lost one.
+
+An independent test found no fault with resets, kills, pauses and slow disks. It saw that an idle cluster sends a node about 8 kbit/s for each shard, so with 256 shards a link of 2 Mbit/s has nothing left for a rebuild.

@@ -5,6 +5,7 @@ It gets over twice the time that the link needs. With CONTROL=1 the link carries
 
 import asyncio
 import os
+import re
 import shutil
 import time
 
@@ -42,7 +43,7 @@ async def main():
     while time.time() - began < WAIT and done < SHARDS:
         await asyncio.sleep(15)
         log = open(f"{cluster.root}/log3").read()
-        done = log.count("received the shard")
+        done = len(set(re.findall(r"received the shard shard=([1-9]\d*)", log)))
         try:
             c = (await runnel.node_status(addr(3))).counters["imported_bytes"] >> 20
         except Exception:

@@ -340,6 +340,17 @@ mod tests {
     }
 
     #[test]
+    fn no_receipt_overtakes_its_chunk_and_no_reminder_displaces_a_pull() {
+        let mut jobs = Jobs::default();
+        let mut pull = |number, reminder| {
+            let pull = Chunk { shard: 1, transfer: 7, number, reminder, ..Chunk::default() };
+            jobs.expect_export(NodeId(2), &pull).is_some()
+        };
+        assert!(pull(0, 0) && !pull(0, 1));
+        assert!(pull(1, 1) && !pull(1, 1) && pull(1, 0));
+    }
+
+    #[test]
     fn a_pull_that_is_repeated_while_its_chunk_is_being_made_gets_no_second_job() {
         let mut jobs = Jobs::default();
         let pull = |jobs: &mut Jobs, number| {
