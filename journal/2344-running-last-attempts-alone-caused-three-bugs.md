@@ -11,3 +11,10 @@
 Its fourth find, `one-broken-response-stalls-other-turns`, is the fault of the first version in [2328](2328-an-earlier-death-let-a-poison-message-fail-others.md).
 
 **Cost.** Where every worker always has a job of over a minute, a poison message kills one more worker for each doubling of that time.
+
+**Still open,** from the same test:
+
+- `a-slow-poison-kills-more-than-four-servers` is the cost that 2327 names. So is the older `turn-behind-balancer`, which passed in one run of two. When all three servers have answers of 90 s, the poison is not parked within its 50 s.
+  Parking it in time would take a death beside other turns, or restarting those. The case is unchanged.
+- `a-rolling-restart-parks-jobs-of-a-quiet-pool`: a job that is alone in its third dead worker looks just like poison. Only a library that catches SIGTERM could tell, and that was not tried.
+- `an-overrun-poison-is-never-parked`, which `a6452b6b` has too. The leader would have to count a death against a loan that has ended, while another worker has the channel. That was not tried.

@@ -35,7 +35,7 @@ async def main():
     from cluster import Cluster
     from probes import connect
     from turn_servers import until
-    from verdict import judge, require, say
+    from verdict import judge, require
 
     cluster = Cluster(3, shards=2)
     client, _ = await connect(cluster)
