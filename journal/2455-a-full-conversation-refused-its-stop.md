@@ -6,7 +6,7 @@
 
 **Fix.** So has an append that wakes and has only stops, skips and replies of up to 4 KiB each. The leader recognises those, so earlier libraries gain too. It logs that as a flag, so an earlier entry keeps its outcome.
 
-An independent test then used that headroom up with 4,200 steps. So no limit applies while the conversation is lent, or if the record ends a pause. That lets a sender store no more than before, since workers commit useless records, which then stay.
+An independent test then used that headroom up with 4,200 steps. So no such limit applies to them. While any server runs, that lets a sender store no more than before, since workers commit useless records, which then stay.
 
 **Cost.** One flag in the disk's and the nodes' formats.
 

@@ -5,8 +5,10 @@
 **Cause.** A channel can lose only its start, and a trim cut at the first message that it kept, which lay before that answer.
 
 **Fix.** A trim takes every record of its turns, and so the queued messages too. A queued turn's first `start` repeats its content, and the `trim` record has the rest of its message, so the turn keeps its cursor, times and parent. The copy lies among that turn's own records, and goes with them.
-A cut waits for the turns that were queued at it to end, since the broker keeps whatever is unread. One without a copy, as all are that `a6452b6b` has answered, is trimmed together with those before it. No turn is ever reported as trimmed while its words stay.
-If only messages and stops follow the first queued message, the cut lies before that, as it did. The first version lacked this, and an existing test caught it.
+That needs the queued turns to have ended, since the broker keeps whatever is unread, and to have copies, which none has that was stopped in the queue or that `a6452b6b` has answered.
+
+**Still open** is what is left. There a trim only hides the answer, as before, and a later trim takes it (`test_a_trim_takes_an_answer_that_lies_behind_an_unfinished_message`). The first version left such turns untrimmed instead. An independent test showed that one wait then kept old words in every read and in the model's history, and on disk all the same.
+It also found a turn that never started, since a quota had no room for its copy. Such a turn now starts without one.
 
 | Option | Why not |
 |---|---|

@@ -7,4 +7,6 @@
 **Fix.** A run stores the handler's waits that came before it, and one that follows a further wait passes over that number. Where only a step lies between two runs, the second raises unless it has a `name`. An AG-UI run does so only once either has anything stored.
 Knowing a run by its place in the source would fail at each deploy and in loops, and an AG-UI agent is any function, so it has no identity. A handler that skips a run for some other cause, such as the number of its attempt, cannot be noticed, and needs names.
 
-**Test.** `test_a_skipped_run_leaves_its_approval_to_no_other`.
+An independent test then found that a run which had raised kept its number, so its retry's steps were lost to a later attempt that needed no retry. It now gives the number back.
+
+**Test.** `test_a_retried_run_keeps_its_approval` and `test_a_skipped_run_leaves_its_approval_to_no_other`.

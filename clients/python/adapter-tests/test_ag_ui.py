@@ -393,3 +393,27 @@ async def test_the_route_does_not_guess_whose_rules_apply(runnel_cluster: LocalC
         with pytest.raises(RuntimeError, match="ambiguous"):
             await ag_ui.respond(state["turns"], "c", core.RunAgentInput.model_validate(RUN))
         assert await state["turns"].read("c") == []
+
+
+async def test_a_retried_run_keeps_its_approval(turns: Turns) -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        calls.append(bool(input.resume))
+        if len(calls) == 1:
+            raise OSError("the model is down")
+        asking = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason="tool_call")])
+        yield core.RunFinishedEvent(thread_id="c", run_id="r", outcome=asking if len(calls) == 2 else None)
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for _ in range(2):
+            with contextlib.suppress(OSError):
+                async for part in ag_ui.run(agent, turn):
+                    yield part
+                return
+
+    calls: list[bool] = []
+    async with answering(turns, answer):
+        id = await turns.send("c", "Refund it")
+        await latest(turns, status="waiting")
+        await turns.reply("c", id, True)
+        await latest(turns, status="completed")
+    assert calls == [False, False, True]

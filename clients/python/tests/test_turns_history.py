@@ -230,10 +230,6 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
     client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
 ) -> None:
     async def answer(turn: Turn) -> AsyncIterator[str]:
-        if turn.id == "b":
-            for id, seconds in {"c": 3600, "d": 0, "e": 0}.items():
-                await turns.send("c", seconds, id=id)
-            await turns.stop("c", "d")
         await asyncio.sleep(turn.content)
         yield turn.id
 
@@ -241,8 +237,9 @@ async def test_a_server_trims_as_it_goes_and_spares_queued_turns(
         left = {turn["id"]: turn["status"] for turn in await turns.read("c")}
         return "a" not in left and left["c"] == "running"
 
-    for id, seconds in {"a": 0, "b": 0.6}.items():
+    for id, seconds in {"a": 0, "b": 0.6, "c": 3600, "d": 0, "e": 0}.items():
         await turns.send("c", seconds, id=id)
+    await turns.stop("c", "d")
     spawn(turns.serve(answer, keep=0.1))
     await until(is_trimmed)
     async with contextlib.aclosing(turns.watch("c", last=1)) as events:
@@ -437,3 +434,35 @@ async def test_a_trim_fits_in_a_topic_that_takes_only_small_messages(
     for id in ("150", "449", "new"):
         await turns.send("c", "?", id=id)
     assert await ids(turns) == ["new"]
+
+
+async def trim_ahead_of_a_wait(turns: Turns, spawn: Spawn, device: Device) -> dict[str, Any]:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        yield "secret" if turn.id == "a" else await turn.wait("approval")
+
+    for id in "ab":
+        await turns.send("c", "?", id=id)
+    spawn(turns.serve(answer))
+    waiting = await device.sees("b", status="waiting")
+    await trim_all(turns, "c", left=1)
+    return waiting
+
+
+@pytest.mark.xfail(strict=True, reason="the broker keeps all that follows an unfinished turn's message")
+async def test_a_trim_takes_an_answer_that_lies_behind_an_unfinished_message(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    await trim_ahead_of_a_wait(turns, spawn, device)
+    assert b"secret" not in await stored(client, topic, "c")
+
+
+async def test_a_later_trim_takes_the_answer_that_one_has_hidden(
+    client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    waiting = await trim_ahead_of_a_wait(turns, spawn, device)
+    await asyncio.sleep(0.3)
+    await turns.reply("c", "b", "yes")
+    await settle(client, topic)
+    # This spares the second turn, unless the machine is slow.
+    await turns.trim("c", time.time() - (waiting["started_at"] or 0) / 1000 - 0.1)
+    assert b"secret" not in await stored(client, topic, "c")

@@ -89,7 +89,7 @@ impl Conversation {
     async fn start_as_of(&self, cutoff: u64) -> Outcome<Option<(Checkpoint, usize)>> {
         let mut cuts = Cuts::new(cutoff);
         self.replay_while(|past, message| cuts.take(past, message)).await?;
-        let Some(cut) = cuts.latest else { return Ok(None) };
+        let Some(cut) = cuts.best() else { return Ok(None) };
         let past = self.replay_while(|past, message| {
             past.apply(message);
             past.position.seq < cut.through

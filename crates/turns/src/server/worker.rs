@@ -325,12 +325,13 @@ impl Worker<'_> {
     }
 
     /// Appends a queued turn's first `start` with a copy of its content, so that a trim of the turns before it can take
-    /// its message. If a limit or a quota leaves no room for that, those turns stay until this one is trimmed too.
+    /// its message. If a limit or a quota leaves no room for that, their answers stay on disk until this one is trimmed too.
     async fn record_with_content(&mut self, start: Object, turn: &Turn, conditions: Append) -> Outcome<()> {
         let start = start.with_answer(&[]);
         let whole = start.clone().with("content", &turn.content);
+        let no_room = [Code::MessageTooLarge, Code::QuotaExceeded, Code::DiskFull];
         let is_stored = whole.bytes() <= self.max_record_bytes
-            && unless(&[Code::MessageTooLarge], self.record(whole, conditions.clone()).await)?.is_some();
+            && unless(&no_room, self.record(whole, conditions.clone()).await)?.is_some();
         if !is_stored {
             self.record(start, conditions).await?;
         }

@@ -1,9 +1,11 @@
-//! Where a trim may cut a conversation.
+//! Where a trim cuts a conversation.
 //!
 //! A trim must take every record of its turns, and a channel can lose only its start. So the messages that were queued
 //! behind those turns go too. Such a turn lives on, because its first `start` repeats its content, and that copy lies
-//! among its own records and goes with them. A cut is sound once every turn that was queued at it has such a copy, and
+//! among its own records and goes with them. A cut is whole once every turn that was queued at it has such a copy, and
 //! has finished, since the broker keeps an unfinished turn's message and all that follows it.
+//!
+//! Until then a trim cuts before the queued messages, which only hides what follows them. A later trim makes it whole.
 
 use std::collections::VecDeque;
 
@@ -17,31 +19,36 @@ pub struct Cut {
     /// The last record that it covers.
     pub through: u64,
     pub turns: usize,
-    /// Whether the queued messages stay, which they can if no words of a trimmed turn follow them.
-    keeps_queue: bool,
+    /// The first record that it keeps.
+    first: u64,
 }
 
 impl Cut {
     /// The state of its `trim` record. `past` has been read through the cut.
     pub fn state(self, past: &Transcript) -> Option<Checkpoint> {
-        if self.keeps_queue { past.checkpoint() } else { Some(past.cut()) }
+        if self.first > self.through { Some(past.cut()) } else { past.checkpoint() }
     }
 }
 
-/// Finds the latest sound cut that takes only records up to a time.
+/// Finds the best cut that covers only records up to a time.
+#[derive(Default)]
 pub struct Cuts {
     cutoff: u64,
     passed: usize,
-    /// There have been only messages, stops and skips from this record on.
-    wordless_from: u64,
-    /// Those whose queued turns have yet to finish, oldest first.
+    /// The whole cuts whose queued turns have yet to finish, oldest first.
     pending: VecDeque<Cut>,
-    pub latest: Option<Cut>,
+    whole: Option<Cut>,
+    hiding: Option<Cut>,
 }
 
 impl Cuts {
     pub fn new(cutoff: u64) -> Cuts {
-        Cuts { cutoff, passed: 0, wordless_from: u64::MAX, pending: VecDeque::new(), latest: None }
+        Cuts { cutoff, ..Cuts::default() }
+    }
+
+    pub fn best(&self) -> Option<Cut> {
+        let is_better = |cut: &Cut| self.whole.is_none_or(|it| cut.turns > it.turns && cut.first >= it.first);
+        self.hiding.filter(is_better).or(self.whole)
     }
 
     /// Applies the next record of a conversation that is being read from its start. Says whether to go on.
@@ -51,37 +58,36 @@ impl Cuts {
                 self.pending.retain(|cut| cut.through < seq);
             }
         }
-        let (through, body) = (transcript.position.seq, String::from_utf8_lossy(&message.body));
-        let record = Fields::of(&body);
-        self.wordless_from = match record.kind() {
-            "message" | "stop" | "skip" => self.wordless_from.min(through),
-            _ => u64::MAX,
-        };
-        if record.kind() == "stop" && record.get::<String>("id").is_none() {
+        if !self.pending.is_empty() && is_stop_without_id(message) {
             // A library of a6452b6b knows no carried turns, and would apply the stop to a later one.
             let latest = transcript.turns.keys().next_back().copied().unwrap_or(0);
             self.pending.retain(|cut| cut.through >= latest);
         }
-        let (count, is_old) = (transcript.forget_finished(), message.time <= self.cutoff);
+        let (count, through) = (transcript.forget_finished(), transcript.position.seq);
+        let (unfinished, is_old) = (transcript.current().map(|turn| turn.seq), message.time <= self.cutoff);
         self.passed += count;
+        let ends_hidden = transcript.restoring.as_ref().is_some_and(|start| start.seq == through);
         // What follows the last of those turns goes too, since it may be an earlier title.
-        if is_old && (count > 0 || (self.passed > 0 && transcript.turns.is_empty())) {
-            self.pending.push_back(Cut { through, turns: self.passed, keeps_queue: false });
+        if is_old && (count > 0 || ends_hidden || (self.passed > 0 && unfinished.is_none())) {
+            let cut = Cut { through, turns: self.passed, first: through + 1 };
+            // A turn that was stopped in the queue has had no `start`.
+            if transcript.turns.values().all(|turn| turn.ended_at.is_none()) {
+                self.pending.push_back(cut);
+            }
+            if let Some(first) = unfinished.filter(|&seq| count > 0 && seq > transcript.first()) {
+                self.hiding = Some(Cut { first, ..cut });
+            }
         }
-        // A turn that was stopped in the queue has had no `start`.
-        if count > 0
-            && let Some(stopped) = transcript.turns.values().find(|turn| turn.ended_at.is_some())
+        while let Some(cut) = self.pending.pop_front_if(|cut| unfinished.is_none_or(|seq| cut.through < seq))
         {
-            self.pending.retain(|cut| cut.through < stopped.seq);
-        }
-        let unfinished = transcript.current().map_or(u64::MAX, |turn| turn.seq);
-        if is_old && count > 0 && (self.wordless_from..=through).contains(&unfinished) {
-            self.pending.clear();
-            self.latest = Some(Cut { through, turns: self.passed, keeps_queue: true });
-        }
-        while let Some(cut) = self.pending.pop_front_if(|cut| cut.through < unfinished) {
-            self.latest = Some(cut);
+            self.whole = Some(cut);
         }
         is_old || !self.pending.is_empty()
     }
+}
+
+fn is_stop_without_id(message: &Message) -> bool {
+    let body = String::from_utf8_lossy(&message.body);
+    let record = Fields::of(&body);
+    record.kind() == "stop" && record.get::<String>("id").is_none()
 }

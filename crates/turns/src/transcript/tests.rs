@@ -137,7 +137,7 @@ proptest! {
         }
         let (mut cuts, mut past) = (Cuts::new(cutoff), Transcript::new(1));
         _ = records.iter().all(|record| cuts.take(&mut past, record));
-        let Some(cut) = cuts.latest else { return Ok(()) };
+        let Some(cut) = cuts.best() else { return Ok(()) };
         let (mut past, before) = (Transcript::new(1), whole.turns.len());
         records[..cut.through as usize].iter().for_each(|record| drop(past.apply(record)));
         records.push(add(&mut whole, cut.state(&past).unwrap().to_record("trim").finish()));

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
 import itertools
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from contextlib import aclosing
 from datetime import datetime
 from functools import partial
 from typing import Any
@@ -36,12 +38,25 @@ async def run(
         name: Tells this run from the turn's others, if a later attempt may skip one of them.
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
+    own = Run(turn, "run", name)
+    try:
+        async with aclosing(_answer(agent, turn, own, approval_timeout)) as parts:
+            async for part in parts:
+                yield part
+    except (Exception, asyncio.CancelledError):
+        own.fail()
+        raise
+    own.end()
+
+
+async def _answer(
+    agent: Agent, turn: Turn, own: Run, approval_timeout: Duration
+) -> AsyncGenerator[Part, None]:
     earlier: list[dict[str, Any]] = []
     for each in turn.history:
         earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
     parts: list[Part] = []
     resume: list[dict[str, Any]] = []
-    own = Run(turn, "run", name)
     for number in itertools.count(1):
         name = own.step_name(number)
         if name in turn.steps:
@@ -67,7 +82,6 @@ async def run(
             if reader.interrupts is None:
                 raise RuntimeError("the agent's events have ended without RUN_FINISHED")
             if not reader.interrupts:
-                own.end()
                 return
             await _store_run(
                 turn, name, reader.merged_parts(), {"interrupts": reader.interrupts, **own.mark()}

@@ -48,9 +48,13 @@ class Run:
     def end(self) -> None:
         self._begun_at_end = set(self._turn._begun)
 
+    def fail(self) -> None:
+        """Leaves its number to the run that retries it, since a later attempt may need no retry."""
+        self._number = 0
+
     def _next_prefix(self) -> str:
-        steps, runs = self._turn.steps, self._turn._runs
-        if earlier := [run for run in runs if run._number and run._scope == self._scope]:
+        steps, runs = self._turn.steps, [run for run in self._turn._runs if run._number]
+        if earlier := [run for run in runs if run._scope == self._scope]:
             last, begun = earlier[-1], set(self._turn._begun)
             self._number = last._number
             self._needs_name = last._after == self._after and last._begun_at_end not in (None, begun)

@@ -115,8 +115,10 @@ async def run(
             async for event in result.stream_events():
                 if chunk := _chunk_of(event):
                     yield chunk
-        except BaseException:
+        except BaseException as error:
             result.cancel()
+            if not isinstance(error, GeneratorExit):
+                own.fail()
             raise
         if not result.interruptions:
             own.end()

@@ -1,0 +1,100 @@
+"""A handler tries `openai_agents.run` again after the model's API has answered 503 once. The run calls a tool, and then waits for an approval.
+
+T33: "only a call that was cut short is made again, with the same key". So the finished tool must not run again, and the approval must count.
+"""
+
+# CONTROL=1 leaves the 503 out. NAME=x gives every try that name. Run `clients/python/test-adapters` first, or name a
+# site-packages folder with its requirements in ADAPTERS_PATH.
+import asyncio
+import glob
+import os
+import pathlib
+import sys
+
+from cluster import Cluster
+from turn_servers import comes_to, until
+from verdict import judge, require
+
+import runnel
+from runnel.turns import Turns
+
+TESTS = pathlib.Path(runnel.__file__).parents[2] / "adapter-tests"
+sys.path += [str(TESTS), *glob.glob(os.environ.get("ADAPTERS_PATH", f"{TESTS}/.venv/lib/*/site-packages"))]
+os.environ["OPENAI_AGENTS_DISABLE_TRACING"] = "1"
+try:
+    from agents import Agent, OpenAIChatCompletionsModel, function_tool
+    from fastapi import HTTPException, Request
+    from model_server import StandIn, call, serving
+    from openai import APIError, AsyncOpenAI
+
+    from runnel.adapters import openai_agents
+except ImportError as error:
+    require(False, f"This needs the adapters' packages. Set ADAPTERS_PATH. {error}")
+
+effects = []
+
+
+@function_tool
+async def send_voucher() -> str:
+    effects.append("voucher")
+    return "Sent."
+
+
+@function_tool(needs_approval=True)
+async def refund() -> str:
+    effects.append("refund")
+    return "Refunded."
+
+
+class Model(StandIn):
+    """Decides by the tools' results that it is shown, as a model does."""
+
+    is_overloaded = not os.environ.get("CONTROL")
+
+    async def _respond(self, api: str, request: Request):
+        if self.is_overloaded:
+            self.is_overloaded = False
+            raise HTTPException(503)
+        done, id = (
+            sum(it["role"] == "tool" for it in (await request.json())["messages"]),
+            str(len(self.requests)),
+        )
+        self.script = [[[call(id, "send_voucher"), call(id, "refund"), "Done."][done]]]
+        return await super()._respond(api, request)
+
+
+async def main():
+    cluster = Cluster(1, shards=1)
+    async with runnel.Client(cluster.servers) as client, serving(Model().app) as url:
+        model = OpenAIChatCompletionsModel(
+            "stand-in", AsyncOpenAI(base_url=url, api_key="none", max_retries=0)
+        )
+        agent = Agent("support", model=model, tools=[send_voucher, refund])
+        options = {"name": os.environ["NAME"]} if os.environ.get("NAME") else {}
+
+        async def answer(turn):
+            for _ in range(3):
+                try:
+                    async for chunk in openai_agents.run(agent, turn, **options):
+                        yield chunk
+                    return
+                except APIError:
+                    await asyncio.sleep(0.1)
+
+        turns = await Turns.open(client)
+        _server = asyncio.create_task(turns.serve(answer))
+        await turns.send("c", "Refund order 7", id="a")
+        require(await comes_to(turns, "c", ["waiting"], 60), "The turn did not wait.")
+        await turns.reply("c", "a", True, name=(await turns.read("c"))[0]["wait"]["name"])
+
+        async def rests():
+            return [turn for turn in await turns.read("c") if turn["ended_at"] or turn["wait"]]
+
+        require(found := await until(rests, 60), "The turn did not go on.")
+        judge(
+            effects == ["voucher", "refund"],
+            f"After the approval the turn is {found[0]['status']}, and these have run: {effects}",
+        )
+
+
+asyncio.run(main())
