@@ -26,8 +26,8 @@ pub struct Kinship {
     pub has_last_entry: bool,
     /// The shard can't have come from the parent's state.
     pub has_diverged: bool,
-    /// The shard has had so many leaders since that it would no longer show a divergence.
-    pub is_too_distant: bool,
+    /// A divergence would have shown: the parent's summary has been read, and the shard has not had too many leaders since.
+    pub is_conclusive: bool,
     /// They are in different generations. A salvage or the parent's uncommitted entries then explain a divergence.
     pub is_other_generation: bool,
 }
@@ -45,7 +45,7 @@ impl Kinship {
             shown_time: self.shown_time.min(earlier.shown_time),
             has_last_entry: self.has_last_entry && earlier.has_last_entry,
             has_diverged: self.has_diverged || earlier.has_diverged,
-            is_too_distant: self.is_too_distant || earlier.is_too_distant,
+            is_conclusive: self.is_conclusive && earlier.is_conclusive,
             is_other_generation: self.is_other_generation || earlier.is_other_generation,
         }
     }
@@ -94,6 +94,11 @@ impl<'a> Parent<'a> {
         then.backed_up_at < *taken_at && cluster.backed_up_at < then.backed_up_at + u64::from(*is_noted)
     }
 
+    /// Whether the cluster has certainly gone on from this backup, since it was restored from it or has its very date.
+    fn is_vouched_for_by(&self, cluster: &Cluster) -> bool {
+        self.backup.cluster.id != cluster.id || self.backup.taken_at == cluster.backed_up_at
+    }
+
     fn was_salvaged_since(&self, cluster: &Cluster, shard: u32) -> bool {
         let mut ancestors = cluster.shard(ShardId(shard)).into_iter().flat_map(|it| cluster.lineage(it));
         ancestors.any(|it| it.salvaged_version.max(it.doubted_version) > self.backup.cluster.version)
@@ -121,7 +126,7 @@ pub fn trace(
         let Some((parent, kinship)) = parent else { continue };
         let may_have_lost = has_gone_back
             || kinship.has_diverged
-            || kinship.is_too_distant && cluster.backed_up_at != parent.backup.taken_at
+            || !kinship.is_conclusive && !parent.is_vouched_for_by(cluster)
             || !kinship.has_last_entry && parent.was_salvaged_since(cluster, shard.shard);
         if parent.is_of(cluster) && !may_have_lost {
             (shard.branch, shard.forks) = (parent.shard.branch, parent.shard.forks.clone());
@@ -148,7 +153,7 @@ fn traced_with(backups: &[Listed], plans: &[Plan], assumed: Kinship) -> Vec<List
     for mut listed in backups.iter().cloned() {
         if let Some(backup) = listed.outline.as_mut().filter(|it| !it.has_lineage()) {
             let branch = backup.cluster.id ^ backup.cluster.epoch;
-            trace(backup, (&traced, plans), |_| assumed, || branch);
+            trace(backup, (&traced, plans), |_| Kinship { is_conclusive: true, ..assumed }, || branch);
         }
         traced.push(listed);
     }

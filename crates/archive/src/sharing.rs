@@ -64,7 +64,7 @@ impl<'a> Comparison<'a> {
             kinship.has_last_entry = has_entry == Some(true) && shard.shard == then.shard;
             kinship.has_diverged |= has_entry == Some(false) && shard.shard == then.shard;
             kinship.has_diverged |= summary.contradicts(earlier);
-            kinship.is_too_distant = !summary.reaches_back_to(earlier);
+            kinship.is_conclusive = summary.reaches_back_to(earlier);
             kinship.is_other_generation = summary.generations != earlier.generations;
         }
         Ok(Comparison { draft, base, channels: earlier.map(|_| Channels::new(draft.archive, then)), kinship })

@@ -141,6 +141,17 @@ async fn going_back_is_seen_with_two_archives_after_a_backup_of_folders_and_afte
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn going_back_is_not_hidden_by_a_last_backup_that_can_t_be_compared() {
+    let (mut history, undone) = go_back_without_a_trace("backup --json --to archive undone-1").await;
+    let (records, aside) = (history.file(&undone, ".records"), history.place.path().join("aside"));
+    std::fs::rename(&records, &aside).unwrap();
+    history.back_up().await;
+    std::fs::rename(&aside, &records).unwrap();
+    history.restore(&format!("--backup {undone}")).await;
+    assert_eq!(history.channels().await, ["kept", "lost"]);
+}
+
 /// Two of three nodes lose their disks.
 pub async fn salvage_from_the_first(history: &mut History) {
     history.cluster.kill_all();
