@@ -4,6 +4,7 @@
 //! it takes a new cut. The shards that it had finished are then bases like any other, so little is copied twice.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -75,42 +76,44 @@ pub enum Progress<'a> {
 
 /// Adds a backup to the archive. It has every call that was acknowledged before this one.
 ///
-/// `set_backed_up_at` sets that field of the cluster's description, and says whether it has.
+/// `set_backed_up_at` sets that field of the cluster's description, and then gives the description. It gives `None` if it may have failed.
 pub fn back_up_cluster(
     mut source: RunningCluster,
     archive: &Archive,
     options: BackupOptions,
-    set_backed_up_at: impl Fn(u64) -> bool,
+    set_backed_up_at: impl Fn(u64) -> Option<Arc<Cluster>>,
 ) -> Result<Taken, Error> {
     // A cut keeps other backups out, so the one that this builds on stays the newest, which no prune removes.
     let (mut cut, mut cuts) = (source.cut()?, 1);
     let draft = Draft::begin(archive, &source.description, options, cut.taken_at)?;
-    loop {
-        match source.copy(&cut, &draft) {
-            Ok(manifest) => return finish(draft, manifest, set_backed_up_at),
+    let manifest = loop {
+        match source.copy(&cut, &draft).and_then(|manifest| note(manifest, &set_backed_up_at)) {
             Err(Error::Unavailable(why)) if cuts < MAX_CUTS => (source.report)(Progress::Interrupted(&why)),
-            Err(error) => return Err(error),
+            result => break result?,
         }
         drop(cut);
         (cut, cuts) = (source.cut()?, cuts + 1);
+    };
+    let taken = draft.finish(manifest)?;
+    if taken.manifest.is_noted && taken.manifest.is_complete() {
+        set_backed_up_at(taken.manifest.taken_at);
     }
+    Ok(taken)
 }
 
 /// Before there can be a manifest, the cluster's date of its last backup rises by a millisecond. That quiets no alert. But the
 /// cluster then knows that it has backups, and folders that are put back can be [told](crate::lineage) by their lower date.
-fn finish(
-    draft: Draft,
-    mut manifest: Manifest,
-    set_backed_up_at: impl Fn(u64) -> bool,
-) -> Result<Taken, Error> {
-    let raised = manifest.cluster.backed_up_at.saturating_add(1);
-    let has_answered = set_backed_up_at(raised);
-    (manifest.is_online, manifest.is_noted) = (true, has_answered);
-    let taken = draft.finish(manifest)?;
-    if has_answered && taken.manifest.is_complete() {
-        set_backed_up_at(taken.manifest.taken_at);
+fn note(
+    manifest: Manifest,
+    set_backed_up_at: impl Fn(u64) -> Option<Arc<Cluster>>,
+) -> Result<Manifest, Error> {
+    let then = &manifest.cluster;
+    let now = set_backed_up_at(then.backed_up_at.saturating_add(1));
+    // Until now, no erasure has asked for an archive.
+    if then.backed_up_at == 0 && now.as_ref().is_some_and(|now| now.erase_before != then.erase_before) {
+        return Err(Error::Unavailable("an erasure has been ordered meanwhile".into()));
     }
-    Ok(taken)
+    Ok(Manifest { is_online: true, is_noted: now.is_some(), ..manifest })
 }
 
 impl RunningCluster<'_> {

@@ -118,11 +118,14 @@ fn back_up_cluster(
     let source =
         RunningCluster { client: client.clone(), description, streams_per_node, patience, report: &report };
     let set_backed_up_at = |time| {
-        let set = call(&client, async |client| client.record_backup(time).await);
+        let set = call(&client, async |client| {
+            client.record_backup(time).await?;
+            client.describe().await
+        });
         set.inspect_err(|error| {
             note!("warning: the cluster's metric of its last backup may not show this one: {error}")
         })
-        .is_ok()
+        .ok()
     };
     match runnel_archive::back_up_cluster(source, &open()?, options, set_backed_up_at) {
         Err(Error::Denied(error)) => Err(Failure::Refused(error).into()),

@@ -188,13 +188,17 @@ async fn an_erasure_that_has_waited_for_the_first_backup_asks_for_its_archive() 
         }
         None
     });
-    let backup = history.begin_with(&store, "backup --to");
+    let backup = history.begin_with(&store, "backup --json --to");
     is_uploading.recv_timeout(PATIENCE).unwrap();
     history.run("channel purge alice/ --force").await.ok();
     let erasure = history.cluster.begin("cluster erase");
     until("the erasure is ordered", async || history.cluster.description().await.erase_before != 0).await;
     drop(may_go_on);
-    backup.end().await.ok();
+    assert_eq!(
+        backup.end().await.json()["channels"],
+        0,
+        "after a restart, the erasure would not have waited"
+    );
     let ended = erasure.end().await;
     assert!(ended.status != Some(0) && ended.stderr.contains("--archive"), "{ended:?}");
 }
