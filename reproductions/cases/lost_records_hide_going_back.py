@@ -53,6 +53,9 @@ def restored(*flags: str) -> int:
     return sum('"lost' in line for line in listed)
 
 
+# The damaged backup may have recorded deletions, so the one before may be blocked. The restore's error advises this.
+if HARM == "lost" and "blocked" in cluster.cli("backup", "list", archive, check=True).stdout:
+    os.remove(f"{archive}/backups/{backups[-1]}/manifest")
 plain = restored()
 erased = cluster.cli("cluster", "erase", "--archive", archive)
 undeleted = restored("--undelete")
