@@ -6,11 +6,11 @@
 
 **Cause.** [2213](2213-a-removed-node-kept-deleted-data.md) took a disk that had served for the one that had been drained.
 
-**Fix.** A node deletes its data only if it has seen its shards leave, or else was not vouched for and has had heartbeats, since its start, from most of the control group that the removal's description names. They send none to a removed node. Otherwise it keeps the data, and warns.
+**Fix.** A node deletes its data only if it has seen its shards leave, or else was not vouched for and has had heartbeats, since its start, from all of its remaining peers and most of the control group that the removal's description names. They send none to a removed node. Otherwise it keeps the data, and warns.
 
 **What failed.** At first it had to have seen its shards leave. An independent test showed that a cut of 3 s then left deleted text behind: `a-short-cut-leaves-deleted-text-on-a-removed-node`.
-The heartbeats alone were too weak, since the control group may be copies too: `rolled-back-seats-make-removed-copies-delete-their-data`.
+The heartbeats alone were too weak, since the control group may be copies too: `rolled-back-seats-make-removed-copies-delete-their-data`. A restart forgets a vouch, so every peer must have been heard: `restarted-copies-of-removed-nodes-delete-their-data`.
 
-**Tests.** Those three cases, which `scripts/test` runs.
+**Tests.** Those four cases, which `scripts/test` runs.
 
-**Limit.** Copies of most of a cluster that start on each other's word still pass, also at a restart after a vouch. An exact rule would have the removal name the process that it is for.
+**Limit.** A copy still passes if all of its witnesses, its other peers and the control group are copies too. An exact rule would have the removal name the process that it is for.

@@ -94,7 +94,8 @@ pub struct NodeView {
     pub own_copies: BTreeSet<ShardId>,
     /// The index has shown damage and has not been scrubbed since, so no other node may count on this one's copies.
     pub is_index_doubted: bool,
-    /// The node has been removed, and had had heartbeats from most of the present control group, which sends none to a removed node.
+    /// The node has been removed, and had had heartbeats from all its remaining peers and most of the present control group.
+    /// A removed node gets none, except from old copies.
     pub ran_before_removal: bool,
     /// It has been removed, and had no shards by the description that it had until then.
     pub was_empty_before_removal: bool,
@@ -142,7 +143,10 @@ impl NodeView {
             if cluster.has_removed(self.node) && !self.cluster.has_removed(self.node) {
                 let seats = || cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.node_ids());
                 let was_heard = |seat: &NodeId| self.peers.all.get(seat).is_some_and(|peer| peer.run > 0);
-                self.ran_before_removal = 2 * seats().filter(was_heard).count() > seats().count();
+                let mut needed =
+                    self.peers.all.iter().filter(|(node, peer)| peer.needed && !cluster.has_removed(**node));
+                self.ran_before_removal = 2 * seats().filter(was_heard).count() > seats().count()
+                    && needed.all(|(node, _)| was_heard(node));
                 self.was_empty_before_removal = self.cluster.shards_on(self.node).next().is_none();
             }
             self.cluster.clone_from(cluster);
