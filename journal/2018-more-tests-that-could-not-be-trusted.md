@@ -6,6 +6,8 @@
 |---|---|---|
 | Seed 6000015032015: a follow outstayed its wait | It was asked at 10.07 s, while the bucket hung, and answered at 10.07 s plus the timeout of 8 s. The faults had ended at 10.29 s, and the judge took the calm to begin 2 s later. | The calm begins when the last hung request has timed out, and lasts as long as before. |
 | Seeds 2000026400035 and 2000026000006: a healed cluster takes no calls | The first is the small budget for sessions after splits. The second has the same message, and was not traced. | That budget is fixed. |
+| Seed 2000007920023: a channel is not listed | A split took effect 90 ms before the listing, and was still pending in the description. The simulator asked only the parent. | It reads back once no split is pending. |
+| Seed 2000012420027: status blames a fault that is not there | Status was right. Node 1 had missed a split, and had no copy of the upper half. The judge knew only of bad disks and moves. | It knows of splits too. |
 | The documents' commands with `--bucket` or port 7500 | They were passed over. | They run, against SeaweedFS and against the example's handler. |
 | The missed plant of reclaiming that trusts the parent's unread lives | It changes nothing, by the code. A split begins an era in both halves, and `Summary::fate` lets no piece from before the present era go unasked. | None |
 | The missed plant of a backup whose leaders go on too early | No call fits into that moment on one machine. | None. The mutant `backup-cuts-nodes-at-different-moments` widens the moment. |

@@ -230,7 +230,9 @@ impl Judge {
                 Cause::DiskFull => machine.is_disk_filled,
                 Cause::SlowDisk => !machine.writes(),
                 Cause::CatchingUp => {
-                    machine.is_disk_bad || self.cluster.shards_on(node).any(Shard::is_moving)
+                    // A node that has missed a split has yet to get its upper half.
+                    let may_be_new = |shard: &Shard| shard.is_moving() || shard.parent != 0;
+                    machine.is_disk_bad || self.cluster.shards_on(node).any(may_be_new)
                 }
                 Cause::Partition => conditions.has_cut_link(node),
                 Cause::SlowLinks => conditions.has_slow_link(node),
