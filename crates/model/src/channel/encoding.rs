@@ -3,7 +3,8 @@
 //! ```text
 //! record  2 * era + uncounted | life | last | active_at | aged | counts | (stamp | bytes)* | part* | writers? | groups | extras? | run
 //! writers 126 | see [`Writers::encode`], only if some token's subject has written it
-//! groups  count, cursor*, or else 127 | suspended_without_groups_until, if that is not 0
+//! groups  count, cursor*, or else 127 | suspended_without_groups_until, if that is not 0,
+//!         or 125 | overtime | the same, if it is a time of day
 //! counts  stamps + 16 * parts + 128 if it has [extras](super::form)
 //! part    messages | bytes | active_at - since
 //! stamp   last - seq | active_at - time
@@ -14,7 +15,7 @@
 //! skip    7 | 2 * round_after_skip + may_fail_late, only if that is not 0
 //! failure 6 | deaths | reason, only if there is either
 //! deaths  worker_deaths + 256 * doubtful_deaths + 65536 * awaits_parking
-//! timed   12 | overtime, only if a suspension is until a time of day
+//! timed   12 + is_operator_s_time | until_time | overtime, only if a suspension is until a time of day
 //! rare    0, or 1 + parked | round | suspended_until | retry_at | attempts,
 //!         or under an operator's suspension 4 + parked | the same | operator_suspended_until,
 //!         with 8 in place of 4 if that is for every group,
@@ -45,12 +46,14 @@ const SUSPENDED_WITH_EVERY_GROUP: u8 = 8;
 const SERVED: u8 = 10;
 /// Precedes a cursor's `served_before_loan`.
 const SERVED_BEFORE_LOAN: u8 = 11;
-/// Precedes the last tag of a cursor that is suspended until a time of day.
+/// Precedes the last tag of a cursor that is suspended until a time of day. It is one higher if an operator gave one.
 const UNTIL_TIME: u8 = 12;
 /// Stands in place of the count of cursors, which is 0, in a record that is suspended while its topic has no groups.
 const SUSPENDED_WITHOUT_GROUPS: u8 = 127;
 /// Stands in place of the count of cursors, and is followed by the record's writers and then by that count.
 const WRITERS: u8 = 126;
+/// Precedes [`SUSPENDED_WITHOUT_GROUPS`], if that suspension is until a time of day.
+const UNTIL_TIME_WITHOUT_GROUPS: u8 = 125;
 /// Above any count of stamps and parts, so that only a record with extras takes a second byte for it.
 const HAS_EXTRAS: u8 = 128;
 
@@ -107,6 +110,10 @@ impl Record {
         if self.suspended_without_groups_until == 0 {
             out.number(self.cursors.len() as u64);
         } else {
+            if let Some(overtime) = self.overtime_without_groups {
+                out.push(UNTIL_TIME_WITHOUT_GROUPS);
+                out.number(overtime);
+            }
             out.push(SUSPENDED_WITHOUT_GROUPS);
             out.number(self.suspended_without_groups_until);
         }
@@ -138,8 +145,9 @@ impl Record {
                 out.number(u32::from_le_bytes(deaths));
                 out.string(reason.as_bytes());
             }
-            if cursor.is_until_time {
-                out.push(UNTIL_TIME);
+            if cursor.until_time != 0 {
+                out.push(UNTIL_TIME + u8::from(cursor.is_operator_s_time));
+                out.number(cursor.until_time);
                 out.number(cursor.overtime);
             }
             let rare = [cursor.round, cursor.suspended_until, cursor.retry_at, cursor.attempts.into()];
@@ -222,6 +230,10 @@ impl Record {
             record.writers = Writers::decode(reader)?;
             cursors = reader.number()?;
         }
+        record.overtime_without_groups = None;
+        if cursors == UNTIL_TIME_WITHOUT_GROUPS {
+            (record.overtime_without_groups, cursors) = (Some(reader.number()?), reader.number()?);
+        }
         (cursors, record.suspended_without_groups_until) = match cursors {
             SUSPENDED_WITHOUT_GROUPS => (0, reader.number()?),
             count => (count, 0),
@@ -256,8 +268,9 @@ impl Record {
                 record.set_failure_reason(cursor.group, reason);
                 paused = reader.number()?;
             }
-            if paused == UNTIL_TIME {
-                (cursor.is_until_time, cursor.overtime) = (true, reader.number()?);
+            if paused == UNTIL_TIME || paused == UNTIL_TIME + 1 {
+                cursor.is_operator_s_time = paused != UNTIL_TIME;
+                (cursor.until_time, cursor.overtime) = (reader.number()?, reader.number()?);
                 paused = reader.number()?;
             }
             if paused == LOAN {

@@ -34,8 +34,11 @@ impl Lead {
 impl Record {
     /// Works out by how much the log must pass each of the record's times of day.
     pub fn follow(&mut self, lead: Lead) {
-        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_until_time) {
-            cursor.overtime = lead.at(cursor.suspended_until);
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.until_time != 0) {
+            cursor.overtime = lead.at(cursor.until_time);
+        }
+        if let Some(overtime) = &mut self.overtime_without_groups {
+            *overtime = lead.at(self.suspended_without_groups_until);
         }
         if let Some(extras) = &mut self.extras
             && let Some(Expiry::ExpiresAt(time)) = extras.form.expiry

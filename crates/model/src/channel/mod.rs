@@ -75,6 +75,8 @@ pub struct Record {
     pub cursors: SmallVec<[Cursor; 1]>,
     /// While the topic has no groups, the end of an operator's suspension of every group, or 0. The next group takes it over.
     pub suspended_without_groups_until: LogTime,
+    /// If that is a time of day, its [`Cursor::overtime`].
+    overtime_without_groups: Option<u64>,
     /// The size and age of what is unread.
     pub backlog: Backlog,
     /// The newest message that has outlived the topic's `history`. Until one has, its `time` is that of the first message.
@@ -114,10 +116,12 @@ pub struct Cursor {
     pub may_fail_late: bool,
     /// The end of the latest suspension.
     pub suspended_until: LogTime,
-    /// Whether a suspension that is in force is until a time of day, and not for a duration.
-    pub is_until_time: bool,
-    /// If so, by how much the log's time must pass that end, because of its [`Lead`].
+    /// The latest time of day until which the holder or an operator has suspended it, or 0 if both gave durations.
+    pub until_time: u64,
+    /// By how much the log's time must pass that, because of its [`Lead`].
     pub overtime: u64,
+    /// Whether the operator gave a time of day.
+    pub is_operator_s_time: bool,
     /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring
     /// `suspended_until` forward to before this time.
     pub operator_suspended_until: LogTime,
@@ -181,6 +185,7 @@ impl Record {
             active_at,
             cursors,
             suspended_without_groups_until,
+            overtime_without_groups,
             backlog,
             aged,
             stamps,
@@ -196,6 +201,7 @@ impl Record {
         self.active_at = *active_at;
         copy_all(&mut self.cursors, cursors);
         self.suspended_without_groups_until = *suspended_without_groups_until;
+        self.overtime_without_groups = *overtime_without_groups;
         self.backlog.copy_from(backlog);
         self.aged = *aged;
         copy_all(&mut self.stamps, stamps);
@@ -220,7 +226,18 @@ impl Record {
     #[inline]
     fn suspended_until(&self) -> LogTime {
         let ends = self.cursors.iter().map(Cursor::resumes_at);
-        ends.fold(self.suspended_without_groups_until, LogTime::max)
+        ends.fold(self.resumes_without_groups_at(), LogTime::max)
+    }
+
+    #[inline]
+    fn resumes_without_groups_at(&self) -> LogTime {
+        self.suspended_without_groups_until.saturating_add(self.overtime_without_groups.unwrap_or(0))
+    }
+
+    /// Ends the suspension that waits for the topic's next group.
+    #[inline]
+    pub fn resume_without_groups(&mut self) {
+        (self.suspended_without_groups_until, self.overtime_without_groups) = (0, None);
     }
 
     /// When the last of its leases lapses, or 0 if it has none.
@@ -368,7 +385,7 @@ impl Cursor {
     /// The log's time at which its suspension ends, or 0 if it has none.
     #[inline]
     fn resumes_at(&self) -> LogTime {
-        self.suspended_until.saturating_add(self.overtime)
+        self.suspended_until.max(self.until_time.saturating_add(self.overtime))
     }
 
     /// What clients are told of it.

@@ -96,9 +96,9 @@ impl Record {
     fn end_forgotten_life(&mut self, topic: &Topic) {
         // Nor was the name suspended any more, so no group may inherit that.
         self.cursors.iter_mut().for_each(|cursor| cursor.suspends_new_groups = false);
-        self.suspended_without_groups_until = 0;
+        self.resume_without_groups();
         // A later lead must not bring such a suspension back either.
-        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_until_time) {
+        for cursor in self.cursors.iter_mut().filter(|cursor| cursor.until_time != 0) {
             cursor.operator_suspended_until = 0;
             cursor.end_holder_s_suspension();
         }
@@ -125,8 +125,8 @@ impl Record {
         for cursor in &mut self.cursors {
             cursor.clear_ended_pauses(now);
         }
-        if self.suspended_without_groups_until <= now {
-            self.suspended_without_groups_until = 0;
+        if self.resumes_without_groups_at() <= now {
+            self.resume_without_groups();
         }
         self.close_if_abandoned(now);
         let idle = self.lives_until(topic) < now;
@@ -156,7 +156,11 @@ impl Record {
         let suspended = self.cursors.iter().find(|cursor| cursor.suspends_new_groups);
         let until = suspended.map_or(self.suspended_without_groups_until, |it| it.operator_suspended_until);
         new.suspend_with_every_group(until);
-        new.is_until_time = suspended.is_some_and(|it| it.is_until_time);
+        let is_time = suspended.map_or(self.overtime_without_groups.is_some(), |it| it.is_operator_s_time);
+        if is_time {
+            new.note_time_of_day(Requester::Operator, until);
+        }
+        self.overtime_without_groups = (is_time && topic.groups.is_empty()).then_some(0);
         self.suspended_without_groups_until = if topic.groups.is_empty() { until } else { 0 };
         let was_read = self.read_by_all();
         let cursor = |group| self.cursor(group).copied().unwrap_or(Cursor { group, ..new });
@@ -486,8 +490,10 @@ impl Cursor {
         if self.retry_at <= now {
             self.retry_at = 0;
         }
-        if self.operator_suspended_until.saturating_add(self.overtime) <= now {
-            (self.operator_suspended_until, self.suspends_new_groups) = (0, false);
+        let overtime = if self.is_operator_s_time { self.overtime } else { 0 };
+        if self.operator_suspended_until.saturating_add(overtime) <= now {
+            (self.operator_suspended_until, self.suspends_new_groups, self.is_operator_s_time) =
+                (0, false, false);
         }
         if self.resumes_at() <= now {
             self.end_holder_s_suspension();
@@ -498,20 +504,25 @@ impl Cursor {
     #[inline]
     pub(super) fn end_holder_s_suspension(&mut self) {
         self.suspended_until = self.operator_suspended_until;
-        if self.suspended_until == 0 {
-            (self.is_until_time, self.overtime) = (false, 0);
-        }
+        self.is_operator_s_time &= self.suspended_until != 0;
+        (self.until_time, self.overtime) =
+            if self.is_operator_s_time { (self.suspended_until, self.overtime) } else { (0, 0) };
+    }
+
+    /// Says that the suspension which has just been made is until a time of day.
+    pub fn note_time_of_day(&mut self, by: Requester, until: u64) {
+        self.until_time = self.until_time.max(until);
+        self.is_operator_s_time |= by == Requester::Operator && until != 0;
     }
 
     /// Replaces any earlier suspension, and hands back what is uncommitted. A holder's suspension lasts at
     /// least until an operator's ends.
     pub fn suspend(&mut self, by: Requester, until: LogTime) {
-        if by == Requester::Operator || self.operator_suspended_until == 0 {
-            (self.is_until_time, self.overtime) = (false, 0);
-        }
         if by == Requester::Operator {
             (self.operator_suspended_until, self.suspends_new_groups) = (until, false);
+            self.is_operator_s_time = false;
         }
+        self.end_holder_s_suspension();
         self.suspended_until = until.max(self.operator_suspended_until);
         self.hand_back();
     }

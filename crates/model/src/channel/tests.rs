@@ -87,7 +87,7 @@ impl Shard {
             "suspend_all" => record.cursors.iter_mut().for_each(|it| it.suspend_with_every_group(a)),
             "suspend_all_until" => record.cursors.iter_mut().for_each(|it| {
                 it.suspend_with_every_group(a);
-                it.is_until_time = true;
+                it.note_time_of_day(Requester::Operator, a);
             }),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.check_fencing_token(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,

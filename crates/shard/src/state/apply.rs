@@ -772,7 +772,7 @@ impl State {
                 );
             }
             Change::Resume if group == EVERY_GROUP && record.suspended_without_groups_until != 0 => {
-                record.suspended_without_groups_until = 0;
+                record.resume_without_groups();
             }
             Change::Resume => {
                 for cursor in named_cursors(record, hold)? {
@@ -833,7 +833,9 @@ fn suspend(
         } else {
             cursor.suspend(by, until);
         }
-        cursor.is_until_time |= is_time && until != 0;
+        if is_time {
+            cursor.note_time_of_day(by, until);
+        }
         paused = cursor.paused();
     }
     Ok(paused.into())

@@ -41,8 +41,11 @@ pub struct Cursor {
     pub paused: Paused,
     /// The end of the latest suspension by an operator, which may have passed.
     pub operator_until: u64,
-    /// If a suspension is until a time of day, by how much the log's time is ahead of that.
-    pub lead: Option<Lead>,
+    /// The latest time of day until which it is suspended, or 0, and by how much the log's time is ahead of that.
+    pub time_of_day: u64,
+    pub lead: Lead,
+    /// Whether the operator gave a time of day.
+    pub is_operator_s_time: bool,
     /// Whether that operator named no group.
     pub is_for_all: bool,
     /// How many of the attempts were deaths of workers.
@@ -82,23 +85,29 @@ pub struct Channel {
     pub cursors: BTreeMap<u32, Cursor>,
     /// The end of a suspension of every group that waits for the topic to have one again, or 0.
     pub awaiting_until: u64,
+    /// Whether that is a time of day.
+    pub is_awaiting_time: bool,
     /// The log's lead, if the topic's times of day allow for it.
     pub lead: Option<Lead>,
 }
 
 impl Cursor {
     pub fn opens_at(&self) -> u64 {
-        if self.paused.parked {
-            NEVER
-        } else {
-            self.in_log(self.paused.suspended_until).max(self.paused.retry_at)
+        if self.paused.parked { NEVER } else { self.resumes_at().max(self.paused.retry_at) }
+    }
+
+    /// The log's time at which its suspensions end.
+    fn resumes_at(&self) -> u64 {
+        match (self.paused.suspended_until, self.time_of_day) {
+            (end @ 0, _) | (end, 0) => end,
+            (end, time) => end.max(time.saturating_add(self.lead.at(time))),
         }
     }
 
-    /// The log's time at which the end of one of its suspensions comes.
-    pub fn in_log(&self, end: u64) -> u64 {
-        let lead = self.lead.filter(|_| end != 0).unwrap_or_default();
-        end.saturating_add(lead.at(self.paused.suspended_until))
+    /// Leaves only the operator's suspension.
+    pub fn drop_holder_s_suspension(&mut self) {
+        self.paused.suspended_until = self.operator_until;
+        self.time_of_day = if self.is_operator_s_time { self.operator_until } else { 0 };
     }
 
     /// Counts the death of the worker that has this loan, if it still does.
@@ -170,7 +179,14 @@ fn essence(form: &Form) -> String {
 impl Channel {
     pub fn new(topic: Rc<Topic>) -> Channel {
         let cursors = topic.groups.iter().map(|group| (group.id, Cursor::default())).collect();
-        Channel { topic, life: Life::default(), cursors, awaiting_until: 0, lead: None }
+        Channel {
+            topic,
+            life: Life::default(),
+            cursors,
+            awaiting_until: 0,
+            is_awaiting_time: false,
+            lead: None,
+        }
     }
 
     pub fn exists(&self) -> bool {
@@ -219,11 +235,12 @@ impl Channel {
     /// Lets time pass. `is_forgotten` says whether a session has ended.
     pub fn age(&mut self, now: u64, is_forgotten: impl Fn(u64) -> bool) {
         for cursor in self.cursors.values_mut() {
-            if cursor.in_log(cursor.operator_until) <= now {
+            let overtime = if cursor.is_operator_s_time { cursor.lead.at(cursor.time_of_day) } else { 0 };
+            if cursor.operator_until.saturating_add(overtime) <= now {
                 cursor.operator_until = 0;
             }
-            if cursor.in_log(cursor.paused.suspended_until) <= now {
-                (cursor.paused.suspended_until, cursor.lead) = (0, None);
+            if cursor.resumes_at() <= now {
+                (cursor.paused.suspended_until, cursor.time_of_day) = (0, 0);
             }
             if cursor.paused.retry_at <= now {
                 cursor.paused.retry_at = 0;
@@ -233,7 +250,8 @@ impl Channel {
                 Owner::Lease { lapses_at, .. } => lapses_at <= now,
             });
         }
-        if self.awaiting_until <= now {
+        let lead = self.lead.filter(|_| self.is_awaiting_time).unwrap_or_default();
+        if self.awaiting_until.saturating_add(lead.at(self.awaiting_until)) <= now {
             self.awaiting_until = 0;
         }
         let Life { form, written_at, .. } = &mut self.life;
@@ -262,7 +280,10 @@ impl Channel {
         let for_all = self.cursors.values().find(|it| it.is_for_all).map(|it| it.operator_until);
         let until = for_all.unwrap_or(std::mem::take(&mut self.awaiting_until));
         (new.paused.suspended_until, new.operator_until, new.is_for_all) = (until, until, until != 0);
-        new.lead = self.cursors.values().find(|it| it.is_for_all).and_then(|it| it.lead);
+        let is_time = self.cursors.values().find(|it| it.is_for_all).map(|it| it.is_operator_s_time);
+        self.is_awaiting_time = is_time.unwrap_or(self.is_awaiting_time);
+        (new.is_operator_s_time, new.lead) = (self.is_awaiting_time, self.lead.unwrap_or_default());
+        new.drop_holder_s_suspension();
         if topic.groups.is_empty() {
             self.awaiting_until = until;
         }

@@ -13,11 +13,10 @@ impl Cursor {
     }
 
     /// Says whether a pause has ended.
-    pub fn wake(&mut self, effects: &Effects, now: u64) -> bool {
+    pub fn wake(&mut self, effects: &Effects) -> bool {
         let (Some(Group::Wake(wake)), before) = (effects.group, self.paused) else { return false };
         if self.committed < wake.through || self.committed + 1 == wake.also {
-            self.paused.suspended_until =
-                if self.in_log(self.operator_until) > now { self.operator_until } else { 0 };
+            self.drop_holder_s_suspension();
             if !wake.keeps_failures {
                 self.forget_failures();
             }
@@ -36,7 +35,7 @@ impl Channel {
         coverage: &mut Coverage,
     ) {
         let cursor = self.cursors.get_mut(&group).expect("the append was accepted");
-        if cursor.wake(effects, now) {
+        if cursor.wake(effects) {
             coverage.reach("pauses_ended_by_appends");
         }
         match effects.group {

@@ -279,7 +279,7 @@ impl Replay {
                 let mut channel = steps.last().expect("it has had a call").channel.clone();
                 channel.age(self.now, |session| self.forgotten.contains_key(&session));
                 channel.lead = Some(self.lead);
-                channel.cursors.values_mut().for_each(|cursor| cursor.lead = cursor.lead.and(channel.lead));
+                channel.cursors.values_mut().for_each(|cursor| cursor.lead = self.lead);
                 steps.push(Step { place: self.times.len() - 1, channel, is_deletion: false });
             }
         }
@@ -387,7 +387,7 @@ impl Replay {
         let mut cursor = effects.and_then(|(group, ..)| channel.cursors.get(&group).copied());
         // A group that is unknown is refused below, whatever the limits.
         let ends_pause =
-            effects.is_some_and(|(.., effects)| cursor.as_mut().is_none_or(|it| it.wake(&effects, self.now)));
+            effects.is_some_and(|(.., effects)| cursor.as_mut().is_none_or(|it| it.wake(&effects)));
         let appended = channel.append(terms, ends_pause, self.latest, &mut lives)?;
         if self.is_disk_full
             && terms.count == 0
@@ -508,7 +508,7 @@ impl Replay {
             Change::Resume if !is_operator && cursor.paused.parked && cursor.paused.attempts > 0 => {
                 return Err(Code::SuspendedByOperator);
             }
-            Change::Resume if !is_operator && cursor.in_log(cursor.operator_until) > now => {
+            Change::Resume if !is_operator && cursor.operator_until != 0 => {
                 return Err(Code::SuspendedByOperator);
             }
             Change::SuspendUntil(end) | Change::CommitAndSuspend { end, is_time: true, .. } => {
@@ -582,9 +582,13 @@ pub fn suspend(
 ) -> answer::Kind {
     let is_over = until.saturating_add(lead.unwrap_or_default().at(until)) <= now;
     let (until, lead) = if is_over { (0, None) } else { (until, lead) };
-    cursor.lead = lead.or(cursor.lead.filter(|_| !is_operator && cursor.operator_until != 0));
     if is_operator {
-        (cursor.operator_until, cursor.is_for_all) = (until, false);
+        (cursor.operator_until, cursor.is_for_all, cursor.is_operator_s_time) =
+            (until, false, lead.is_some());
+    }
+    cursor.drop_holder_s_suspension();
+    if let Some(lead) = lead {
+        (cursor.time_of_day, cursor.lead) = (cursor.time_of_day.max(until), lead);
     }
     cursor.paused.suspended_until = until.max(cursor.operator_until);
     cursor.hand_back();

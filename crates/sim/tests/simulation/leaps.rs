@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use runnel_client::protocol::{Operation, Suspension};
+use runnel_client::protocol::{HoldOperation, Operation, Suspension};
 use runnel_client::wire::form::Expiry;
 use runnel_client::wire::{Append, Form};
-use runnel_client::{NodeId, Reply, Start};
+use runnel_client::{NodeId, Reply, Start, TopicChange};
 use runnel_sim::{ClientId, EPOCH, LEAPING, Setup, Subject, Terms, World, simulate_all};
 
 use crate::cast::*;
@@ -561,4 +561,41 @@ fn a_leader_delivers_although_its_clock_keeps_jumping() {
             assert_eq!(world.hold(hold).taken.len(), 1);
         });
     }
+}
+
+#[test]
+fn a_duration_is_not_lengthened_by_another_s_suspension_until_a_time() {
+    for is_operator_s_time in [true, false] {
+        unjudged(3, |world, client| {
+            step_clocks(world, &ALL, -20_000);
+            world.run_for(seconds(2));
+            let (hold, ends) = (world.attached(client), world.now() + seconds(5));
+            let mut both = [Suspension::For(seconds(5)), Suspension::Until(EPOCH + ends - seconds(22))];
+            both.rotate_left(is_operator_s_time.into());
+            suspend(world, client, &chat(), both[0]);
+            let suspend = world.call_hold(hold, HoldOperation::Suspend(both[1]));
+            world.outcome(suspend).unwrap();
+            let message = world.sent(client);
+            assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+        });
+    }
+}
+
+#[test]
+fn a_suspension_that_awaits_a_group_goes_by_clocks_that_have_been_set_right() {
+    unjudged(3, |world, client| {
+        let (job, ends) = (Subject::new("scratch", "job"), world.now() + seconds(5));
+        let topic = TopicChange { name: "scratch".into(), ..TopicChange::default() };
+        assert_eq!(world.ask(client, Operation::CreateTopic(topic.clone())), Ok(()));
+        suspend(world, client, &job, Suspension::Until(EPOCH + ends));
+        let remove = TopicChange { remove_groups: vec![GROUP.into()], ..topic.clone() };
+        assert_eq!(world.ask(client, Operation::SetTopic(remove)), Ok(()));
+        step_clocks(world, &ALL, -20_000);
+        world.run_for(seconds(10));
+        let add = TopicChange { add_groups: vec!["new".into()], ..topic };
+        assert_eq!(world.ask(client, Operation::SetTopic(add)), Ok(()));
+        assert_comes_at(world, ends + seconds(20), |world| {
+            world.inspect(client, &job).unwrap().groups[0].paused.unwrap_or_default().suspended_until == 0
+        });
+    });
 }
