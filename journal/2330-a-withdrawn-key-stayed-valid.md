@@ -4,7 +4,7 @@
 
 **Causes.** A node kept its old keys for ever while their file could not be used, although the edit that broke it may have withdrawn one. And `token remove-key` replaced a symbolic link, and left the key in the file behind it.
 
-**Fix.** The node cannot know which keys such a file means, so after five minutes it takes none until the file is mended. That leaves time for a slow copy, and for the alert. The commands write the link's target.
+**Fix.** The node cannot know which keys such a file means, so after five minutes it takes none until the file is mended. That leaves time for a slow copy, and for the alert. The commands write the link's target. They also keep the file's mode and owner, since a tester of this fix saw a strict umask make it unreadable.
 Keeping the keys that the broken text still mentions would have kept one that was commented out.
 
 **Tests.** `no_key_outlasts_five_minutes_of_a_file_that_cannot_be_used` and `tokens::a_key_that_is_removed_through_a_link_leaves_the_file_that_nodes_read`.

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -205,7 +205,15 @@ impl Public {
     fn write(&self, keys: &KeySet) -> Result<()> {
         let path = fs::canonicalize(&self.token_keys).unwrap_or_else(|_| self.token_keys.clone());
         let draft = path.with_added_extension("new");
-        let written = fs::File::create(&draft).and_then(|file| fill(file, &keys.to_json()));
+        let written = fs::File::create(&draft).and_then(|file| {
+            // Nodes must still be able to read it. Only root may give a file away, but its owner may keep its group.
+            if let Ok(old) = fs::metadata(&path) {
+                _ = fchown(&file, Some(old.uid()), Some(old.gid()))
+                    .or_else(|_| fchown(&file, None, Some(old.gid())));
+                file.set_permissions(old.permissions())?;
+            }
+            fill(file, &keys.to_json())
+        });
         written
             .and_then(|()| fs::rename(&draft, &path))
             .with_context(|| format!("writing {}", path.display()))

@@ -1,6 +1,7 @@
 //! Access tokens over time: expiry, renewal, the rotation of keys, and what the logs keep of them.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -132,9 +133,11 @@ async fn keys_rotate_under_traffic() {
 async fn a_key_that_is_removed_through_a_link_leaves_the_file_that_nodes_read() {
     let guarded = Guarded::start(1, &[]);
     std::os::unix::fs::symlink(guarded.keys_file(), guarded.folder.path().join("link.json")).unwrap();
+    fs::set_permissions(guarded.keys_file(), fs::Permissions::from_mode(0o640)).unwrap();
     let id = guarded.signer.id();
     run(&mut command(&guarded, &format!("token remove-key --token-keys link.json {id}"))).await.ok();
     assert!(!fs::read_to_string(guarded.keys_file()).unwrap().contains(id));
+    assert_eq!(fs::metadata(guarded.keys_file()).unwrap().permissions().mode() & 0o777, 0o640);
 }
 
 #[tokio::test(flavor = "multi_thread")]
