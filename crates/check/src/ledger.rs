@@ -9,8 +9,15 @@ pub struct Ledger {
     /// Each with its member's place, from when the application got it until it let go.
     pub loans: Vec<(u32, Span)>,
     pub waits: Vec<Wait>,
-    /// The long times in which some channel may have had its last attempt, or waited for it.
-    pub last_attempts: Vec<Span>,
+    pub last_attempts: Vec<LastAttempt>,
+}
+
+/// A long time in which a channel may have had its last attempt, or waited for it. That can occupy one client of its pool.
+pub struct LastAttempt {
+    pub topic: Name,
+    pub group: Name,
+    pub channel: Name,
+    pub span: Span,
 }
 
 /// A channel that could have been lent for longer than patience, on a healed cluster.

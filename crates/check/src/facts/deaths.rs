@@ -26,6 +26,8 @@ const WAIT_BEFORE_SHARING_MS: u64 = 30_000;
 struct Death {
     /// When the count may have gone up.
     span: Span,
+    /// By then its client had gone, or was in touch again.
+    lost_by: Micros,
     /// By then a call had certainly cleared the count again.
     cleared_by: Micros,
 }
@@ -62,7 +64,11 @@ impl<'d, 'a> Deaths<'d, 'a> {
             let healed = run.unhealed(soon).map(|fault| (fault.end + run.patience).min(FOREVER));
             let span = Span::new(soon.start, healed.fold(soon.end, Micros::max));
             if !channel.all_read(group, Span::new(span.start, loss.end.max(span.start))) {
-                deaths.possible.push(Death { span, cleared_by: deaths.cleared_after(span.end) });
+                deaths.possible.push(Death {
+                    span,
+                    lost_by: loss.end,
+                    cleared_by: deaths.cleared_after(span.end),
+                });
             }
         }
         deaths
@@ -76,9 +82,14 @@ impl<'d, 'a> Deaths<'d, 'a> {
             .count()
     }
 
-    /// The most deaths before `moment` that can have parked nothing, because their loans may have been shared.
-    pub fn most_shared(&self, moment: Micros) -> u32 {
-        let run = self.channel.run;
+    /// The most deaths that can be counted in the span and have parked nothing, because their loans may have been shared.
+    pub fn most_shared(&self, span: Span) -> u32 {
+        let (run, moment) = (self.channel.run, span.end);
+        let ends_in_death = |held: &Span| {
+            let is_its =
+                |death: &Death| death.span.start <= held.end.min(moment) && held.start <= death.lost_by;
+            self.possible.iter().any(|death| is_its(death) && span.start <= death.cleared_by)
+        };
         let loans =
             self.channel.holds.iter().filter(|hold| hold.group == self.group.name && hold.member.is_some());
         let held = loans.map(|loan| Span::new(loan.attach.span.start, loan.let_go_at(run)));
@@ -87,7 +98,9 @@ impl<'d, 'a> Deaths<'d, 'a> {
         let is_late = |held: &Span| {
             held.start <= moment && self.may_isolate(Span::at(held.start - millis(WAIT_BEFORE_SHARING_MS)))
         };
-        held.filter(|held| (is_long(held) || is_late(held)) && self.may_isolate(*held)).count() as u32
+        held.filter(ends_in_death)
+            .filter(|held| (is_long(held) || is_late(held)) && self.may_isolate(*held))
+            .count() as u32
     }
 
     /// Whether a back-off is long enough to be the one with which a doubtful death puts off a parking.

@@ -120,10 +120,10 @@ fn check_attempts<'a>(
         // A death parks later than a fail does: not before the third attempt, nor before one more than the limit.
         (false, true) => {
             let is_fail = matches!(step.operation(), Operation::Fail { .. });
-            let (limit, shared) = (retry.max_attempts.max(2), deaths.most_shared(step.span.end));
+            let (limit, shared) = (retry.max_attempts.max(2), deaths.most_shared(step.span));
             let is_last_chance = paused.attempts <= limit + shared || possible().next().is_some();
             // If a death is doubtful, the channel is held back in place of that attempt, and parked later.
-            let awaits_parking = paused.attempts == limit + shared + 1 && deaths.may_await_parking(paused);
+            let awaits_parking = paused.attempts <= limit + shared + 1 && deaths.may_await_parking(paused);
             !is_fail && (is_last_chance || awaits_parking) && deaths.most_counted(step.span) > 0
         }
         _ => true,

@@ -35,6 +35,10 @@ fn lent(story: &mut Story, messages: u64) {
 
 /// Tells part of a story of another channel.
 fn elsewhere(story: &mut Story, tell: impl FnOnce(&mut Story)) {
+    in_channel(story, "other", tell);
+}
+
+fn in_channel(story: &mut Story, name: &str, tell: impl FnOnce(&mut Story)) {
     let before = story.events.len();
     tell(story);
     for event in &mut story.events[before..] {
@@ -42,7 +46,7 @@ fn elsewhere(story: &mut Story, tell: impl FnOnce(&mut Story)) {
         | Event::Delivery(Delivery { channel, .. })
         | Event::HoldEnd(HoldEnd { channel, .. }) = event
         {
-            *channel = "other".into();
+            *channel = name.into();
         }
     }
 }
@@ -227,4 +231,51 @@ fn an_attempt_without_a_fail_needs_a_worker_that_may_have_died() {
         gone(story);
         shows(story, Paused { attempts: 1, parked: bug, ..Paused::default() });
     });
+}
+
+/// Has one worker after another borrow the first message, and die after so long.
+fn lose_workers(story: &mut Story, lives_ms: &[u64]) {
+    story.send(at(1));
+    for (number, &life_ms) in lives_ms.iter().enumerate() {
+        let client = format!("victim-{number}");
+        join_patiently(story, &client, "ch");
+        borrow(story, &client, at(0));
+        story.take(&client, at(1));
+        story.wait(life_ms);
+        story.events.push(Event::Gone { client: client.as_str().into(), at: story.now() });
+    }
+}
+
+/// Adds a member with room for two loans, which never overrun.
+fn join_patiently(story: &mut Story, client: &str, prefix: &str) {
+    join(story, client, prefix);
+    let Some(Event::Join(join)) = story.events.last_mut() else { unreachable!() };
+    (join.room, join.deadline_ms) = (2, 600_000);
+}
+
+#[test]
+fn a_death_in_a_last_attempt_parks_nothing_only_if_that_can_have_been_shared() {
+    plant(Fail, "parking does not agree", |story, bug| {
+        lose_workers(story, &[10, 10, if bug { 1_000 } else { 6_000 }]);
+        story.inspect(at(0), at(1)).groups[0].paused = Paused { attempts: 3, ..Paused::default() };
+    });
+}
+
+#[test]
+fn a_last_attempt_excuses_one_idle_client_of_its_own_pool() {
+    for (workers, prefix) in [(&["x", "y"][..], ""), (&["x"], "other")] {
+        plant(Lending, "was not lent", |story, bug| {
+            lose_workers(story, &[10, 10]);
+            for client in if bug { workers } else { &["x"] } {
+                join_patiently(story, client, if bug { prefix } else { "" });
+                in_channel(story, &format!("other-{client}"), |story| {
+                    story.send(at(1));
+                    borrow(story, client, at(0));
+                    story.take(client, at(1));
+                });
+            }
+            elsewhere(story, |story| _ = story.send(at(1)));
+            story.wait(PATIENCE_MS + 1_000);
+        });
+    }
 }
