@@ -8,7 +8,7 @@
 That needs the queued turns to have ended, since the broker keeps whatever is unread, and to have copies, which none has that was stopped in the queue or that `a6452b6b` has answered.
 
 **Still open** is what is left. There a trim only hides the answer, as before, and a later trim takes it (`test_a_trim_takes_an_answer_that_lies_behind_an_unfinished_message`). The first version left such turns untrimmed instead. An independent test showed that one wait then kept old words in every read and in the model's history, and on disk all the same.
-It also found a turn that never started, since a quota had no room for its copy. Such a turn now starts without one.
+It also found a turn that never started, since a quota had no room for its copy. Such a turn now starts without one. And a checkpoint by `a6452b6b` dropped what a trim had carried, so a reader that meets one now reads the `trim` record too (`test_an_earlier_library_s_checkpoint_hides_no_carried_turn`).
 
 | Option | Why not |
 |---|---|

@@ -8,5 +8,6 @@
 Knowing a run by its place in the source would fail at each deploy and in loops, and an AG-UI agent is any function, so it has no identity. A handler that skips a run for some other cause, such as the number of its attempt, cannot be noticed, and needs names.
 
 An independent test then found that a run which had raised kept its number, so its retry's steps were lost to a later attempt that needed no retry. It now gives the number back.
+It also found that a deploy which put a wait before a waiting run restarted that run. So a run is passed over only if it has stored its end, which costs one more step for each run that stores any (`test_a_deploy_that_asks_before_a_waiting_run_does_not_restart_it`).
 
 **Test.** `test_a_retried_run_keeps_its_approval` and `test_a_skipped_run_leaves_its_approval_to_no_other`.

@@ -6,4 +6,6 @@
 
 **Fix.** It keeps as many of the latest ids and keys as fit, and an `ids` record takes more.
 
+**Still open** is `a-long-queue-outgrows-its-trim-record`. The record also names each turn that was queued at its cut. A later trim, with fewer behind it, succeeds.
+
 **Test.** `test_a_trim_fits_in_a_topic_that_takes_only_small_messages`.

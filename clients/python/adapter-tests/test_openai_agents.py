@@ -233,3 +233,21 @@ async def test_half_an_emoji_fails_no_turn(model: StandIn, turns: Turns) -> None
         for content in ("Thanks \ud83d", "Hello?"):
             await turns.send("c", content)
             await latest(turns, status="completed")
+
+
+async def test_a_deploy_that_asks_before_a_waiting_run_does_not_restart_it(
+    model: StandIn, turns: Turns
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        if turn.attempt > 1:
+            await turn.wait("consent", {"arguments": {}})
+        async for chunk in run(shop.agent, turn):
+            yield chunk
+
+    shop, model.script = Shop(needs_approval=True), [[call("1", "refund", order=7)], ["Done."]]
+    async with answering(turns, answer):
+        await turns.send("c", "Refund order 7")
+        await decide(turns, 7, True)
+        await decide(turns, None, True)
+        await latest(turns, status="completed", text="Done.")
+    assert shop.refunds == [7]

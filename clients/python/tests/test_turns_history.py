@@ -466,3 +466,31 @@ async def test_a_later_trim_takes_the_answer_that_one_has_hidden(
     # This spares the second turn, unless the machine is slow.
     await turns.trim("c", time.time() - (waiting["started_at"] or 0) / 1000 - 0.1)
     assert b"secret" not in await stored(client, topic, "c")
+
+
+async def test_an_earlier_library_s_checkpoint_hides_no_carried_turn(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    async def add(*records: dict[str, Any]) -> runnel.Position:
+        return (
+            await client.append(
+                "ada/c", [json.dumps(it, separators=(",", ":")) for it in records], topic=topic
+            )
+        ).end
+
+    life = (await add({"type": "message", "id": "a"}, {"type": "message", "id": "b", "content": "kept"})).life
+    await add({"type": "stop", "id": "a"}, {"type": "start", "id": "b", "epoch": 1, "content": "kept"})
+    state = {"life": life, "seq": 3, "summary": {"title_seq": 1}, "turns": []}
+    carried = [{"seq": 2, "id": "b", "parent": "a", "size": 0, "created_at": 1}]
+    await add(
+        {"type": "end", "id": "b", "status": "completed"},
+        {"type": "trim", "state": {**state, "carried": carried}},
+    )
+    end = await add(*50 * [{"type": "wake"}])
+    summary = {"title_seq": 1, "trim": {"seq": 6, "first": 4, "size": 0}}
+    await add({"type": "checkpoint", "state": {**state, "seq": end.seq, "summary": summary}})
+    await turns.send("ada/c", "later")
+    # With this group, a list goes by the records, although the channel has lost none.
+    await client.admin.set_topic(topic, add_groups=["audit"])
+    await client.admin.describe()
+    assert await titles(turns) == [("ada/c", "kept")]

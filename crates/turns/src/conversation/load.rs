@@ -130,10 +130,16 @@ impl Conversation {
                 if let Some(trim) = trim {
                     self.transcript.trim(trim);
                 }
-                trim = self.transcript.summary.trim;
                 if first > self.transcript.first() {
                     return Err(self.lost_start());
-                } else if is_from_start || self.has(want) {
+                }
+                if let Some(Trim { seq, oldest: None, .. }) = self.transcript.summary.trim
+                    && let Some(start) = self.checkpoint_at(seq).await?
+                {
+                    self.transcript.summary.trim = Some(start.as_trim(seq));
+                }
+                trim = self.transcript.summary.trim;
+                if is_from_start || self.has(want) {
                     return Ok(());
                 }
             } else if start == first {
@@ -148,8 +154,6 @@ impl Conversation {
         self.transcript = Transcript::new(life);
         if let Some(trim) = trim {
             let start = self.checkpoint_at(trim.seq).await?.ok_or_else(|| self.lost_start())?;
-            // The copy of a trim in a checkpoint of a6452b6b does not say which turns it has carried.
-            let trim = start.as_trim(trim.seq);
             self.transcript = Transcript::restore(start);
             self.transcript.trim(trim);
         }

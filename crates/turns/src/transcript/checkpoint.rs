@@ -99,14 +99,14 @@ pub struct Trim {
     pub first: u64,
     /// The size of all that has been trimmed.
     pub size: u64,
-    /// The `seq` of the first turn that it has kept without its message.
+    /// The `seq` of the first turn that it has carried, or else `first`. A checkpoint of a6452b6b leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub carried: Option<u64>,
+    pub oldest: Option<u64>,
 }
 
 impl Trim {
     pub fn oldest(self) -> u64 {
-        self.carried.unwrap_or(self.first)
+        self.oldest.unwrap_or(self.first)
     }
 }
 
@@ -156,7 +156,7 @@ impl Checkpoint {
     pub fn as_trim(&self, seq: u64) -> Trim {
         let kept = self.turns.iter().map(|turn| turn.size).chain(self.carried.iter().map(|turn| turn.size));
         let (size, carried) = (kept.fold(self.summary.size, u64::saturating_sub), self.carried.first());
-        Trim { seq, first: self.first(), size, carried: carried.map(|turn| turn.seq) }
+        Trim { seq, first: self.first(), size, oldest: Some(carried.map_or(self.first(), |turn| turn.seq)) }
     }
 
     /// Drops the oldest ids and keys until it fits in a `trim` record. Gives the ids that it had, if it has dropped any.

@@ -46,7 +46,7 @@ async def run(
     except (Exception, asyncio.CancelledError):
         own.fail()
         raise
-    own.end()
+    await own.end()
 
 
 async def _answer(

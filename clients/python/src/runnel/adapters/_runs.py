@@ -45,7 +45,10 @@ class Run:
         self._waits.add(name)
         return await self._turn.wait(name, prompt, timeout=timeout)
 
-    def end(self) -> None:
+    async def end(self) -> None:
+        """Only a run that has ended can be skipped."""
+        if self._number and self.step_name(1) in self._turn.steps:
+            await self._turn.step(f"{self._kind}-{self.prefix}ended", dict)
         self._begun_at_end = set(self._turn._begun)
 
     def fail(self) -> None:
@@ -69,7 +72,8 @@ class Run:
             place = [*self._scope, self._number]
             prefix = "" if place == [1] else _prefix_of(place)
             stored = steps.get(f"{self._kind}-{prefix}1", {})
-            if self._after.issubset(stored.get(AFTER, self._after)):
+            has_ended = f"{self._kind}-{prefix}ended" in steps
+            if not has_ended or self._after.issubset(stored.get(AFTER, self._after)):
                 return prefix
 
 

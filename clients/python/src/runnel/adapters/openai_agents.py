@@ -121,7 +121,7 @@ async def run(
                 own.fail()
             raise
         if not result.interruptions:
-            own.end()
+            await own.end()
             return
         # The state has the context.
         start, context = result.to_state(), None
