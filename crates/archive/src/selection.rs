@@ -287,7 +287,9 @@ impl Filter<'_> {
         let born = if channel.life == 0 { summary.lives } else { channel.life };
         let has_changed_since = |time: u64| {
             // A suspension keeps a channel from expiring, and the record does not say when it began.
-            let may_be_newer = |it: Record| it.active_at > summary.latest_for(time) || it.is_suspended();
+            let is_suspended =
+                || summary.record(TopicId(channel.topic), &channel.record).is_ok_and(|it| it.is_suspended());
+            let may_be_newer = |it: Record| it.active_at > summary.latest_for(time) || is_suspended();
             let was_used = || Record::decode(&channel.record).is_ok_and(may_be_newer);
             time < summary.time && (was_used() || eras.is_some_and(|eras| eras.present().from > time))
         };

@@ -1,7 +1,7 @@
 //! Backups of a history that forks, by restores, salvages and folders that are put back.
 
 use runnel_bench::cluster::disk;
-use runnel_client::NodeId;
+use runnel_client::{NodeId, Start};
 
 use crate::harness::disasters::{A, B, C, salvage};
 use crate::harness::history::History;
@@ -107,6 +107,28 @@ async fn the_death_of_a_channel_says_nothing_of_a_backup_in_which_it_has_since_b
     history.run("cluster erase --archive archive").await.failed(1, &tuesday);
     history.restore(&format!("--backup {tuesday}")).await;
     assert_eq!(history.bodies("chat").await, ["hello"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_suspension_that_has_ended_brings_no_deleted_channel_back() {
+    let mut history = History::begin();
+    history.send(&["chat"], "hello").await;
+    history.run("channel suspend chat --for 1s").await.ok();
+    let client = history.cluster.client().await;
+    let end = client.inspect("chat").await.unwrap().groups[0].paused.unwrap_or_default().suspended_until;
+    let is_past = async || {
+        client.send("clock", "tick").await.unwrap();
+        client.read("clock", Start::Last(1), 0).await.unwrap().messages[0].time > end
+    };
+    until("the log has passed the suspension's end", is_past).await;
+    let monday = history.back_up().await;
+    history.send(&["clock"], "tick").await;
+    let tuesday = history.back_up().await;
+    history.restore(&format!("--backup {monday}")).await;
+    history.run("channel delete chat --force").await.ok();
+    history.back_up().await;
+    history.restore(&format!("--backup {tuesday}")).await;
+    assert_eq!(history.channels().await, ["clock"]);
 }
 
 /// The channel `lost` is backed up by `command` in a run that is then undone. The next run leaves no channel that shows it.
