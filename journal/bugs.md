@@ -732,5 +732,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2342](2342-the-go-client-forgot-its-authority.md) The Go client forgot its authority.
 - [2343](2343-dropped-pools-never-got-past-their-first-names.md) Dropped pools never got past their first names.
 - [2344](2344-running-last-attempts-alone-caused-three-bugs.md) Running last attempts alone caused three bugs.
+- [2345](2345-two-kinds-of-company-went-unnoticed.md) Two kinds of company went unnoticed.
 - [2503](2503-repeated-pulls-still-choked-a-link.md) Repeated pulls still choked a narrow link.
 - [2018](2018-more-tests-that-could-not-be-trusted.md) More tests that could not be trusted.

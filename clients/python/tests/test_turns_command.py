@@ -264,8 +264,9 @@ async def test_only_a_204_lets_a_request_in(
     assert [turn["id"] for turn in await turns.read("a&b")] == ["204"]
 
 
+@pytest.mark.parametrize(("status", "end"), [(200, "parked"), (500, "failed")])
 async def test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first(
-    cluster: Cluster, client: runnel.Client, topic: str
+    status: int, end: str, cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
     turns, together = await Turns.open(client, topic, max_attempts=2), asyncio.Event()
     names: list[str] = []
@@ -278,17 +279,17 @@ async def test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first(
         elif len(names) == 2:
             await turns.send("poison", "?")
             await together.wait()
-        return web.Response(text=DONE if is_done else "")
+        return web.Response(text=DONE if is_done else "", status=status if name == "poison" else 200)
 
     async def ends() -> list[str]:
         found = [(await turns.read(name))[0]["status"] for name in ("poison", "innocent")]
-        return [*found] if set(found) <= {"parked", "completed"} else []
+        return [*found] if set(found) <= {"parked", "failed", "completed"} else []
 
     async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
         await turns.send("innocent", "?")
         await until(together.is_set)
         await until(ends)
-        assert await ends() == ["parked", "completed"]
+        assert await ends() == [end, "completed"]
 
 
 async def test_a_last_attempt_that_fails_beside_a_sound_turn_drains_no_server(

@@ -288,7 +288,7 @@ impl Machine {
         let asked = asked.filter(|&asked| now - asked < self.config.borrow_timeout);
         if let Some(answer::Kind::Held(held)) = answer {
             let isolation = Isolation::new(held.isolated, held.last_attempt);
-            let asked = asked.filter(|_| self.may_begin(&borrow.wire, &held));
+            let asked = asked.filter(|_| self.may_begin(id, &borrow.wire, &held));
             let held = Held::from_wire(call.0, held);
             let hold = self.add_hold(&borrow.wire, &held);
             let Some(asked) = asked else {

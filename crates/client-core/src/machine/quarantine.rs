@@ -15,7 +15,6 @@ use runnel_proto::{Code, ShardId, wire};
 
 use super::Machine;
 use crate::agenda::{HoldId, MemberId};
-use crate::hold::Hold;
 use crate::member::{Isolation, Member, Terms};
 use crate::time::Instant;
 
@@ -96,10 +95,14 @@ impl Machine {
     }
 
     /// Whether a loan that has been granted may begin. The answer may be late, or the channel may have changed since the offer.
-    pub(super) fn may_begin(&self, borrow: &wire::Call, held: &wire::Held) -> bool {
+    pub(super) fn may_begin(&self, member: MemberId, borrow: &wire::Call, held: &wire::Held) -> bool {
         match self.last_attempt() {
             Some(running) => running.sharing == Sharing::Confirmed && !held.isolated,
-            None => !held.last_attempt || self.quarantine.may_begin_shared || !self.has_company(borrow),
+            None => {
+                !held.last_attempt
+                    || self.quarantine.may_begin_shared
+                    || !self.has_company(member, &borrow.channel)
+            }
         }
     }
 
@@ -111,7 +114,8 @@ impl Machine {
         hold: HoldId,
     ) {
         let alone_until = now + self.quarantine.solitude;
-        let sharing = if self.has_company(borrow) { Sharing::Announced } else { Sharing::Alone };
+        let sharing =
+            if self.has_company(member, &borrow.channel) { Sharing::Announced } else { Sharing::Alone };
         self.quarantine.last_attempt = Some(LastAttempt { hold, alone_until, sharing });
         (self.quarantine.drain, self.quarantine.failed_drains) = (None, 0);
         if sharing == Sharing::Announced {
@@ -154,16 +158,16 @@ impl Machine {
         self.loans.iter().filter(|&(&hold, _)| self.lost(hold).is_none_or(|it| it.code() != Code::LoanEnded))
     }
 
-    /// Those of them that are of other channels than this one.
-    fn company(&self, shard: u32, channel: &[u8]) -> impl Iterator<Item = &Terms> {
-        let is_another = move |hold: &Hold| hold.shard.0 != shard || hold.channel_name() != channel;
-        self.live_loans()
-            .filter(move |(id, _)| is_another(&self.holds[id.0 as usize]))
-            .map(|(_, terms)| terms)
+    /// All of them but this member's loans of this channel. Another member's may be of another topic or group.
+    fn company(&self, member: MemberId, channel: &[u8]) -> impl Iterator<Item = &Terms> {
+        let is_another = move |&(id, terms): &(&HoldId, &Terms)| {
+            terms.member != member || self.holds[id.0 as usize].channel_name() != channel
+        };
+        self.live_loans().filter(is_another).map(|(_, terms)| terms)
     }
 
-    fn has_company(&self, borrow: &wire::Call) -> bool {
-        self.company(borrow.shard, &borrow.channel).next().is_some()
+    fn has_company(&self, member: MemberId, channel: &[u8]) -> bool {
+        self.company(member, channel).next().is_some()
     }
 
     /// A join carries the news, because it is answered and changes nothing.
@@ -183,7 +187,7 @@ impl Machine {
         if self.quarantine.kept_out_at.is_some_and(|at| now < at + OFFERS_LAPSE) {
             return false;
         }
-        let is_idle = self.company(offer.shard, &offer.channel).next().is_none()
+        let is_idle = self.company(MemberId(offer.member), &offer.channel).next().is_none()
             && !self.members.values().any(Member::is_borrowing);
         let is_futile = self.is_draining_futile();
         let Quarantine { drain, failed_drains, solitude, .. } = &mut self.quarantine;
@@ -205,7 +209,7 @@ impl Machine {
         let first = recent.map_or(now, |(first, _)| first);
         self.quarantine.offered = Some((first, now));
         first + patience <= now
-            && self.company(offer.shard, &offer.channel).any(|it| it.granted + patience <= now)
+            && self.company(MemberId(offer.member), &offer.channel).any(|it| it.granted + patience <= now)
     }
 
     /// Whether a loan that has outlasted one drain is still there. One very long job must not stall its worker again and again.

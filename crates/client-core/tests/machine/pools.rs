@@ -346,6 +346,12 @@ fn a_handler_whose_loan_has_overrun_is_company_for_another_channel_s_last_attemp
         solitude: 5_000,
         ..Default::default()
     };
+    let namesake = stage.machine.join(stage.now, Pool::new().for_group("audit")).unwrap().0;
+    stage.settle();
+    assert!(!is_borrowed(
+        &mut stage,
+        &wire::Offer { member: namesake, channel: "chat".into(), ..last.clone() }
+    ));
     let offers = ["other", "chat"].map(|name| wire::Offer { channel: name.into(), ..last.clone() });
     assert_eq!(offers.map(|offer| is_borrowed(&mut stage, &offer)), [false, true]);
 }

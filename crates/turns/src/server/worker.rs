@@ -189,7 +189,19 @@ impl Worker<'_> {
         if let Some(turn) = self.start().await? {
             self.answer(&turn).await?;
             self.wind_up().await;
-            self.suspicion = None;
+            // A handler may report a fatal error before it dies.
+            let has_failed = self
+                .conversation
+                .transcript
+                .turns
+                .get(&turn.seq)
+                .is_some_and(|it| it.status == Status::Failed);
+            if let Some(suspicion) =
+                self.suspicion.take().filter(|_| has_failed && self.server.settings.has_separate_handler)
+            {
+                suspicion.note_failure(topic.channel(name));
+                suspicion.linger(&topic.io);
+            }
             is_old = topic.io.time() > turn.created_at + RELIST_AFTER;
         }
         let caught_up = self.conversation.catch_up().await;
