@@ -11,6 +11,8 @@
 **What failed.** At first it had to have seen its shards leave. An independent test showed that a cut of 3 s then left deleted text behind: `a-short-cut-leaves-deleted-text-on-a-removed-node`.
 The heartbeats alone were too weak, since the control group may be copies too: `rolled-back-seats-make-removed-copies-delete-their-data`. A restart forgets a vouch, so every peer must have been heard: `restarted-copies-of-removed-nodes-delete-their-data`.
 
-**Tests.** Those four cases, which `scripts/test` runs.
+The files that were kept had no replicas any more, since the node had followed the description that removed it: `a-removed-copy-s-kept-data-is-in-no-backup`. One that still has shards now only stops.
+
+**Tests.** The last four cases, which `scripts/test` runs. The last includes the first.
 
 **Limit.** A copy still passes if all of its witnesses, its other peers and the control group are copies too. An exact rule would have the removal name the process that it is for.

@@ -164,12 +164,12 @@ impl Node {
 
     /// Whether it has learnt that it is no longer a member. The driver should then stop it.
     pub fn is_removed(&self) -> bool {
-        self.view.cluster.has_removed(self.view.node)
+        self.cluster().has_removed(self.view.node)
     }
 
     /// Whether this very disk had handed everything over before that. An old copy may have served since, as on a vouch.
     pub fn has_handed_all_over(&self) -> bool {
-        self.view.was_empty_before_removal
+        self.view.unfollowed_removal.is_none()
             || self.view.ran_before_removal && !self.witnessing.is_vouched_for()
     }
 }

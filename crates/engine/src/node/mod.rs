@@ -508,7 +508,7 @@ impl Node {
 
     /// The newest description of the cluster that it has.
     pub fn cluster(&self) -> &Cluster {
-        &self.view.cluster
+        self.view.unfollowed_removal.as_deref().unwrap_or(&self.view.cluster)
     }
 
     /// Counts damage that was found before this start, and so may have left no trace on the disk.

@@ -97,8 +97,8 @@ pub struct NodeView {
     /// The node has been removed, and had had heartbeats from all its remaining peers and most of the present control group.
     /// A removed node gets none, except from old copies.
     pub ran_before_removal: bool,
-    /// It has been removed, and had no shards by the description that it had until then.
-    pub was_empty_before_removal: bool,
+    /// The description that has removed it, if it still had shards. It does not follow that one, which would delete their replicas.
+    pub unfollowed_removal: Option<Box<Cluster>>,
 }
 
 impl NodeView {
@@ -127,7 +127,7 @@ impl NodeView {
             own_copies: BTreeSet::new(),
             is_index_doubted: false,
             ran_before_removal: false,
-            was_empty_before_removal: false,
+            unfollowed_removal: None,
         }
     }
 
@@ -147,7 +147,9 @@ impl NodeView {
                     self.peers.all.iter().filter(|(node, peer)| peer.needed && !cluster.has_removed(**node));
                 self.ran_before_removal = 2 * seats().filter(was_heard).count() > seats().count()
                     && needed.all(|(node, _)| was_heard(node));
-                self.was_empty_before_removal = self.cluster.shards_on(self.node).next().is_none();
+                if self.cluster.shards_on(self.node).next().is_some() {
+                    return self.unfollowed_removal = Some(Box::new(cluster.clone()));
+                }
             }
             self.cluster.clone_from(cluster);
         }
