@@ -10,11 +10,13 @@ use serde_json::json;
 
 use super::connection::Connection;
 use super::json;
-use super::status::state_in_words;
+use super::status::{self, state_in_words};
 use crate::output::{note, printable};
 
 /// How often a wait looks at the cluster.
 const POLL: Duration = Duration::from_millis(250);
+/// How often it asks every node.
+const SURVEY_GAP: Duration = Duration::from_secs(5);
 /// A node that has not answered for this long is not merely restarting.
 const ABSENCE: Duration = Duration::from_secs(20);
 
@@ -135,7 +137,8 @@ impl Named {
 
 /// Outlasts a control group that is down for a while, since the drain does too.
 async fn until_emptied(client: &Client, node: NodeId, connection: &Connection) -> Result<()> {
-    let (mut said, mut unblocked_at) = (String::new(), Instant::now());
+    let (mut said, mut absent) = (String::new(), None);
+    let (mut surveyed_at, mut unblocked_at) = (Instant::now(), Instant::now());
     loop {
         let progress = match client.describe().await {
             Ok(cluster) => 'look: {
@@ -144,12 +147,16 @@ async fn until_emptied(client: &Client, node: NodeId, connection: &Connection) -
                 if cluster.is_emptied(node) {
                     return Ok(());
                 }
-                let Some(absent) = absent_dependant(&cluster, node, connection).await? else {
+                if surveyed_at.elapsed() >= SURVEY_GAP {
+                    (absent, surveyed_at) =
+                        (absent_dependant(&cluster, node, connection).await?, Instant::now());
+                }
+                let Some(absent) = absent else {
                     unblocked_at = Instant::now();
                     break 'look what_is_left(&cluster, node);
                 };
                 let advice = format!(
-                    "Node {node} stays a witness for node {absent}, which does not answer. Start that node, or if it is lost, \
+                    "Node {node} waits for node {absent}, which does not answer. Start that node, or if it is lost, \
                      run `runnel node remove {absent}` first."
                 );
                 ensure!(cluster.heal_after != u64::MAX || unblocked_at.elapsed() < ABSENCE, advice);
@@ -165,13 +172,18 @@ async fn until_emptied(client: &Client, node: NodeId, connection: &Connection) -
     }
 }
 
-/// A member that can't let go of its witness `node` because it is down, if no replica is left to move. Only healing would end that.
+/// A member that is down, and so can neither end a move away from `node` nor let go of it as a witness. Only healing would end that.
 async fn absent_dependant(cluster: &Cluster, node: NodeId, connection: &Connection) -> Result<Option<u32>> {
-    if cluster.shards_on(node).next().is_none() {
-        for member in cluster.witnessed_by(node).filter(|member| !member.draining && !member.dead) {
-            if connection.builder()?.node_status(&member.address).await.is_err() {
-                return Ok(Some(member.id));
-            }
+    let is_empty = cluster.shards_on(node).next().is_none();
+    // A survey also reaches the nodes behind a load balancer.
+    let Ok(survey) = status::survey(connection).await? else { return Ok(None) };
+    let members = survey.cluster.members.iter().zip(&survey.reports);
+    for (member, _) in members.filter(|(it, report)| report.status.is_err() && !it.draining && !it.dead) {
+        let mut moves = cluster.shards.iter().filter(|shard| shard.leaving.contains(&node.0));
+        let is_needed = moves.any(|shard| shard.nodes.contains(&member.id))
+            || is_empty && member.witness_ids().any(|witness| witness == node);
+        if is_needed {
+            return Ok(Some(member.id));
         }
     }
     Ok(None)
