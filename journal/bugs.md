@@ -666,6 +666,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2230](2230-writes-beside-a-failing-bucket-were-blind.md) Writes beside a failing bucket were blind.
 - [2231](2231-two-copies-passed-the-marks.md) Two kinds of copy passed the marks.
 - [2232](2232-one-flag-for-two-suspensions.md) One flag stood for two suspensions, and none for a third.
+- [2233](2233-a-pause-undid-a-correction.md) A pause undid the correction of most clocks.
 - [2321](2321-a-producer-no-longer-waited-for-readers.md) A fix kept an HTTP producer from waiting for its readers.
 - [2443](2443-an-unlisted-answer-outlasted-its-trim.md) An unlisted answer outlasted its trim.
 - [2444](2444-a-late-entry-kept-a-deleted-name.md) A late entry kept a deleted name.

@@ -66,10 +66,10 @@ fn leap_margin(bounds: Interval) -> Micros {
     (SMALLEST_LEAP - bounds.width() / 2).clamp(0, NEAR)
 }
 
-/// By how many milliseconds a wall clock is after its node's bounds, or before them if that is negative. It is 0 without bounds.
-pub fn wall_error(wall: LogTime, earliest: LogTime, latest: LogTime) -> i64 {
+/// By how many milliseconds a wall clock is after its node's bounds, or before them if that is negative. It is `None` without bounds.
+pub fn wall_error(wall: LogTime, earliest: LogTime, latest: LogTime) -> Option<i64> {
     let distance = |from: LogTime, to: LogTime| to.saturating_sub(from).min(1 << 52) as i64;
-    if earliest == 0 { 0 } else { distance(latest, wall) - distance(wall, earliest) }
+    (earliest != 0).then(|| distance(latest, wall) - distance(wall, earliest))
 }
 
 /// A disagreement between a node's wall clock and its bounds.
@@ -113,6 +113,15 @@ struct Dispute {
     awaits_third_until: Micros,
 }
 
+/// By how many milliseconds most wall clocks are out in one direction.
+#[derive(Clone, Copy, Debug, Default)]
+struct WallsError {
+    /// By most of the clocks that are heard.
+    shown: u64,
+    /// What no majority rules out, since a clock that is not heard may be out by any amount. It is never less.
+    possible: u64,
+}
+
 /// One node's bounds on the time of day, and its judgment of its own wall clock.
 #[derive(Debug, Default)]
 pub struct Clock {
@@ -138,9 +147,9 @@ pub struct Clock {
     /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
     settled_latest: LogTime,
     /// By how many milliseconds most wall clocks are behind their nodes' earliest bounds, whether they have a vote or not.
-    walls_lag: u64,
+    walls_lag: WallsError,
     /// By how many they are ahead of the latest bounds.
-    walls_lead: u64,
+    walls_lead: WallsError,
 }
 
 impl Clock {
@@ -254,34 +263,42 @@ impl Clock {
     /// Takes each peer's [`wall_error`]. `members` is as for [`Clock::check`].
     pub fn hear_wall_errors(&mut self, peers: impl Iterator<Item = i64> + Clone, members: usize) {
         let now = Instant::from_micros(self.own.at.max(0) as u64);
-        let all = peers.chain([wall_error(self.wall(), self.earliest(now), self.latest(now))]);
-        let count = all.clone().count().max(members.min(2));
-        let of_most = |sign: i64, before: u64| {
+        let all = peers.chain([wall_error(self.wall(), self.earliest(now), self.latest(now)).unwrap_or(0)]);
+        let heard = all.clone().count();
+        let of_most = |sign: i64| {
             let out = all.clone().filter(|error| sign * error > NEAR / 1_000);
             let mut out = Vec::from_iter(out.map(i64::unsigned_abs));
             out.sort_unstable_by(|one, other| other.cmp(one));
             let at = |place: usize| out.get(place).copied().unwrap_or(0);
-            // Half of the clocks can keep up what most have shown, so that it does not end with the loss of a node.
-            at(count / 2).max(at((count - 1) / 2).min(before))
+            let middle = ((heard.max(members) - 1) / 2).checked_sub(members.saturating_sub(heard));
+            WallsError { shown: at(heard.max(members.min(2)) / 2), possible: middle.map_or(u64::MAX, at) }
         };
-        (self.walls_lag, self.walls_lead) = (of_most(-1, self.walls_lag), of_most(1, self.walls_lead));
+        let ahead = of_most(1);
+        self.walls_lead =
+            WallsError { shown: self.walls_lead.shown.clamp(ahead.shown, ahead.possible), ..ahead };
+        self.walls_lag = of_most(-1);
     }
 
     /// By how many milliseconds the log's `time` is behind most wall clocks, if those have leapt ahead. They may have been set right.
     #[inline]
     pub fn possible_lag(&self, time: LogTime, now: Instant) -> u64 {
-        if self.walls_lead == 0 { 0 } else { (self.latest(now) + self.walls_lead).saturating_sub(time) }
+        if self.walls_lead.shown == 0 {
+            0
+        } else {
+            (self.latest(now) + self.walls_lead.shown).saturating_sub(time)
+        }
     }
 
     /// Whether neither this node's wall clock nor most others have leapt ahead.
     pub fn has_no_walls_ahead(&self) -> bool {
-        self.walls_lead == 0 && self.leap_millis() <= 0
+        self.walls_lead.possible == 0 && self.leap_millis() <= 0
     }
 
     /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been
-    /// set right, and the log's time cannot follow them.
-    pub fn possible_lead(&self, time: LogTime, now: Instant) -> u64 {
-        let lead = time.saturating_sub(self.latest(now)) + self.walls_lag;
+    /// set right, and the log's time cannot follow them. A lead that is `known` stands until most clocks rule it out.
+    pub fn possible_lead(&self, time: LogTime, known: u64, now: Instant) -> u64 {
+        let ahead = time.saturating_sub(self.latest(now));
+        let lead = known.clamp(ahead + self.walls_lag.shown, ahead.saturating_add(self.walls_lag.possible));
         if lead > NEAR as u64 / 1_000 { lead } else { 0 }
     }
 

@@ -136,7 +136,7 @@ impl Node {
         let witnesses = self.view.cluster.member(self.view.node).map_or(0, |member| member.witnesses.len());
         self.view.clock.check(walls, witnesses + 1);
         let heard = self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, STALE));
-        self.view.clock.hear_wall_errors(heard.map(|peer| peer.wall_error), witnesses + 1);
+        self.view.clock.hear_wall_errors(heard.filter_map(|peer| peer.wall_error), witnesses + 1);
         self.report_leap();
     }
 

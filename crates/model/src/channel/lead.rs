@@ -24,6 +24,12 @@ pub struct Lead {
 }
 
 impl Lead {
+    /// Its size at a time of the log.
+    pub fn at_log_time(self, time: LogTime) -> u64 {
+        let passed = if self.shrinks_from == 0 { 0 } else { time.saturating_sub(self.shrinks_from) };
+        self.millis.saturating_sub(passed / (SLOWDOWN - 1))
+    }
+
     /// Its size at a time of day.
     pub fn at(self, time_of_day: u64) -> u64 {
         let passed = time_of_day.saturating_add(self.millis).saturating_sub(self.shrinks_from);

@@ -29,8 +29,8 @@ impl Leaps {
         }
         let (time, logged) =
             (cx.time(), self.proposed_lead.unwrap_or(cx.state.summary.lead.unwrap_or_default()));
-        let millis = cx.view.clock.possible_lead(time, cx.now);
-        let expected = logged.at(time.saturating_sub(millis));
+        let expected = logged.at_log_time(time);
+        let millis = cx.view.clock.possible_lead(time, expected, cx.now);
         if millis.abs_diff(expected) > LEAD_TOLERANCE || millis == 0 && logged.millis != 0 {
             // A lead that has lost only a little is being made up. If that guess is wrong, the next change corrects it.
             let shrinks = millis != 0 && (millis..millis + 2 * LEAD_TOLERANCE).contains(&expected);

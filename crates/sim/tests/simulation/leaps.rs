@@ -599,3 +599,33 @@ fn a_suspension_that_awaits_a_group_goes_by_clocks_that_have_been_set_right() {
         });
     });
 }
+
+#[test]
+fn a_correction_of_most_clocks_stands_while_one_of_them_is_down_and_another_pauses_or_restarts() {
+    for restarts in [false, true] {
+        unjudged(3, |world, client| {
+            let (message, ends) = (world.sent(client), world.now() + seconds(5));
+            suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+            let hold = world.attached(client);
+            step_clocks(world, &[B, C], -60_000);
+            world.run_for(seconds(2));
+            world.kill(C);
+            world.run_for(seconds(15));
+            if restarts {
+                world.kill(B)
+            } else {
+                world.pause(B)
+            }
+            world.run_for(seconds(4));
+            if restarts {
+                world.start(B)
+            } else {
+                world.unpause(B)
+            }
+            world.run_for(ends + seconds(58) - world.now());
+            assert_eq!(world.hold(hold).taken, []);
+            world.run_for(seconds(4));
+            assert_eq!(world.hold(hold).taken, [message]);
+        });
+    }
+}
