@@ -24,3 +24,5 @@ A topic takes part from a new command on, so the entries of `a6452b6b` do what t
 
 **Cost.** During a false leap back of most clocks, earlier resume times wait too. No fix can avoid that, since every reading is the same as after a correction. One test of `drift` required the opposite, and now uses a duration.
 Each such leap costs up to three recounts. What `a6452b6b` has suspended still ends by the log's time, as do its streams until their topic is next given a time. There are two new commands and four stored fields.
+
+**Still open.** A lead counts only from its own entry's time, so a correction while all nodes are stopped comes too late for what was due meanwhile: `clocks-corrected-while-stopped-expire-a-stream-early`.

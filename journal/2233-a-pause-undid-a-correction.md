@@ -9,3 +9,4 @@
 **Tests.** `leaps::a_correction_of_most_clocks_stands_while_one_of_them_is_down_and_another_pauses_or_restarts`, and the case `a-pause-undoes-the-correction-of-most-clocks`.
 
 **Cost.** After a false leap back, resume times wait until most clocks are heard to be right.
+So beside a node that is down, one clock that stays back keeps them waiting, which is open: `one-wrong-clock-keeps-a-leap-going`. To end that, the log would have to say which clocks had shown the lead.

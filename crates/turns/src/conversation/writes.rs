@@ -125,6 +125,11 @@ impl Conversation {
     }
 }
 
+/// Only the old records can say whether a write is repeated, and a repeat must not clear a later turn's failures.
+fn has_failures(info: &ChannelInfo) -> bool {
+    info.groups.iter().filter_map(|group| group.paused).any(|it| it.parked || it.attempts != 0)
+}
+
 impl Message {
     fn to_append(&self, conversation: &Conversation, is_checked: bool) -> Append {
         let record = (Object::of_type("message").with("id", &self.id).with("content", &self.content))
@@ -150,7 +155,8 @@ impl Message {
         let fits = most.saturating_add(size_of_message(&self.content, self.content.get().len())) <= max_bytes;
         let are_ids_known = info.first.is_some_and(|first| first.seq == 1)
             && info.last.is_some_and(|last| last.seq < ARCHIVED_IDS as u64);
-        fits && (self.is_id_new || are_ids_known) && !matches!(self.parent, Some([Some(_)]))
+        let may_repeat = are_ids_known && !(self.when_busy == WhenBusy::Interrupt && has_failures(info));
+        fits && (self.is_id_new || may_repeat) && !matches!(self.parent, Some([Some(_)]))
     }
 
     /// Says whether the message has yet to be stored.
@@ -259,10 +265,6 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
     key.iter().try_for_each(|key| check_label("a stop's key", key))?;
     let _ticket = Ticket::wait(&topic, &name).await?;
     let mut conversation = Conversation::new(&topic, &name);
-    // Only the old records can say whether a key is repeated, and a repeat must not clear the next turn's failures.
-    let has_failures = |info: &ChannelInfo| {
-        info.groups.iter().filter_map(|group| group.paused).any(|it| it.parked || it.attempts != 0)
-    };
     let can_do_without = |info: &ChannelInfo| id.is_some() || key.is_none() || !has_failures(info);
     let may_read = conversation.load_if_allowed(can_do_without).await?.is_some();
     let transcript = &conversation.transcript;

@@ -1,0 +1,62 @@
+"""A message with an id has interrupted one turn. A later turn is parked. The message is repeated while the bucket answers 503.
+
+T5, T18: the repeat changes nothing, so the poison message kills no more servers. CONTROL=1 leaves the bucket well.
+"""
+
+import asyncio
+import os
+import time
+
+from cluster import Cluster
+from s3 import Bucket
+from turn_servers import Fleet, comes_to, until
+from verdict import judge, require, say
+
+import runnel
+from runnel.turns import Turns
+
+bucket = Bucket()
+
+
+async def main() -> None:
+    cluster = Cluster(1, shards=1)
+    async with runnel.Client(cluster.servers) as client:
+        turns, fleet = await Turns.open(client), Fleet(cluster, 1)
+        _supervising = asyncio.create_task(fleet.supervise())
+
+        async def is_parked() -> bool:
+            paused = (await client.inspect("c", topic="turns")).groups["default"].paused
+            return bool(paused and paused.parked)
+
+        await turns.send("c", "count 1")
+        require(await comes_to(turns, "c", ["completed"], 40), "The first turn did not end.")
+        await turns.send("c", "count 500")
+        await comes_to(turns, "c", ["completed", "running"], 20)
+        await turns.send("c", "count 1", id="k", when_busy="interrupt")
+        await comes_to(turns, "c", ["completed", "interrupted", "completed"], 5)
+        await turns.send("c", "crash 1", id="poison")
+        require(await until(is_parked, 90), "The turn was not parked.")
+        # An erase takes a checkpoint, from which packs are made.
+        for words in ("erase", "set --cold-after 100ms", "set --bucket s3://bucket/history"):
+            await asyncio.to_thread(cluster.cli, "cluster", *words.split(), check=True)
+        require(await until(bucket.packs, 60), "No pack was written.")
+        await asyncio.to_thread(cluster.cli, "cluster", "erase", check=True)
+
+        before = fleet.deaths
+        if os.environ.get("SLOW"):
+            bucket.interfere = lambda request: time.sleep(2.5)
+        elif not os.environ.get("CONTROL"):
+            bucket.failure = (503, b"")
+        [outcome] = await asyncio.gather(
+            turns.send("c", "count 1", id="k", when_busy="interrupt"), return_exceptions=True
+        )
+        bucket.failure, bucket.interfere = None, lambda request: False
+        say("The repeat got:", outcome)
+        if isinstance(outcome, runnel.Error):
+            await asyncio.sleep(5)
+            await turns.send("c", "count 1", id="k", when_busy="interrupt")
+        await asyncio.sleep(25)
+        judge(fleet.deaths == before, f"The repeat has cost {fleet.deaths - before} more servers.")
+
+
+asyncio.run(main())
