@@ -1,7 +1,7 @@
 """Nodes 1 and 2 keep their damaged indexes while node 3 is down, and say to start it. They then set everything aside for its old copy.
 
 docs/failures.md: a running node sets nothing aside while it has the only copy of a shard within its reach.
-Beside two bad disks a shard may stop, but only with both folders kept. With CONTROL=1 node 3 has missed nothing.
+Both now keep their folders, but no shard serves again, so this still fails. With CONTROL=1 node 3 has missed nothing.
 """
 
 import asyncio
@@ -78,7 +78,7 @@ async def main() -> None:
     sends = tally(await probe(client, channels))
     lost, unreadable = await ledger.missing()
     judge(
-        not lost and not (unreadable and aside),
+        not lost and not unreadable,
         f"Nodes {aside} set their data aside. With all nodes up, sends give {sends}. "
         f"Of {ledger.total} acknowledged messages, {lost} are lost and {unreadable} cannot be read.",
     )
