@@ -10,3 +10,6 @@
 
 **Cost.** A hung bucket delays a stop by a second. A cluster that loses a disk between its upgrade and its first prune needs the flag once.
 An original that is killed within a minute of the cloning, and stays down, still counts as stopped since then.
+
+**What this caused.** A slow bucket stored that last mark after the next process had forgotten it, which passed for a copy. A folder now knows the marks of its last eight processes.
+An independent test of this fix found that, and its case is `a-slow-last-mark-looks-like-a-copy`.

@@ -23,6 +23,9 @@ pub(super) const CHECKS_BEFORE_A_PRUNE: u64 = 5;
 /// A mark is renewed at least once in so many checks, so that a snapshot of a running machine soon lacks it.
 const CHECKS_PER_MARK: u64 = 24;
 
+/// A folder knows the last marks of so many processes, among them always the one whose mark it has found last.
+const MAX_KNOWN: usize = 8;
+
 /// A process's random id, and how many marks it has made.
 #[derive(Clone, Copy, PartialEq)]
 struct Mark {
@@ -74,10 +77,14 @@ impl<'a> Marker<'a> {
             |mark: Mark| self.known.iter().any(|it| it.process == mark.process && it.count >= mark.count);
         if !found.is_none_or(is_known) {
             bucket.put_note(COPIED, self.name.as_bytes())?;
+            self.known.extend(found);
         }
         if found != Some(self.own) || must_renew || self.checks.is_multiple_of(CHECKS_PER_MARK) {
             self.own.count += 1;
-            self.known = found.into_iter().chain([self.own]).collect();
+            self.known.retain(|it| it.process != self.own.process);
+            self.known.sort_by_key(|it| found.is_some_and(|found| found.process == it.process));
+            self.known.push(self.own);
+            self.known.drain(..self.known.len().saturating_sub(MAX_KNOWN));
             let bytes = Vec::from_iter(self.known.iter().flat_map(|it| it.to_bytes()));
             self.folder.save_bucket_marks(&bytes).map_err(Error::io("the data folder".as_ref()))?;
             bucket.put_note(&self.name, &self.own.to_bytes())?;
