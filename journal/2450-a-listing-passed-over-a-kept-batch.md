@@ -4,8 +4,13 @@
 
 **Cause.** A load counted the kept batches, and a listing did not.
 
-**Fix.** A listing folds them into each session's summary and time, and writes nothing. It leaves out those of a session that has since been deleted. Their time is on the server's clock.
+**Fix, in part.** A listing folds them into a stored session's summary and time, and writes nothing. Their time is on the server's clock.
 
-An independent test then deleted such a session through another server, and `continue_conversation` stored it again (`a-listing-revives-a-deleted-session`). So a deletion now leaves a mark for a day. A session of which nothing is stored is listed only for that long, and only without a mark. That costs two calls and one record for each deletion. A deletion goes on if there is no room for its mark, so a store whose batch has found no room tries a mark too, and does not list the session if that is refused.
+**Still open** is a session of which nothing is stored. Two fixes failed their independent tests, and were undone:
 
-**Test.** `test_a_session_that_was_deleted_before_it_was_stored_is_not_listed`, `test_a_kept_batch_fails_no_listing_and_begins_no_session_unasked`, and the one after it.
+| Tried | What went wrong |
+|---|---|
+| List it from memory | If another server had deleted it, `continue_conversation` stored it again (`a-listing-revives-a-deleted-session`). |
+| Also have each deletion leave an empty channel for a day | Deletions freed no room under `max_channels` (`deleted-sessions-free-no-channels`). Whatever had refused the batch could refuse that mark too, and the session then returned. |
+
+**Test.** `test_a_kept_batch_dates_its_session_in_a_listing_until_that_is_deleted`. `test_a_session_whose_only_batch_was_given_up_is_listed` is expected to fail.

@@ -52,8 +52,6 @@ async def main():
                 False,
                 f"Listing {stored} intact sessions failed after {time.time() - began:.0f} s with {error.code.name}.",
             )
-        # The store that keeps the refused batch lists its session too.
-        listed = [each for each in listed if each.session_id != key["session_id"]]
         judge(len(listed) == stored, f"{len(listed)} of {stored} sessions are listed.")
 
 

@@ -675,8 +675,7 @@ async def test_a_kept_batch_fails_no_listing_and_begins_no_session_unasked(
     with monkeypatch.context() as patch:
         patch.setattr(client, "append", lambda *_, **__: pytest.fail("the session may have been deleted"))
         await store._try_failed_under("")
-        for listing in (store.list_sessions, store.list_session_summaries):
-            assert [each["session_id"] for each in await listing(KEY["project_key"])] == [KEY["session_id"]]
+        assert await store.list_sessions(KEY["project_key"]) == []
     assert await store.load(KEY) == [message("1")]
 
 
@@ -768,3 +767,9 @@ async def test_a_session_that_was_deleted_before_it_was_stored_is_not_listed(cli
     await give_up(store, client, [message("1")])
     await other.delete(KEY)
     assert await store.list_sessions(KEY["project_key"]) == []
+
+
+@pytest.mark.xfail(strict=True, reason="the store cannot tell it from one that another server has deleted")
+async def test_a_session_whose_only_batch_was_given_up_is_listed(client: runnel.Client) -> None:
+    await give_up(store := empty_store(client), client, [message("1")])
+    assert len(await store.list_sessions(KEY["project_key"])) == 1

@@ -428,6 +428,8 @@ async def test_a_step_s_usage_is_stored_with_it_and_only_once(
 ) -> None:
     async with command(cluster, topic, puppet.url):
         await device.sees(await turns.send("c", [['"a"\n', None, DONE]]), text="a")
+        free = {"name": "free", "result": 1, "usage": None}
+        assert await post(http, f"{puppet.calls[0]['steps_url']}/end", free) == 204
         step = {"name": "s", "result": 1, "usage": {"tokens": 20}}
         assert [await post(http, f"{puppet.calls[0]['steps_url']}/end", step) for _ in "12"] == [204, 204]
     assert (await turns.read("c"))[0]["usage"] == {"tokens": 20}

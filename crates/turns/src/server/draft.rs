@@ -37,8 +37,7 @@ pub enum Note {
         name: String,
         result: Json,
         /// For a handler whose other notes take another path, and may come later.
-        #[serde(default)]
-        usage: Usage,
+        usage: Option<Usage>,
     },
     /// Ends the attempt, and has its handler cancelled.
     Wait {
@@ -237,7 +236,7 @@ impl Draft {
                 let record =
                     Object::of_type("step").with("id", &self.id).with("name", &name).with("result", &result);
                 check_size("a step's result, with its name,", record.bytes(), self.max_record_bytes)?;
-                if !usage.is_empty() && !self.results.contains_key(&name) {
+                if let Some(usage) = usage.filter(|_| !self.results.contains_key(&name)) {
                     self.add_usage(usage)?;
                 }
                 // The step never runs again, so its usage waits for the output's next record only if it does not fit.

@@ -9,7 +9,6 @@ Until it has one, each also says whether one has been refused, so that a refused
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import json
 import time
 import weakref
@@ -31,7 +30,7 @@ from claude_agent_sdk import (
 
 from .._client import Client
 from .._errors import ConditionFailed, Refused, Unknown
-from .._limits import Duration, seconds
+from .._limits import Duration
 from .._transient import is_transient
 from .._values import ChannelInfo, Position
 from ..wire.codes import Code
@@ -45,12 +44,9 @@ MAX_REMEMBERED_TRANSCRIPTS = 50_000
 MAX_FAILED_BYTES = 64 * 2**20
 # It also tries them again after so many seconds, since the session's next run may be on another server.
 RETRY_PAUSE = 2.0
-# A deletion leaves a mark for so many seconds, for any server that still has the session's first batch.
-MARK_SECONDS = 86_400.0
-LACK_OF_ROOM = (Code.QUOTA_EXCEEDED, Code.DISK_FULL, Code.TOO_MANY_CHANNELS)
 
 
-@dataclass
+@dataclass(frozen=True)
 class _FailedBatch:
     """A batch with messages whose append has raised. The SDK may give it up, and go on with the next."""
 
@@ -64,8 +60,6 @@ class _FailedBatch:
     follows: str | None
     # When it failed, in milliseconds since the Unix epoch.
     mtime: int
-    # False if what has refused it would also have refused the mark of a deletion.
-    trusts_marks: bool
 
 
 class RunnelSessionStore(SessionStore):
@@ -87,7 +81,6 @@ class RunnelSessionStore(SessionStore):
         expires: Duration | None = None,
     ) -> None:
         self._client, self._prefix, self._topic, self._expires = client, prefix, topic, expires
-        self._mark_seconds = MARK_SECONDS if expires is None else min(MARK_SECONDS, seconds(expires))
         # The SDK requires that one process's appends keep their order, and an asyncio lock is fair.
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._load_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
@@ -123,12 +116,7 @@ class RunnelSessionStore(SessionStore):
         except BaseException as error:
             # The SDK cancels an append that takes too long. A gone session's rest is not worth keeping.
             if not (isinstance(error, Refused) and error.code == Code.NO_SUCH_CHANNEL):
-                lacks_room = isinstance(error, Refused) and error.code in LACK_OF_ROOM
-                # It is kept before any await, since the next append may descend from it.
-                batch = self._keep_failed(key, entries, trusts_marks=not lacks_room)
-                if batch and lacks_room and batch.session_life is None:
-                    with contextlib.suppress(Refused, Unknown):
-                        batch.trusts_marks = await self._try_mark(f"{self._mark(key)}?")
+                self._keep_failed(key, entries)
             raise
         self._forget_failed(log.channel, _uuids_of(entries_to_write))
         if self._failed and key.get("subpath") is None:
@@ -161,7 +149,7 @@ class RunnelSessionStore(SessionStore):
 
         async def attempt(channel: str) -> bool:
             try:
-                # A session that is not stored may have been deleted, and not every deletion leaves a mark.
+                # A session that is not stored may have been deleted, which leaves no mark.
                 await self._write_failed(channel, may_begin_session=False)
             except (Refused, Unknown) as error:
                 return is_transient(error)
@@ -245,15 +233,13 @@ class RunnelSessionStore(SessionStore):
                 entries = batch.entries + entries
         return entries
 
-    def _keep_failed(
-        self, key: SessionKey, entries: list[SessionStoreEntry], trusts_marks: bool
-    ) -> _FailedBatch | None:
-        channel, batch = self._channel(key), None
+    def _keep_failed(self, key: SessionKey, entries: list[SessionStoreEntry]) -> None:
+        channel = self._channel(key)
         uuids, failed = _uuids_of(filter(_is_message, entries)), self._failed.get(channel, [])
-        if uuids and all(each.uuids != uuids for each in failed):
+        if uuids and all(batch.uuids != uuids for batch in failed):
             life, follows = self._lives.get(self._main_channel(key)), self._last_messages.get(channel)
             size, mtime = len(repr(entries)), int(time.time() * 1000)
-            batch = _FailedBatch(key.copy(), list(entries), uuids, size, life, follows, mtime, trusts_marks)
+            batch = _FailedBatch(key.copy(), list(entries), uuids, size, life, follows, mtime)
             self._set_failed(channel, [*failed, batch])
             self._retry_later()
         while self._failed_bytes > MAX_FAILED_BYTES:
@@ -261,7 +247,6 @@ class RunnelSessionStore(SessionStore):
             self._dropped[oldest] = min(self._failed[oldest][-1].uuids)
             self._set_failed(oldest, [])
             self._successors.setdefault(oldest, set())
-        return batch
 
     def _set_failed(self, channel: str, batches: list[_FailedBatch]) -> None:
         self._failed_bytes -= sum(batch.size for batch in self._failed.pop(channel, []))
@@ -331,42 +316,20 @@ class RunnelSessionStore(SessionStore):
         return [summary for summary in summaries if summary is not None]
 
     async def _sessions(self, project_key: str) -> dict[str, int]:
-        """The main channels with their times of change, which is 0 for one that has only failed batches."""
-        prefix = self._sessions_prefix(project_key)
-        unwritten = dict.fromkeys(self._failed_under(prefix), 0)
-        return unwritten | {each.name: each.active_at_ms for each in await self._list(prefix)}
+        """The main channels, with their times of change."""
+        return {each.name: each.active_at_ms for each in await self._list(self._sessions_prefix(project_key))}
 
     async def _summary_of(self, channel: str, mtime: int) -> SessionSummaryEntry | None:
         """Counts the failed batches that a load would write, for the sake of `continue_conversation`."""
         failed = self._failed.get(channel, [])
         last, end = await self._log(channel).last()
         summary = None if last is None or _is_remnant(last) else _summary(_last_segment(channel), last, mtime)
-        for batch in failed:
-            if batch.session_life is None and not end.life and await self._may_be_deleted(batch):
-                continue
+        # A session that is not stored may have been deleted, and listing it would bring it back.
+        for batch in failed if end.life else []:
             if batch.session_life in (None, end.life) and (summary is None or batch.mtime >= mtime):
                 summary = fold_session_summary(summary, batch.key, batch.entries)
                 summary["mtime"] = max(batch.mtime, mtime)
         return summary
-
-    async def _may_be_deleted(self, batch: _FailedBatch) -> bool:
-        if not batch.trusts_marks or time.time() - batch.mtime / 1000 >= self._mark_seconds:
-            return True
-        return (await self._client.inspect(self._mark(batch.key), topic=self._topic)).exists
-
-    async def _try_mark(self, name: str) -> bool:
-        """Creates or renews an empty, closed channel. Says whether there was room for it."""
-        try:
-            await self._client.append(name, close=True, expires=self._mark_seconds, topic=self._topic)
-            await self._client.follow(name, topic=self._topic)
-        except Refused as error:
-            if error.code in (Code.UNAVAILABLE, Code.DEADLINE):
-                raise
-            return False
-        return True
-
-    def _mark(self, key: SessionKey) -> str:
-        return f"{self._prefix}/{digest(key['project_key'])}/deleted/{digest(key['session_id'])}"
 
     async def list_subkeys(self, key: SessionListSubkeysKey) -> list[str]:
         return [_last_segment(channel.name) for channel in await self._list(self._subkeys_prefix(key))]
@@ -374,7 +337,6 @@ class RunnelSessionStore(SessionStore):
     async def delete(self, key: SessionKey) -> None:
         """Deletes the main transcript last, so that a deletion that is interrupted leaves no orphans."""
         if key.get("subpath") is None:
-            await self._try_mark(self._mark(key))
             subagents = await self._list(self._subkeys_prefix(key))
             prefix = self._subkeys_prefix(key)
             remembered = {each for each in (*self._lives, *self._failed) if each.startswith(prefix)}
