@@ -17,13 +17,13 @@ use runnel_bench::cluster::disk;
 use crate::harness::disasters::{A, B, C};
 use crate::harness::program::Ended;
 use crate::harness::*;
-use model::{Channels, Model};
+use model::{Channel, Channels, Model};
 use site::{Fault, Site};
 
-const STEPS: u64 = 24;
+const STEPS: usize = 24;
 const NAMES: [&str; 5] = ["a", "b", "c", "d", "e"];
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     BackUp,
     BackUpElsewhere,
@@ -61,6 +61,7 @@ const WEIGHTS: [(Step, u32); 14] = [
 /// The nodes' folders as they once were.
 struct Copied {
     channels: Channels,
+    deleted: Vec<Channel>,
     /// No restore or salvage has come since.
     is_of_this_cluster: bool,
     /// How many ancestors the model had then, unless the cluster has gone back since.
@@ -93,8 +94,8 @@ impl Run {
                 }
                 _ => {
                     let body = self.random.random::<u64>().to_string();
-                    self.site.call(&format!("send {name} {body}")).await;
-                    self.model.live.entry(name.into()).or_default().bodies.push(body);
+                    let position = self.site.run(&format!("send {name} {body} --deadline 55s")).await.ok();
+                    self.model.send(name, position.trim().parse().unwrap(), &body);
                 }
             }
         }
@@ -121,7 +122,7 @@ impl Run {
     async fn back_up_with(&mut self, words: &str, fault: Option<Fault>) -> Ended {
         let ended = self.site.run_with(&format!("{words} ARCHIVE --deadline 55s"), fault).await;
         if let Some(name) = self.added_by(&ended).await {
-            self.model.add_backup_of_cluster(name);
+            self.model.add_backup_of_cluster(name).follows_erasure = words.contains("erase");
             self.may_seem_old = false;
         }
         ended
@@ -136,7 +137,9 @@ impl Run {
     async fn erase(&mut self) {
         let fault = self.fault(&["PUT", "GET"]);
         let ended = self.back_up_with("cluster erase --archive", fault).await;
-        self.model.erase(ended.status == Some(0));
+        if ended.status == Some(0) {
+            self.model.erase();
+        }
         let is_in_doubt = (self.model.has_gone_back || self.model.has_damage)
             && ended.stderr.contains("may still bring back");
         assert!(
@@ -163,7 +166,7 @@ impl Run {
             ended.ok();
         }
         if let Some(name) = added {
-            self.model.add_backup_of_cluster(name);
+            self.model.add_backup_of_cluster(name).may_be_incomplete = is_partial;
         }
         self.site.cluster.start_all();
     }
@@ -177,7 +180,7 @@ impl Run {
         let ended = self.site.run(&format!("backup --to ARCHIVE{folders}")).await;
         if let Some(name) = self.added_by(&ended).await {
             assert!(!is_older, "older folders have become the newest backup");
-            self.model.add_backup(name, copied.channels.clone());
+            self.model.add_backup(name, copied.channels.clone(), copied.deleted.clone());
         }
     }
 
@@ -202,6 +205,8 @@ impl Run {
     async fn prune(&mut self) -> bool {
         let (last, fault) = (self.random.random_range(1..4), self.fault(&["POST", "GET"]));
         let before = self.site.listed().await;
+        let (newest, state) = before.iter().rfind(|(_, state)| *state != "incomplete").unwrap();
+        let is_sound = state == "complete" && !self.model.backups[newest].is_suspect;
         let ended = self.site.run_with(&format!("backup prune ARCHIVE --keep-last {last}"), fault).await;
         let after = self.site.listed().await;
         assert!(
@@ -210,7 +215,7 @@ impl Run {
         );
         assert!(after.keys().all(|it| !ended.stdout.contains(it)), "a prune has not removed what it says");
         assert!(
-            ended.status == Some(0) || fault.is_some() || self.model.has_damage,
+            ended.status == Some(0) || fault.is_some() || !is_sound,
             "a prune has failed without a cause"
         );
         after.len() < before.len()
@@ -262,8 +267,8 @@ impl Run {
         assert_eq!(site.run(&again).await.status, Some(1), "a plan has restored a node twice");
     }
 
-    fn go_back(&mut self, channels: Channels, is_same_cluster: bool) {
-        self.model.go_back(channels);
+    fn go_back(&mut self, channels: Channels, deleted: Vec<Channel>, is_same_cluster: bool) {
+        self.model.go_back(channels, deleted, !is_same_cluster);
         self.may_seem_old = is_same_cluster;
         if let Some(copied) = &mut self.copied {
             copied.is_of_this_cluster &= is_same_cluster;
@@ -276,12 +281,14 @@ impl Run {
         self.site.replace(backup).await;
         let found = self.site.read_channels(&self.site.cluster.servers()).await;
         self.model.check(backup, &found, false, &self.site.complete().await);
-        self.go_back(found, false);
+        let deleted = self.model.deleted_in_restore(backup, &found);
+        self.go_back(found, deleted, false);
     }
 
     /// One node misses some calls and a backup, and the other two then lose their disks.
     async fn salvage(&mut self) {
         self.site.call("cluster wait").await;
+        let (survivor, deleted) = (self.model.live.clone(), self.model.deleted.clone());
         self.site.cluster.kill(A).unwrap();
         self.make_calls().await;
         self.back_up().await;
@@ -304,7 +311,8 @@ impl Run {
         self.site.cluster.until_whole();
         self.site.call("cluster wait").await;
         let found = self.site.read_channels(&self.site.cluster.servers()).await;
-        self.go_back(found, false);
+        assert_eq!(found, survivor, "a salvage has not left what its one copy had");
+        self.go_back(found, deleted, false);
     }
 
     /// Copies the nodes' folders while they are down, or puts the copies back.
@@ -329,10 +337,11 @@ impl Run {
         }
     }
 
-    async fn step(&mut self) {
+    /// Draws a step, unless one is given, and says which it has taken.
+    async fn step(&mut self, given: Option<Step>) -> Step {
         self.make_calls().await;
         let possible = Vec::from_iter(WEIGHTS.into_iter().filter(|it| self.is_possible(it.0)));
-        let step = possible.choose_weighted(&mut self.random, |it| it.1).unwrap().0;
+        let step = given.unwrap_or_else(|| possible.choose_weighted(&mut self.random, |it| it.1).unwrap().0);
         println!("-- {step:?}");
         let (before, mut has_pruned) = (self.site.files(), false);
         match step {
@@ -354,23 +363,32 @@ impl Run {
             Step::CopyFolders => {
                 self.copy_folders(false);
                 let (channels, ancestors) = (self.model.live.clone(), Some(self.model.ancestors.len()));
-                self.copied = Some(Copied { channels, is_of_this_cluster: true, ancestors });
+                self.copied = Some(Copied {
+                    channels,
+                    deleted: self.model.deleted.clone(),
+                    is_of_this_cluster: true,
+                    ancestors,
+                });
             }
             Step::PutFoldersBack => {
                 self.copy_folders(true);
-                self.go_back(self.copied.as_ref().unwrap().channels.clone(), true);
+                let Copied { channels, deleted, .. } = self.copied.as_ref().unwrap();
+                self.go_back(channels.clone(), deleted.clone(), true);
             }
         }
         if self.site.files() != before {
             self.check_every_complete_backup().await;
             assert!(!has_pruned || !self.restorable.is_empty(), "a prune has left no backup that restores");
         }
+        step
     }
 
     async fn check_every_complete_backup(&mut self) {
         let (listed, complete) = (self.site.listed().await, self.site.complete().await);
         for (name, state) in &listed {
-            assert!(state.ends_with("complete") || self.model.has_damage, "{name} is {state} without damage");
+            let is_expected =
+                state == "complete" || state == "incomplete" && self.model.backups[name].may_be_incomplete;
+            assert!(is_expected || self.model.has_damage, "{name} is {state} without damage");
         }
         let (site, model, complete) = (&self.site, &self.model, &complete);
         let restore = async |name: &String, undelete: bool| {
@@ -394,8 +412,7 @@ impl Run {
         };
         self.restorable =
             join_all(complete.iter().map(|it| restore(it, false))).await.into_iter().flatten().collect();
-        let earlier = complete.iter().filter(|it| Some(*it) != listed.keys().next_back());
-        join_all(earlier.map(|it| restore(it, true))).await;
+        join_all(complete.iter().map(|it| restore(it, true))).await;
     }
 }
 
@@ -407,11 +424,24 @@ async fn draw_and_check(seed: u64) {
     let mut run = Run { site, model, random, copied: None, may_seem_old: false, restorable: Vec::new() };
     run.make_calls().await;
     run.back_up_with("backup --to", None).await.ok();
-    for step in 1..=STEPS {
-        // Shards are copied side by side, so timing decides which file a fault strikes. That must not change later draws.
-        run.random = StdRng::seed_from_u64(seed ^ (step << 32));
-        run.step().await;
+    // Shards are copied side by side, so timing decides which file a fault strikes. That must not change later draws.
+    let (mut randoms, mut taken) =
+        ((1_u64..).map(|step| StdRng::seed_from_u64(seed ^ (step << 32))), Vec::new());
+    for random in randoms.by_ref().take(STEPS) {
+        run.random = random;
+        taken.push(run.step(None).await);
     }
+    // Each run ends with the steps that it has not drawn, and with a backup that shows what they have done.
+    for (step, _) in WEIGHTS.into_iter().filter(|(step, _)| !taken.contains(step)) {
+        run.random = randoms.next().unwrap();
+        if step != Step::Salvage && !run.is_possible(step) {
+            run.step(Some(Step::CopyFolders)).await;
+        }
+        if run.is_possible(step) {
+            run.step(Some(step)).await;
+        }
+    }
+    run.step(Some(Step::BackUp)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -148,7 +148,11 @@ impl Site {
         };
         let mut channels = Channels::new();
         for name in ask("channel list").await.iter().map(|it| text(&it["name"])) {
-            let bodies = ask(&format!("read {name}")).await.iter().map(|it| text(&it["body"])).collect();
+            let bodies = ask(&format!("read {name}"))
+                .await
+                .iter()
+                .map(|it| format!("{} {}", text(&it["position"]), text(&it["body"])))
+                .collect();
             let is_suspended =
                 !ask(&format!("channel inspect {name}")).await[0]["groups"][0]["paused"]["suspended_until"]
                     .is_null();
