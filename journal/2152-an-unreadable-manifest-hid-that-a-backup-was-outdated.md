@@ -8,6 +8,6 @@
 
 **What is left.** A manifest that is damaged for good hides the same, as it always has. To refuse every later backup of format 6 would let one bad bit end all restores.
 
-**Cost.** In an archive that has only backups of format 6, one unreadable manifest still stops every command, which names it.
+**Cost.** In an archive that has only backups of format 6, one unreadable manifest still stops every command, which names it. The case `an_unreadable_manifest_of_format_6_stops_all_backups` shows that. To let a backup go on there, it must first be sure that it is not older than the unreadable one.
 
 **Test.** `stored_archives::an_outdated_backup_does_not_pass_for_the_newest_while_those_before_it_are_unreadable`.
