@@ -6,6 +6,7 @@
 And a poison message whose handler answered 500 before it died did not count as failing together with the others (`a-poison-that-answers-500-parks-a-bystander`).
 
 **Fix.** Only the same member's loan of that name is no company. A turn that ends as `failed` counts as failing together.
+The wait for that news was 1 s, and the test failed in one run of 13, probably because storing the end took longer. It is now 15 s, so a broken turn on a busy server is parked that much later.
 
 **Tests.** `a_handler_whose_loan_has_overrun_is_company_for_another_channel_s_last_attempt` and `test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first`.
 

@@ -22,6 +22,8 @@ use crate::watched::{Watched, lock};
 const SUSPECT_FAILURES: u32 = 2;
 /// A process that is dying may still accept a connection, so a turn that has failed counts as running for this long.
 const DYING: Duration = Duration::from_secs(1);
+/// A turn that has failed says so only once it has stored its output and its end, which a slow disk or a failover holds up.
+const RECORDING: Duration = Duration::from_secs(15);
 /// How long a new turn waits for one that wants to run alone. That doubles whenever it has proved too short.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -201,7 +203,7 @@ impl Suspicion {
             let has_failed = all.failures > self.earlier_failures + 1;
             (has_failed || all.running.is_disjoint(&others)).then_some(has_failed)
         });
-        io.within(DYING + (io.now() - self.began_at), has_another_failed).await.unwrap_or(false)
+        io.within(RECORDING + (io.now() - self.began_at), has_another_failed).await.unwrap_or(false)
     }
 
     /// Keeps the place for a while after a failure.
