@@ -736,3 +736,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2345](2345-two-kinds-of-company-went-unnoticed.md) Two kinds of company went unnoticed.
 - [2503](2503-repeated-pulls-still-choked-a-link.md) Repeated pulls still choked a narrow link.
 - [2018](2018-more-tests-that-could-not-be-trusted.md) More tests that could not be trusted.
+- [2019](2019-what-the-second-fixes-cost.md) What the fixes up to `973c46e2` cost.
