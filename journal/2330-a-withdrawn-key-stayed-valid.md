@@ -10,3 +10,6 @@ Keeping the keys that the broken text still mentions would have kept one that wa
 **Tests.** `no_key_outlasts_five_minutes_of_a_file_that_cannot_be_used` and `tokens::a_key_that_is_removed_through_a_link_leaves_the_file_that_nodes_read`.
 
 **Cost.** A broken file that reaches every node, and is left there, shuts all clients out.
+
+**Still open** is `a-rotation-locks-the-node-out-of-its-keys`, which keeping the mode caused. The strict mode is kept even where the owner or an access list that let the node in is not.
+It was not undone, since root with a strict umask is the likelier set-up. The commands should refuse when they cannot keep those. The case needs two user ids, so it is run by hand.

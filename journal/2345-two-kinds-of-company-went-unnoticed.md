@@ -11,4 +11,4 @@ The wait for that news was 1 s, and the test failed in one run of 13, probably b
 **Tests.** `a_handler_whose_loan_has_overrun_is_company_for_another_channel_s_last_attempt` and `test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first`.
 
 **Still open.** `a-few-broken-responses-stall-other-turns`, which 2328 caused: `runnel turns serve` goes on borrowing while it drains. It should decline offers then, as a pool's drain does.
-By the code, a message that completes and only then kills its separate handler is not noticed either. That was not run.
+A message that completes and only then kills its separate handler is not noticed either (`a-poison-that-completes-parks-a-bystander`), as in `a6452b6b`. Once a drain stalls nobody, every shared last attempt can be excused again.
