@@ -6,7 +6,9 @@
 
 **Fix.** So has an append that wakes and has only stops, skips and replies of up to 4 KiB each. The leader recognises those, so earlier libraries gain too. It logs that as a flag, so an earlier entry keeps its outcome.
 
-An independent test then used that headroom up with 4,200 steps. So no such limit applies to them. While any server runs, that lets a sender store no more than before, since workers commit useless records, which then stay.
+An independent test then used that headroom up with 4,200 steps. So no limit applies while the conversation is lent, or if the record ends a pause. That lets a sender store no more than before, since workers commit useless records, which then stay.
+
+**Still open** are `a-long-turn-without-a-server-refuses-its-stop` and `stops-pass-every-limit-on-unread`. Exempting all stops mended the first, and was undone, since it left the second without a bound.
 
 **Cost.** One flag in the disk's and the nodes' formats.
 

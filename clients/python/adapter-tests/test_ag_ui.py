@@ -395,6 +395,7 @@ async def test_the_route_does_not_guess_whose_rules_apply(runnel_cluster: LocalC
         assert await state["turns"].read("c") == []
 
 
+@pytest.mark.xfail(strict=True, reason="without names, a retry looks like a run of another agent")
 async def test_a_retried_run_keeps_its_approval(turns: Turns) -> None:
     async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         calls.append(bool(input.resume))

@@ -85,13 +85,18 @@ impl State {
                 return Err(Code::DiskFull);
             }
             let is_by_borrower = terms.count != 0 && record.is_by_borrower(terms, session);
-            let mut has_headroom = is_by_borrower;
+            let mut has_headroom = is_by_borrower || append.steers_turn && eras.topic().holds_turns;
+            let mut is_unlimited = is_by_borrower;
             if let Some((group, effects)) = &append.effects {
                 record.check_effects(*group, effects, record.is_by_borrower(terms, session))?;
                 // A channel that is both paused and full could otherwise never drain.
-                has_headroom |= terms.count != 0 && record.would_wake(*group, effects);
+                let would_wake = record.would_wake(*group, effects);
+                has_headroom |= terms.count != 0 && would_wake;
+                // A worker's own records may have used up the headroom.
+                let is_lent = record.cursor(*group).is_some_and(|cursor| cursor.is_lent());
+                is_unlimited |= append.steers_turn && (is_lent || would_wake);
             }
-            if (is_by_borrower || append.steers_turn) && eras.topic().holds_turns {
+            if is_unlimited && eras.topic().holds_turns {
                 // What it commits stays on the disks too, so a limit on what is unread would bound nothing here.
                 record.accept(terms, &Topic::default(), (time, self.latest), &mut lives)?;
             } else if has_headroom {

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import asyncio
 import itertools
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
-from contextlib import aclosing
 from datetime import datetime
 from functools import partial
 from typing import Any
@@ -39,19 +37,6 @@ async def run(
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
     own = Run(turn, "run", name)
-    try:
-        async with aclosing(_answer(agent, turn, own, approval_timeout)) as parts:
-            async for part in parts:
-                yield part
-    except (Exception, asyncio.CancelledError):
-        own.fail()
-        raise
-    await own.end()
-
-
-async def _answer(
-    agent: Agent, turn: Turn, own: Run, approval_timeout: Duration
-) -> AsyncGenerator[Part, None]:
     earlier: list[dict[str, Any]] = []
     for each in turn.history:
         earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
@@ -82,6 +67,7 @@ async def _answer(
             if reader.interrupts is None:
                 raise RuntimeError("the agent's events have ended without RUN_FINISHED")
             if not reader.interrupts:
+                await own.end()
                 return
             await _store_run(
                 turn, name, reader.merged_parts(), {"interrupts": reader.interrupts, **own.mark()}
