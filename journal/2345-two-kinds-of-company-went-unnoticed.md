@@ -12,3 +12,4 @@ The wait for that news was 1 s, and the test failed in one run of 13, probably b
 
 **Still open.** `a-few-broken-responses-stall-other-turns`, which 2328 caused: `runnel turns serve` goes on borrowing while it drains. It should decline offers then, as a pool's drain does.
 A message that completes and only then kills its separate handler is not noticed either (`a-poison-that-completes-parks-a-bystander`), as in `a6452b6b`. Once a drain stalls nobody, every shared last attempt can be excused again.
+The wait for another turn's failure also holds up a stop (`an-interrupt-waits-behind-a-failed-last-attempt`). It should end when the turn is stopped.
