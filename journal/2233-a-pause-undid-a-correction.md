@@ -10,3 +10,6 @@
 
 **Cost.** After a false leap back, resume times wait until most clocks are heard to be right.
 So beside a node that is down, one clock that stays back keeps them waiting, which is open: `one-wrong-clock-keeps-a-leap-going`. To end that, the log would have to say which clocks had shown the lead.
+
+**Still open.** An independent test of this fix found two gaps, for which no fix has been tried. The majority is of the clocks that a node hears or has as witnesses, and not of the cluster's: `some-of-seven-nodes-miss-the-correction-of-most-clocks`.
+And only memory keeps a leap ahead up for new messages: `a-restart-forgets-clocks-that-were-set-forward`.
