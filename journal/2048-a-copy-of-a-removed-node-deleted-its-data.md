@@ -16,3 +16,5 @@ The files that were kept had no replicas any more, since the node had followed t
 **Tests.** The last four cases, which `scripts/test` runs. The last includes the first.
 
 **Limit.** A copy still passes if all of its witnesses, its other peers and the control group are copies too. An exact rule would have the removal name the process that it is for.
+
+**Still open.** The rule on every peer caused a leak, which is less bad than the loss: `a-stopped-spare-leaves-deleted-text-on-a-removed-node`. An exact rule would have the removal name the process that it is for.
