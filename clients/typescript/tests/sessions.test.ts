@@ -242,7 +242,11 @@ test("a node that has gone silent is given up", async () => {
   await s.one.open();
   await s.one.call("send");
   s.one.socket!.pause();
-  await s.two.open({ term: 2n });
+  // The library asks again if this process is too slow to answer, and a real node answers each time.
+  do {
+    await s.two.open({ term: 2n });
+    await until(() => s.two.requests.length);
+  } while (s.two.requests[0]!.$case === "open");
   await s.two.call("send");
 });
 

@@ -103,7 +103,11 @@ async fn a_suspended_name_without_a_channel_is_counted_listed_and_deletable() {
 
     // The count takes a moment to reach the other shards.
     until_some("the limit refuses a second suspended name", async || {
-        let refusal = client.suspend_for(&second, Duration::from_millis(1)).await.err()?;
+        let Err(refusal) = client.suspend_for(&second, Duration::MAX).await else {
+            // One that merely ran out would be counted a little longer, and get the next try refused by itself.
+            client.delete(&second, false).await.unwrap();
+            return None;
+        };
         assert_eq!(refusal.error().code(), Code::TooManyChannels);
         Some(())
     })
