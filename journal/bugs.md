@@ -524,6 +524,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2155](2155-a-restart-let-an-erasure-pass-a-first-backup.md) A node's restart let an erasure pass the first backup.
 - [2156](2156-an-old-suspension-undoes-a-deletion.md) An old suspension brings a deleted channel back (partly open).
 - [2157](2157-an-unnoted-first-backup-undoes-an-erasure.md) A first backup that can't note itself undoes an erasure (open).
+- [2158](2158-a-backup-of-stopped-folders-brings-deleted-channels-back.md) A backup of stopped folders brings deleted channels back (open).
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.
