@@ -323,10 +323,12 @@ class RunnelSessionStore(SessionStore):
         """Counts the failed batches that a load would write, for the sake of `continue_conversation`."""
         failed = self._failed.get(channel, [])
         last, end = await self._log(channel).last()
-        summary = None if last is None or _is_remnant(last) else _summary(_last_segment(channel), last, mtime)
         # A session that is not stored may have been deleted, and listing it would bring it back.
-        for batch in failed if end.life else []:
-            if batch.session_life in (None, end.life) and (summary is None or batch.mtime >= mtime):
+        if last is None or _is_remnant(last):
+            return None
+        summary = _summary(_last_segment(channel), last, mtime)
+        for batch in failed:
+            if batch.session_life in (None, end.life) and batch.mtime >= mtime:
                 summary = fold_session_summary(summary, batch.key, batch.entries)
                 summary["mtime"] = max(batch.mtime, mtime)
         return summary
