@@ -9,7 +9,7 @@
 mod conditions;
 mod obligations;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use runnel_client::diagnosis::{Cause, Diagnosis, Problem};
@@ -45,6 +45,8 @@ pub struct Judge {
     /// By id, without the control group. A child is watched from the order for its split on, since its channels
     /// must be served throughout, by its parent or by itself.
     shards: BTreeMap<u32, Watched>,
+    /// The nodes that had a fault when one of their shards was split. They are forgotten after [`PATIENCE`] without any.
+    may_lack_a_half: BTreeSet<NodeId>,
     /// How much there was to judge.
     pub exercised: Exercised,
 }
@@ -85,6 +87,7 @@ impl Judge {
             changed_at: now,
             status_judged_at: now,
             shards: cluster.shards[1..].iter().map(|shard| (shard.id, watched)).collect(),
+            may_lack_a_half: BTreeSet::new(),
             exercised: Exercised::default(),
         }
     }
@@ -105,6 +108,17 @@ impl Judge {
         if has_changed {
             self.changed_at = now;
         }
+        let has_fault = |&node: &NodeId| {
+            !conditions.machine(node).writes()
+                || conditions.has_cut_link(node)
+                || conditions.has_slow_link(node)
+        };
+        if now >= self.changed_at + PATIENCE && !cluster.members.iter().any(|it| has_fault(&NodeId(it.id))) {
+            self.may_lack_a_half.clear();
+        }
+        let halves =
+            cluster.shards[1..].iter().filter(|it| it.is_pending || !self.shards.contains_key(&it.id));
+        self.may_lack_a_half.extend(halves.flat_map(Shard::node_ids).filter(has_fault));
         if cluster.version > self.cluster.version {
             self.cluster.clone_from(cluster);
             for shard in &cluster.shards[1..] {
@@ -230,9 +244,9 @@ impl Judge {
                 Cause::DiskFull => machine.is_disk_filled,
                 Cause::SlowDisk => !machine.writes(),
                 Cause::CatchingUp => {
-                    // A node that has missed a split has yet to get its upper half.
-                    let may_be_new = |shard: &Shard| shard.is_moving() || shard.parent != 0;
-                    machine.is_disk_bad || self.cluster.shards_on(node).any(may_be_new)
+                    machine.is_disk_bad
+                        || self.cluster.shards_on(node).any(Shard::is_moving)
+                        || self.may_lack_a_half.contains(&node)
                 }
                 Cause::Partition => conditions.has_cut_link(node),
                 Cause::SlowLinks => conditions.has_slow_link(node),
