@@ -8,4 +8,4 @@
 
 **Fix.** Kept batches count only for a session that has a transcript.
 
-**Test.** `a-kept-batch-lists-a-deleted-session-s-remnant`.
+**Test.** `test_a_kept_batch_lists_no_remnant_of_a_deleted_session`, and the case `a-kept-batch-lists-a-deleted-session-s-remnant`.

@@ -773,3 +773,11 @@ async def test_a_session_that_was_deleted_before_it_was_stored_is_not_listed(cli
 async def test_a_session_whose_only_batch_was_given_up_is_listed(client: runnel.Client) -> None:
     await give_up(store := empty_store(client), client, [message("1")])
     assert len(await store.list_sessions(KEY["project_key"])) == 1
+
+
+async def test_a_kept_batch_lists_no_remnant_of_a_deleted_session(client: runnel.Client) -> None:
+    await give_up(store := empty_store(client), client, [message("2", "1")])
+    with pytest.raises(runnel.Refused):
+        await store.append(KEY, [message("3", "2")])
+    assert await store.load(KEY) is None
+    assert await store.list_sessions(KEY["project_key"]) == []
