@@ -452,8 +452,16 @@ mod tests {
         listener.set_nonblocking(true).unwrap();
         let address = listener.local_addr().unwrap();
         let config = Config { listen: address.to_string(), ..Config::default() };
-        let call = |_: &_| {
-            let _idle = [(); 3 * MAX_ANSWERING].map(|()| TcpStream::connect(address).unwrap());
+        let call = |callers: &Callers| {
+            let idle = [(); 3 * MAX_ANSWERING].map(|()| TcpStream::connect(address).unwrap());
+            // They never finish a greeting, and never time out, so they are all taken only if the oldest make way.
+            let mut trickle =
+                [&Caller::Node.preamble()[..], &2_000u32.to_be_bytes(), &[0; 1_999]].concat().into_iter();
+            while callers.count.load(Ordering::Relaxed) < idle.len() {
+                let byte = trickle.next().expect("the first callers hold up the others");
+                idle.iter().for_each(|mut stream| _ = io::Write::write(&mut stream, &[byte]));
+                std::thread::sleep(PAUSE);
+            }
             Greeting::default().ask(address.ip(), config.address(), None)
         };
         while_answering(&config, &Greeting::default(), &listener, call).unwrap().unwrap();
