@@ -12,6 +12,7 @@
 | `a_suspended_name_without_a_channel_is_counted_listed_and_deletable`, once at a load of 200 | Inferred, since 60 more runs passed. Its probe was a suspension of 1 ms, which is counted a little longer. So the probe could be refused for its own sake, before the other shard's count had come. | The probe is deleted when it is taken. |
 | TypeScript's "a node that has gone silent is given up", once in the same run | The library sent a second `open`, presumably because the scripted node in the same starved process answered late. The script allowed only one. | It answers each. |
 | `more_idle_connections_than_a_node_answers_at_once_do_not_hold_up_a_call`, once at a load of 250 | Its call's timeout raced the starting and joining of 192 threads. | The idle callers trickle, so that none times out, and must all be taken before the call. |
+| `a_window_bounds_what_is_in_flight_and_credit_needs_no_commit`, once in that run | Inferred. One node started late, and the session fell silent about 2 s in, when a leader hands over to a shard's first node. A session made by hand does not follow that. | Such sessions wait for that node to lead. |
 | The documents' commands with `--bucket` or port 7500 | They were passed over. | They run, against SeaweedFS and against the example's handler. |
 | The missed plant of reclaiming that trusts the parent's unread lives | It changes nothing, by the code. A split begins an era in both halves, and `Summary::fate` lets no piece from before the present era go unasked. | None |
 | The missed plant of a backup whose leaders go on too early | No call fits into that moment on one machine. | None. The mutant `backup-cuts-nodes-at-different-moments` widens the moment. |

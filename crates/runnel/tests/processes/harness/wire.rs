@@ -17,7 +17,7 @@ use runnel_proto::{Code, Error, ShardId, limits};
 
 use super::cluster::Cluster;
 use super::steps::random_body;
-use super::waiting::{PATIENCE, QUIET, until_some};
+use super::waiting::{PATIENCE, QUIET, until, until_some};
 
 /// One TCP connection to a node.
 pub struct Socket {
@@ -133,6 +133,7 @@ pub struct Session {
 impl Session {
     pub async fn open(cluster: &Cluster, shard: ShardId, topic: &'static str) -> Session {
         let hello = hello();
+        await_handover(cluster, shard).await;
         let (socket, id) = open_at_leader(cluster, shard, &hello).await;
         Session { socket, last_number: 0, salt: 0, id, hello, shard, topic: topic.into() }
     }
@@ -229,6 +230,15 @@ impl Session {
     pub fn assert_nothing_delivered(&mut self) {
         let events = self.socket.drain();
         assert!(!events.iter().any(|event| matches!(event, event::Kind::Delivery(_))), "got {events:?}");
+    }
+}
+
+/// A shard whose first node has started late is soon handed over to it, which would end a session made by hand.
+async fn await_handover(cluster: &Cluster, shard: ShardId) {
+    let description = cluster.client().await.ready().await.unwrap();
+    let first = description.shard(shard).and_then(|shard| shard.node_ids().next());
+    if let Some(first) = first.filter(|&node| cluster.pid(node).is_some()) {
+        until("the shard's first node leads it", async || cluster.leader(shard).await == first).await;
     }
 }
 
