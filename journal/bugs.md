@@ -741,3 +741,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2019](2019-what-the-second-fixes-cost.md) What the fixes up to `973c46e2` cost.
 - [2504](2504-a-kept-batch-listed-a-remnant.md) A kept batch listed a deleted Claude session's remnant.
 - [2505](2505-status-misses-a-half-without-room.md) Status misses a new half whose followers have no room.
+- [2506](2506-a-closing-note-hides-a-kept-session.md) A closing note hides a kept Claude session.
