@@ -11,3 +11,5 @@
 **Cost.** In an archive that has only backups of format 6, one unreadable manifest still stops every command, which names it. The case `an_unreadable_manifest_of_format_6_stops_all_backups` shows that. To let a backup go on there, it must first be sure that it is not older than the unreadable one.
 
 **Test.** `stored_archives::an_outdated_backup_does_not_pass_for_the_newest_while_those_before_it_are_unreadable`.
+
+**Since then.** [2703](2703-a-lost-manifest-still-has-a-date.md) has the fix.

@@ -522,9 +522,15 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2153](2153-fast-clocks-lower-the-next-restore-s-tokens.md) A restore under fast clocks lowers the next one's fencing tokens (open).
 - [2154](2154-lost-records-hid-going-back.md) A last backup without its records hid that folders were put back.
 - [2155](2155-a-restart-let-an-erasure-pass-a-first-backup.md) A node's restart let an erasure pass the first backup.
-- [2156](2156-an-old-suspension-undoes-a-deletion.md) An old suspension brings a deleted channel back (partly open).
-- [2157](2157-an-unnoted-first-backup-undoes-an-erasure.md) A first backup that can't note itself undoes an erasure (open).
-- [2158](2158-a-backup-of-stopped-folders-brings-deleted-channels-back.md) A backup of stopped folders brings deleted channels back (open).
+- [2156](2156-an-old-suspension-undoes-a-deletion.md) An old suspension brings a deleted channel back.
+- [2157](2157-an-unnoted-first-backup-undoes-an-erasure.md) A first backup that can't note itself undoes an erasure.
+- [2158](2158-a-backup-of-stopped-folders-brings-deleted-channels-back.md) A backup of stopped folders brings deleted channels back.
+- [2700](2700-dropped-entries-passed-for-a-loss.md) Dropped uncommitted entries passed for a loss.
+- [2701](2701-backups-date-suspensions.md) Backups now date suspensions.
+- [2702](2702-a-first-backup-must-be-noted.md) A first backup must be noted before it counts.
+- [2703](2703-a-lost-manifest-still-has-a-date.md) A lost manifest still has a date.
+- [2704](2704-a-rotation-replaced-the-file-of-keys.md) A rotation replaced the file of keys.
+- [2705](2705-an-empty-variable-hid-the-file-s-keys.md) An empty variable hid the file's keys and zone.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

@@ -2,7 +2,7 @@
 
 It ends with 0, lacks acknowledged messages and has an erased channel. A prune then deletes the only good backup.
 docs/backups.md says of outdated backups: "None is taken for the newest". OLD_RUNNEL is the build of a6452b6b. With CONTROL=1 the manifest is readable.
-With DAMAGE=1 it is damaged instead, which is a known issue.
+With DAMAGE=1 it is damaged instead.
 """
 
 import json

@@ -1,6 +1,6 @@
 """The oldest of three manifests by a6452b6b can't be read. After the upgrade, no backup can be taken, and none listed.
 
-docs/backups.md on `unreadable`: "Later backups work, but for those by `a6452b6b`." OLD_RUNNEL is that build.
+docs/backups.md on `unreadable`: "Later backups work." OLD_RUNNEL is that build.
 With CONTROL=1 this build has taken one backup before the manifest becomes unreadable.
 """
 

@@ -53,8 +53,11 @@ def restored(*flags: str) -> int:
     return sum('"lost' in line for line in listed)
 
 
-# The damaged backup may have recorded deletions, so the one before may be blocked. The restore's error advises this.
-if HARM == "lost" and "blocked" in cluster.cli("backup", "list", archive, check=True).stdout:
+# The damaged backup may have recorded deletions, so a restore of the one before is refused until its manifest has gone.
+if HARM == "lost":
+    tried = cluster.cli("restore", "--from", archive, "--backup", backups[0], "--as-copy", "--data", "tried")
+    if not tried.returncode or "move that backup's manifest" not in tried.stderr:
+        judge(False, f"A restore beside the lost records ends with {tried.returncode}: {tried.stderr}")
     os.remove(f"{archive}/backups/{backups[-1]}/manifest")
 plain = restored()
 erased = cluster.cli("cluster", "erase", "--archive", archive)

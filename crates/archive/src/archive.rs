@@ -1,7 +1,9 @@
 //! The folder or bucket that holds one cluster's backups, those of the clusters restored from them, and the plans of those restores.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use prost::Message;
 
@@ -38,6 +40,14 @@ pub struct Archive {
 pub fn backup_number(name: &str) -> Option<u64> {
     let (number, rest) = name.split_once('-')?;
     number.parse().ok().filter(|_| rest.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-'))
+}
+
+/// The second in which a backup was begun, in milliseconds since the Unix epoch. Its name outlasts its manifest.
+pub fn backup_second(name: &str) -> Option<Range<u64>> {
+    let mut text = name.split('-').nth(1).filter(|it| it.len() == 16 && it.is_ascii())?.to_owned();
+    [(13, ':'), (11, ':'), (6, '-'), (4, '-')].into_iter().for_each(|(place, mark)| text.insert(place, mark));
+    let start = humantime::parse_rfc3339(&text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64;
+    Some(start..start + 1_000)
 }
 
 pub fn backup_folder(name: &str) -> String {

@@ -43,7 +43,7 @@ pub struct Catalog {
     pub backups: Vec<Listed>,
     /// Every file of a backup, finished or not, with its size.
     pub(crate) files: BTreeMap<String, u64>,
-    /// The place of the last backup that is unreadable, and what the system has said.
+    /// The place of the last backup that is unreadable or may be outdated by such a one, and what the system has said.
     unreadable: Option<(usize, String)>,
 }
 
@@ -51,10 +51,6 @@ impl Listed {
     /// Its outline, unless it is off the cluster's history.
     pub(crate) fn current(&self) -> Option<&Manifest> {
         self.outline.as_ref().filter(|_| self.state != State::Outdated)
-    }
-
-    fn has_lineage(&self) -> bool {
-        self.outline.as_ref().is_some_and(Manifest::has_lineage)
     }
 
     fn read(archive: &Archive, name: &str, files: &BTreeMap<String, u64>) -> Result<Listed, Error> {
@@ -87,24 +83,30 @@ impl Catalog {
         let read: Vec<_> = with_threads(READING_THREADS, || {
             names.par_iter().map(|name| Listed::read(archive, name, &files)).collect()
         });
-        // Only the manifests before it show whether a backup of format 6 is outdated.
-        let last_sure = read.iter().rposition(|it| it.as_ref().is_ok_and(Listed::has_lineage));
+        let has_lost_any = read.iter().any(|it| !it.as_ref().is_ok_and(|it| it.outline.is_some()));
+        let plans = if has_lost_any { archive.plans()?.intact } else { Vec::new() };
         let (mut backups, mut unreadable) = (Vec::with_capacity(read.len()), None);
+        // The error may pass, so it stands unless a backup is known to have a later state.
+        let mut failure = None;
         for (place, listed) in read.into_iter().enumerate() {
-            backups.push(match listed {
-                Err(error @ Error::Io { .. }) if Some(place) < last_sure => {
-                    unreadable = Some((place, error.to_string()));
+            let mut listed = match listed {
+                Err(error @ Error::Io { .. }) => {
+                    (unreadable, failure) = (Some((place, error.to_string())), Some(error));
                     Listed { name: names[place].into(), state: State::Unreadable, outline: None }
                 }
                 listed => listed?,
-            });
-        }
-        for place in 0..backups.len() {
-            let outline = backups[place].outline.as_ref();
-            if outline.is_some_and(|it| lineage::why_outdated(it, &backups[..place]).is_some()) {
-                backups[place].state = State::Outdated;
+            };
+            match listed.outline.as_ref().map(|it| lineage::why_outdated(it, &backups, &plans)) {
+                Some(Some(_)) => listed.state = State::Outdated,
+                Some(None) => failure = None,
+                None => {}
             }
+            if let Some((last, _)) = unreadable.as_mut().filter(|_| failure.is_some()) {
+                *last = place;
+            }
+            backups.push(listed);
         }
+        failure.map_or(Ok(()), Err)?;
         Ok(Catalog { backups, files, unreadable })
     }
 
@@ -124,13 +126,11 @@ impl Catalog {
         folders(&self.files)
     }
 
-    /// A backup, and all after it. None of them may be unreadable, nor any earlier one if it is of format 6.
+    /// A backup, and all after it. None of them may be unreadable, or be judged by one that is.
     pub fn since(&self, name: &str) -> Result<&[Listed], Error> {
         let why: &str = match self.backups.iter().position(|it| it.name == name) {
             Some(place) => match &self.unreadable {
-                Some((last, why)) if place <= *last || !self.backups[place].has_lineage() => {
-                    &format!("needs a manifest that can't be read: {why}")
-                }
+                Some((last, why)) if place <= *last => &format!("needs a manifest that can't be read: {why}"),
                 _ => return Ok(&self.backups[place..]),
             },
             None if self.folders().contains(&name) => {

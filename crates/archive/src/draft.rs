@@ -68,7 +68,12 @@ impl<'a> Draft<'a> {
         now: u64,
     ) -> Result<Draft<'a>, Error> {
         let (catalog, plans) = (Catalog::read(archive)?, archive.plans()?.intact);
-        refuse_outdated(archive, &Manifest { cluster: cluster.clone(), ..Manifest::default() }, &catalog)?;
+        refuse_outdated(
+            archive,
+            &Manifest { cluster: cluster.clone(), ..Manifest::default() },
+            &catalog,
+            &plans,
+        )?;
         // A backup without a lineage has shared by position alone, so it may have messages that the cluster has not.
         let is_base = |last: &Manifest| {
             !options.is_full
@@ -168,7 +173,7 @@ impl<'a> Draft<'a> {
     /// Writes the manifest, once every shard is finished.
     pub fn finish(mut self, mut manifest: Manifest) -> Result<Taken, Error> {
         let (objects, catalog) = (&self.archive.objects, Catalog::read(self.archive)?);
-        refuse_outdated(self.archive, &manifest, &catalog)?;
+        refuse_outdated(self.archive, &manifest, &catalog, &self.plans)?;
         // A prune would take this backup for an abandoned one.
         if let Some(later) =
             catalog.backups.last().filter(|it| backup_number(&it.name) > backup_number(&self.name))
@@ -220,8 +225,13 @@ impl Drop for Draft<'_> {
 }
 
 /// Restores and prunes go by the backups' numbers, so a higher one must never have an older state.
-fn refuse_outdated(archive: &Archive, backup: &Manifest, catalog: &Catalog) -> Result<(), Error> {
-    lineage::why_outdated(backup, &catalog.backups).map_or(Ok(()), |why| {
+fn refuse_outdated(
+    archive: &Archive,
+    backup: &Manifest,
+    catalog: &Catalog,
+    plans: &[Plan],
+) -> Result<(), Error> {
+    lineage::why_outdated(backup, &catalog.backups, plans).map_or(Ok(()), |why| {
         Err(Error::Refused(format!(
             "{why}. This backup would pass for the newest in {}, so give it a folder of its own. Before you restore it in the \
              place of a cluster that was restored from this archive, copy this archive's `plans` there",

@@ -115,6 +115,9 @@ pub struct ShardManifest {
     /// A second copy of each block, since one bad byte would otherwise cost all of its channels. Format 6 has none.
     #[prost(message, repeated, tag = "17")]
     pub spare_blocks: Vec<Spare>,
+    /// In a backup of folders, the last index that was certainly committed. Their nodes may go on without any later entries.
+    #[prost(uint64, optional, tag = "18")]
+    pub committed_index: Option<u64>,
 }
 
 /// A block and its second copy.
@@ -222,6 +225,9 @@ pub struct Channel {
     /// Its present life, or 0 if the name is only held or suspended.
     #[prost(uint64, tag = "5")]
     pub life: u64,
+    /// A time of the log by which it had got its longest suspension, if an earlier backup shows that.
+    #[prost(uint64, optional, tag = "6")]
+    pub suspended_by: Option<u64>,
 }
 
 /// Up to about 1 MiB of consecutive messages.

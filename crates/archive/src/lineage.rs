@@ -12,7 +12,8 @@ use runnel_engine::offline::GENERATION_LEAP;
 use runnel_proto::ShardId;
 use runnel_proto::wire::Cluster;
 
-use crate::catalog::Listed;
+use crate::archive::backup_second;
+use crate::catalog::{Listed, State};
 use crate::format::{Fork, Manifest, Plan, ShardManifest};
 
 /// What a comparison of a shard with its parent has shown.
@@ -181,7 +182,29 @@ pub fn common_history(one: &ShardManifest, other: &ShardManifest) -> Option<Fork
 }
 
 /// Why a backup must not pass for newer than the `earlier` ones, if that is so.
-pub fn why_outdated(backup: &Manifest, earlier: &[Listed]) -> Option<String> {
+pub fn why_outdated(backup: &Manifest, earlier: &[Listed], plans: &[Plan]) -> Option<String> {
+    why_older(backup, earlier).or_else(|| {
+        let name = unread_rival(backup, earlier, plans)?;
+        Some(format!("backup {name} may have a later state, and its manifest is damaged or unreadable"))
+    })
+}
+
+/// The last of the `earlier` backups, if its manifest is lost and its date does not show that `backup` has come after it.
+/// A backup gets its lineage only once it has passed this check.
+fn unread_rival<'a>(backup: &Manifest, earlier: &'a [Listed], plans: &[Plan]) -> Option<&'a str> {
+    let last = earlier.iter().rfind(|it| it.state != State::Outdated)?;
+    let second = backup_second(&last.name).filter(|_| last.outline.is_none() && !backup.has_lineage())?;
+    let (cluster, known) = (&backup.cluster, earlier.iter().rev().find_map(Listed::current));
+    let is_later = backup.is_online
+        || backup.shards.iter().any(|shard| shard.time >= second.end)
+        || cluster.backed_up_at >= second.start && known.is_none_or(|it| cluster.backed_up_at > it.taken_at);
+    let was_replaced = |plan: &Plan| {
+        plan.cluster.replaced_ids.contains(&cluster.id) && plan.cluster.version / 1_000 < second.end
+    };
+    (!is_later || plans.iter().any(was_replaced)).then_some(&last.name)
+}
+
+fn why_older(backup: &Manifest, earlier: &[Listed]) -> Option<String> {
     let (name, last) = earlier.iter().rev().find_map(|it| Some((&it.name, &it.current()?.cluster)))?;
     let cluster = &backup.cluster;
     if last.replaced_ids.contains(&cluster.id) {
@@ -234,8 +257,8 @@ mod tests {
             Manifest { shards: (1..).zip(shards).map(shard).collect(), ..Default::default() }
         };
         let is_refused = |first, second| {
-            let (state, outline) = (crate::catalog::State::Complete, Some(backup(first)));
-            why_outdated(&backup(second), &[Listed { name: "first".into(), state, outline }]).is_some()
+            let (state, outline) = (State::Complete, Some(backup(first)));
+            why_older(&backup(second), &[Listed { name: "first".into(), state, outline }]).is_some()
         };
         let with_doubt = [(50, 3), (50, 1 << 50)];
         assert!(!is_refused(with_doubt, [(60, 4), (49, 4)]));

@@ -110,8 +110,12 @@ fn note(
     let then = &manifest.cluster;
     let now = set_backed_up_at(then.backed_up_at.saturating_add(1));
     // Until now, no erasure has asked for an archive.
-    if then.backed_up_at == 0 && now.as_ref().is_some_and(|now| now.erase_before != then.erase_before) {
-        return Err(Error::Unavailable("an erasure has been ordered meanwhile".into()));
+    if then.backed_up_at == 0 && now.as_ref().is_none_or(|now| now.erase_before != then.erase_before) {
+        let why = match now {
+            Some(_) => "an erasure has been ordered meanwhile",
+            None => "the cluster has not noted its first backup, so an erasure might pass over it",
+        };
+        return Err(Error::Unavailable(why.into()));
     }
     Ok(Manifest { is_online: true, is_noted: now.is_some(), ..manifest })
 }

@@ -286,9 +286,13 @@ impl Filter<'_> {
         // A name that is only held or suspended may be as young as the backup.
         let born = if channel.life == 0 { summary.lives } else { channel.life };
         let has_changed_since = |time: u64| {
-            // A suspension keeps a channel from expiring, and the record does not say when it began.
-            let is_suspended =
-                || summary.record(TopicId(channel.topic), &channel.record).is_ok_and(|it| it.is_suspended());
+            // A suspension keeps a channel from expiring, and is no activity.
+            let is_suspended = || {
+                channel.suspended_by.is_none_or(|by| by > time)
+                    && summary
+                        .record(TopicId(channel.topic), &channel.record)
+                        .is_ok_and(|it| it.is_suspended())
+            };
             let may_be_newer = |it: Record| it.active_at > summary.latest_for(time) || is_suspended();
             let was_used = || Record::decode(&channel.record).is_ok_and(may_be_newer);
             time < summary.time && (was_used() || eras.is_some_and(|eras| eras.present().from > time))

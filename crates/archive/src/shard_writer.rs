@@ -51,7 +51,7 @@ pub fn write_shard(
     loop {
         let page = source.read(Wanted::ChannelsAfter(take(&mut last)))?;
         last = page.channels.last().map(|channel| channel.retained.clone()).unwrap_or_default();
-        let shared = comparison.shared_extents(&page.channels, source)?;
+        let shared = comparison.counterparts(&page.channels, source)?;
         let channels = writer.copy(page.channels, shared, source)?;
         let bytes = Block { summary: unwritten_summary.take(), channels }.encode_to_vec();
         let block = records.push(&bytes, &mut writer.manifest)?;
@@ -89,11 +89,11 @@ impl ShardWriter<'_> {
     fn copy(
         &mut self,
         stored: Vec<StoredChannel>,
-        shared: Vec<Vec<Extent>>,
+        shared: Vec<Channel>,
         source: &mut impl ShardSource,
     ) -> Result<Vec<Channel>, Error> {
         let (mut channels, mut gaps) = (Vec::with_capacity(stored.len()), VecDeque::new());
-        for (place, (StoredChannel { retained, record }, mut extents)) in
+        for (place, (StoredChannel { retained, record }, Channel { mut extents, suspended_by, .. })) in
             stored.into_iter().zip(shared).enumerate()
         {
             for extent in &mut extents {
@@ -116,6 +116,7 @@ impl ShardWriter<'_> {
                 life: retained.life,
                 record,
                 extents,
+                suspended_by,
             });
         }
         while !gaps.is_empty() {

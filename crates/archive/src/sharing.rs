@@ -7,7 +7,7 @@
 use runnel_model::backup::{MAX_RANGES, MessageRange, MessageRanges, Messages, Stop, StoredChannel, Wanted};
 use runnel_model::channel::Record;
 use runnel_model::codec::Reader;
-use runnel_model::summary::Summary;
+use runnel_model::summary::{LogEnd, Summary};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
@@ -35,6 +35,8 @@ pub struct Comparison<'a> {
     /// `None` once a part of the base could not be read.
     channels: Option<Channels<'a>>,
     kinship: Kinship,
+    /// The shard has gone on without some of the base's uncommitted entries, which explains any channel that differs.
+    has_dropped_entries: bool,
 }
 
 /// A message that the source must have if the channel at `place` is to share anything.
@@ -54,9 +56,8 @@ impl<'a> Comparison<'a> {
     ) -> Result<Comparison<'a>, Error> {
         let then = &base.shard;
         // Shards split, and never merge.
-        let has_diverged = shard.last_life < then.last_life
-            || shard.first_hash < then.first_hash
-            || shard.end_hash > then.end_hash;
+        let has_grown = shard.first_hash < then.first_hash || shard.end_hash > then.end_hash;
+        let (has_diverged, mut has_dropped_entries) = (shard.last_life < then.last_life || has_grown, false);
         let mut kinship = Kinship { has_diverged, ..Kinship::default() };
         let earlier = draft.unless_unreadable(read_summary(draft.archive, then))?;
         if let Some(earlier) = earlier.as_ref().filter(|_| base.is_of_same_cluster) {
@@ -66,21 +67,25 @@ impl<'a> Comparison<'a> {
             kinship.has_diverged |= summary.contradicts(earlier);
             kinship.is_conclusive = summary.reaches_back_to(earlier);
             kinship.is_other_generation = summary.generations != earlier.generations;
+            has_dropped_entries = !has_grown
+                && then.committed_index.is_some_and(|index| parts_only_after(index, summary, earlier));
         }
-        Ok(Comparison { draft, base, channels: earlier.map(|_| Channels::new(draft.archive, then)), kinship })
+        let channels = earlier.map(|_| Channels::new(draft.archive, then));
+        Ok(Comparison { draft, base, channels, kinship, has_dropped_entries })
     }
 
     /// The shard's kinship with its parent.
-    pub fn end(self) -> Kinship {
+    pub fn end(mut self) -> Kinship {
+        self.kinship.has_diverged &= !self.has_dropped_entries;
         self.base.kinship.map_or(self.kinship, |earlier| self.kinship.after(earlier))
     }
 
-    /// For each of the next channels, the base's extents that it can share.
-    pub fn shared_extents(
+    /// For each of the next channels, what it takes over from the base: extents, and the date of its suspension.
+    pub fn counterparts(
         &mut self,
         stored: &[StoredChannel],
         source: &mut impl ShardSource,
-    ) -> Result<Vec<Vec<Extent>>, Error> {
+    ) -> Result<Vec<Channel>, Error> {
         let earlier = stored.iter().map(|it| self.counterpart(it)).collect::<Result<Vec<_>, _>>()?;
         let mut reader = Extents::new(self.draft.archive, &self.base.shard, &earlier);
         let (mut shared, mut probes) = (Vec::with_capacity(stored.len()), Vec::new());
@@ -108,7 +113,8 @@ impl<'a> Comparison<'a> {
                 shared[probe.place].clear();
             }
         }
-        Ok(shared)
+        drop(reader);
+        Ok(earlier.into_iter().zip(shared).map(|(then, extents)| Channel { extents, ..then }).collect())
     }
 
     /// The same life in the base, with only the extents that it may share. It is empty if there is none.
@@ -125,6 +131,10 @@ impl<'a> Comparison<'a> {
         if earlier.record == record {
             self.kinship.show(retained.life, Record::decode(record).map_or(0, |it| it.active_at));
         }
+        let end_in = |record: &[u8]| Record::decode(record).map_or(0, |it| it.suspended_until());
+        let end = end_in(record);
+        let was_suspended = end != 0 && end == end_in(&earlier.record);
+        earlier.suspended_by = was_suspended.then(|| earlier.suspended_by.unwrap_or(self.base.shard.time));
         let is_beyond_end = |it: &Extent| it.first + it.count > retained.last + 1;
         self.kinship.has_diverged |= earlier.extents.iter().any(is_beyond_end);
         let is_in_kept_file = |it: &Extent| {
@@ -171,10 +181,23 @@ fn hashes_at_source(probes: &[Probe], source: &mut impl ShardSource) -> Result<V
 
 /// Whether a state's log has an entry in the place of an earlier state's last. `None` if it has forgotten that term.
 fn has_last_entry(summary: &Summary, earlier: &Summary) -> Option<bool> {
+    has_entry(summary, LogEnd::of(earlier))
+}
+
+fn has_entry(summary: &Summary, LogEnd { term, index }: LogEnd) -> Option<bool> {
     let ends = summary.term_ends();
-    let has_forgotten_its_term = earlier.term < ends[0].term && earlier.index <= ends[0].index;
-    (!has_forgotten_its_term)
-        .then(|| ends.iter().any(|end| end.term == earlier.term && end.index >= earlier.index))
+    let has_forgotten_its_term = term < ends[0].term && index <= ends[0].index;
+    (!has_forgotten_its_term).then(|| ends.iter().any(|end| end.term == term && end.index >= index))
+}
+
+/// Whether a state's log is shown to have an earlier state's entries up to `index`, and to lack some of the later ones.
+fn parts_only_after(index: u64, summary: &Summary, earlier: &Summary) -> bool {
+    let end = earlier.term_ends().into_iter().find(|end| end.index >= index);
+    index < earlier.index
+        && (has_last_entry(summary, earlier) == Some(false) || summary.contradicts(earlier))
+        && end.is_some_and(|end| has_entry(summary, LogEnd { index, ..end }) == Some(true))
+        && summary.reaches_back_to(earlier)
+        && !summary.contradicts_up_to(earlier, index)
 }
 
 #[cfg(test)]
@@ -199,5 +222,18 @@ mod tests {
             Some(false),
             "it went back by one entry"
         );
+    }
+
+    #[test]
+    fn dropped_entries_are_told_from_going_back_beyond_them() {
+        let earlier = after(&[1, 2, 2, 2]);
+        let parts_only_after_3 = |summary: &Summary| parts_only_after(3, summary, &earlier);
+        assert!(parts_only_after_3(&after(&[1, 2, 2, 3, 3])));
+        assert!(
+            !parts_only_after_3(&after(&[1, 2, 3, 3, 3])) && !parts_only_after_3(&after(&[1, 2, 2, 2, 3]))
+        );
+        let mut with_term_2_again = Summary { time: 50, ..after(&[1, 2, 2, 3, 3]) };
+        with_term_2_again.note_landmark(2, 2);
+        assert!(!parts_only_after_3(&with_term_2_again));
     }
 }

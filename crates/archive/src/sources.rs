@@ -156,6 +156,14 @@ impl<'a> Gathered<'a> {
         self.copies.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// The last index of a shard that no later leader can replace. A shard that has no log yet is in an ancestor's.
+    pub fn committed_index(&self, shard: ShardId) -> Option<u64> {
+        self.cluster.lineage(self.cluster.shard(shard)?).find_map(|placed| {
+            let logs = self.logs.get(&ShardId(placed.id))?;
+            Some(LogOutline::newest_usable(logs)?.surely_committed(logs, placed))
+        })
+    }
+
     /// Whether some entry was committed that most of its voters' folders lack. Those nodes have then gone on since, and may have
     /// done so in any shard.
     pub fn is_of_several_moments(&self) -> bool {

@@ -23,6 +23,14 @@ pub struct Landmark {
     time: LogTime,
 }
 
+impl Landmark {
+    /// Whether no one log has both entries, since its time would have had to go back.
+    fn contradicts(self, other: Landmark) -> bool {
+        let goes_back = |from: Landmark, to: Landmark| from.index <= to.index && from.time > to.time;
+        goes_back(self, other) || goes_back(other, self)
+    }
+}
+
 impl Summary {
     /// Call once the summary has the time of this entry.
     #[inline]
@@ -33,11 +41,15 @@ impl Summary {
         }
     }
 
-    /// Whether no one log has led to both states, since its time would have had to go back.
+    /// Whether no one log has led to both states.
     pub fn contradicts(&self, other: &Summary) -> bool {
-        let goes_back = |from: Landmark, to: Landmark| from.index <= to.index && from.time > to.time;
-        self.dated_entries()
-            .any(|own| other.dated_entries().any(|it| goes_back(own, it) || goes_back(it, own)))
+        self.contradicts_up_to(other, u64::MAX)
+    }
+
+    /// Whether one of this log's entries up to `index` can't be in the other's log.
+    pub fn contradicts_up_to(&self, other: &Summary, index: u64) -> bool {
+        let mut entries = self.dated_entries().filter(|own| own.index <= index);
+        entries.any(|own| other.dated_entries().any(|it| own.contradicts(it)))
     }
 
     /// Whether it still has the landmarks that would contradict an earlier state of another log.

@@ -307,11 +307,24 @@ impl Settings {
         fallback.insecure &= !has_variable("RUNNEL_INSECURE");
         fallback.alone &= !has_variable("RUNNEL_ALONE");
         fallback.open_metrics &= !has_variable("RUNNEL_OPEN_METRICS");
-        // An empty variable must not hide the file's addresses, or the node would run alone.
-        self.advertise.take_if(|address| address.is_empty());
-        self.cluster.take_if(|id| id.is_empty());
-        self.peers.retain(|address| !address.is_empty());
-        self.join.retain(|address| !address.is_empty());
+        // An empty variable must not hide the file's value, or the node would run alone, in no zone or unguarded.
+        for text in [
+            &mut self.listen,
+            &mut self.advertise,
+            &mut self.cluster,
+            &mut self.zone,
+            &mut self.tls_node_name,
+        ] {
+            text.take_if(|text| text.is_empty());
+        }
+        for path in
+            [&mut self.tls, &mut self.tls_cert, &mut self.tls_key, &mut self.tls_ca, &mut self.token_keys]
+        {
+            path.take_if(|path| path.as_os_str().is_empty());
+        }
+        for list in [&mut self.peers, &mut self.join, &mut self.http_hosts] {
+            list.retain(|text| !text.is_empty());
+        }
         Settings {
             listen: self.listen.or(fallback.listen),
             advertise: self.advertise.or(fallback.advertise),
@@ -521,6 +534,15 @@ mod tests {
         let parse = |text| toml::from_str::<Settings>(&format!("handshake_time = '{text}'"));
         assert_eq!(parse("5s").unwrap().handshake_time, Some(Duration::from_secs(5)));
         assert!(parse("300000000000years").is_err() && parse("18446744073709551615s1000000000ns").is_err());
+    }
+
+    #[test]
+    fn an_empty_variable_hides_neither_the_file_s_guards_nor_its_zone() {
+        let with = |value: &str| {
+            let names = ["token_keys", "tls", "tls_cert", "tls_key", "tls_ca", "tls_node_name", "zone"];
+            toml::from_str::<Settings>(&names.map(|name| format!("{name} = '{value}'\n")).concat()).unwrap()
+        };
+        assert_eq!(format!("{:?}", with("").or(with("a"), |_| false)), format!("{:?}", with("a")));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -201,22 +201,23 @@ impl Public {
         read(&self.token_keys).with_context(|| format!("reading {}", self.token_keys.display()))
     }
 
-    /// In one step, since nodes may be reading it. They may read a symbolic link's target, so the link stays.
+    /// Changes the file in place, since a new one would lack its owner, its access list, its links and its mounts, by which nodes
+    /// read it. Spaces keep it valid after each step, and a full disk refuses those before any key is touched.
     fn write(&self, keys: &KeySet) -> Result<()> {
-        let path = fs::canonicalize(&self.token_keys).unwrap_or_else(|_| self.token_keys.clone());
-        let draft = path.with_added_extension("new");
-        let written = fs::File::create(&draft).and_then(|file| {
-            // Nodes must still be able to read it. Only root may give a file away, but its owner may keep its group.
-            if let Ok(old) = fs::metadata(&path) {
-                _ = fchown(&file, Some(old.uid()), Some(old.gid()))
-                    .or_else(|_| fchown(&file, None, Some(old.gid())));
-                file.set_permissions(old.permissions())?;
+        let write = || {
+            let file = fs::File::options().write(true).create(true).truncate(false).open(&self.token_keys)?;
+            let (mut text, before) = (keys.to_json().into_bytes(), file.metadata()?.len());
+            let after = text.len() as u64;
+            if (1..after).contains(&before) {
+                file.write_all_at(&vec![b' '; (after - before) as usize], before)?;
+                file.sync_all()?;
             }
-            fill(file, &keys.to_json())
-        });
-        written
-            .and_then(|()| fs::rename(&draft, &path))
-            .with_context(|| format!("writing {}", path.display()))
+            text.resize(before.max(after) as usize, b' ');
+            file.write_all_at(&text, 0)?;
+            file.sync_all()?;
+            file.set_len(after)
+        };
+        write().with_context(|| format!("writing {}", self.token_keys.display()))
     }
 }
 

@@ -224,7 +224,7 @@ impl Record {
 
     /// When the last of its suspensions ends, or 0 if it has none.
     #[inline]
-    fn suspended_until(&self) -> LogTime {
+    pub fn suspended_until(&self) -> LogTime {
         let ends = self.cursors.iter().map(Cursor::resumes_at);
         ends.fold(self.resumes_without_groups_at(), LogTime::max)
     }

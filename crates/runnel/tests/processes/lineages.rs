@@ -1,10 +1,10 @@
 //! Backups of a history that forks, by restores, salvages and folders that are put back.
 
 use runnel_bench::cluster::disk;
-use runnel_client::{NodeId, Start};
+use runnel_client::{NodeId, ShardId, Start};
 
 use crate::harness::disasters::{A, B, C, salvage};
-use crate::harness::history::History;
+use crate::harness::history::{History, flip_first_bit};
 use crate::harness::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -263,4 +263,58 @@ async fn a_backup_has_no_topic_s_deletion_without_the_send_before_it() {
         let lost = tenants.iter().find(|it| cluster.topic(it.as_bytes()).is_none() && !moved.contains(it));
         assert_eq!(lost, None);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_suspension_from_before_the_branches_parted_brings_no_deleted_channel_back() {
+    let mut history = History::begin();
+    history.send(&["chat", "other"], "a secret").await;
+    history.run("channel suspend chat --for 1d").await.ok();
+    let monday = history.back_up().await;
+    history.send(&["other"], "hello").await;
+    history.back_up().await;
+    let wednesday = history.back_up().await;
+    history.restore(&format!("--backup {monday}")).await;
+    history.run("channel delete chat --force").await.ok();
+    history.run("cluster erase --archive archive").await.ok();
+    history.restore(&format!("--backup {wednesday} --undelete")).await;
+    assert_eq!(history.channels().await, ["other"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn older_folders_do_not_become_the_newest_backup_behind_a_damaged_manifest() {
+    let mut history = History::begin();
+    history.send(&["alice/1"], "a secret").await;
+    history.copy_folders("old");
+    history.run("channel purge alice/ --force").await.ok();
+    flip_first_bit(&history.file(&history.back_up().await, "manifest"));
+    history.run("backup --to archive old-1").await.failed(1, "may have a later state");
+    history.back_up().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_go_on_without_a_backup_s_uncommitted_entries_have_lost_nothing() {
+    let mut history = History::of(Cluster::start_sharded(3, 1, 0));
+    history.send(&["kept", "gone/1", "gone/2"], "hello").await;
+    let cluster = &mut history.cluster;
+    cluster.until_whole();
+    let client = cluster.client().await;
+    client.send("gone/1", "acknowledged").await.unwrap();
+    let deposed = cluster.leader(ShardId(1)).await;
+    let others = cluster.others(deposed);
+    others.into_iter().for_each(|node| cluster.pause(node).unwrap());
+    let unconfirmed = client.with_deadline(QUIET).send("gone/1", "uncommitted");
+    until("the leader has it", async || cluster.find_in_log(deposed, b"uncommitted").is_some()).await;
+    cluster.kill_all();
+    unconfirmed.await.unwrap_err();
+    drop(client);
+    let said = backups::back_up(&history.archive, &cluster.folders()).await.ok();
+    others.into_iter().for_each(|node| cluster.start_node(node).unwrap());
+    others.into_iter().for_each(|node| cluster.vouch(node));
+    cluster.client().await.send("kept", "without the deposed leader").await.unwrap();
+    cluster.start_node(deposed).unwrap();
+    history.run("channel purge gone/ --force").await.ok();
+    history.run("cluster erase --archive archive").await.ok();
+    history.restore(&format!("--undelete --backup {}", said.split_whitespace().nth(1).unwrap())).await;
+    assert_eq!(history.channels().await, ["kept"]);
 }

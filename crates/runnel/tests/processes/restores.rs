@@ -219,3 +219,24 @@ async fn without_conditional_writes_only_one_of_two_overlapping_restores_gets_th
     restore("slow").await.failed(1, "has restored a:1 before");
     assert_eq!(store.objects().keys().filter(|key| key.ends_with(".node-1")).count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_backup_of_which_the_cluster_has_not_heard_gets_no_manifest() {
+    let (mut history, store) = (History::begin(), LyingStore::start().await);
+    history.send(&["alice/1"], "a secret").await;
+    let ((uploads, is_uploading), (may_go_on, gate)) = (mpsc::channel(), mpsc::channel::<()>());
+    store.lie(move |request| {
+        if request.method == "PUT" {
+            _ = uploads.send(());
+            _ = tokio::task::block_in_place(|| gate.recv());
+        }
+        None
+    });
+    let backup = history.begin_with(&store, "backup --wait 10s --to");
+    is_uploading.recv_timeout(PATIENCE).unwrap();
+    history.cluster.kill_all();
+    drop(may_go_on);
+    let ended = backup.end().await;
+    assert!(ended.status != Some(0) && ended.stderr.contains("an erasure might pass"), "{ended:?}");
+    assert!(!store.objects().keys().any(|key| key.ends_with("manifest")));
+}

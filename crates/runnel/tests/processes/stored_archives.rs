@@ -154,3 +154,31 @@ async fn an_outdated_backup_does_not_pass_for_the_newest_while_those_before_it_a
         run(store.introduce_to(&mut command).current_dir(&root)).await.failed(1, "manifest");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outdated_backup_does_not_pass_for_the_newest_if_the_erasure_before_it_is_damaged() {
+    let root = unpack(ERASURES);
+    let (root, backups) = (root.path(), root.path().join("outdated/backups"));
+    let names = listed(root, "outdated", "backup").await;
+    for place in [2, 4] {
+        fs::remove_dir_all(backups.join(&names[place])).unwrap();
+    }
+    flip_first_bit(&backups.join(&names[1]).join("manifest"));
+    command(root, "restore --as-copy --data restored --from outdated").await.failed(1, "is damaged");
+    restore_backup(root, "outdated", 2).await.failed(1, "is damaged");
+    command(root, "backup prune outdated --keep-last 1").await;
+    assert_eq!(listed(root, "outdated", "state").await, ["blocked", "damaged", "outdated"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unreadable_manifest_of_format_6_stops_no_command_on_later_backups() {
+    let (root, store) = (unpack(FIXTURE), LyingStore::start().await);
+    upload(&root.path().join("plain"), &store);
+    store.lie(|it| (it.key.contains("/000001-") && it.key.ends_with("manifest")).then_some(Lie::Status(403)));
+    for words in
+        ["backup list", "backup verify", "restore --as-copy --data restored --from", "backup data --to"]
+    {
+        let mut command = runnel(&format!("{words} {ARCHIVE}"));
+        run(store.introduce_to(&mut command).current_dir(&root)).await.ok();
+    }
+}

@@ -141,6 +141,16 @@ async fn a_key_that_is_removed_through_a_link_leaves_the_file_that_nodes_read() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_changes_the_very_file_of_keys_so_that_its_owner_and_access_list_stay() {
+    let guarded = Guarded::start(1, &[]);
+    fs::hard_link(guarded.keys_file(), guarded.folder.path().join("same.json")).unwrap();
+    let token = async |words: &str| run(&mut command(&guarded, &format!("token {words}"))).await.ok();
+    let next = token("add-key --signing-key next.pem").await;
+    token(&format!("remove-key -- {}", guarded.signer.id())).await;
+    assert_eq!(token("keys --token-keys same.json").await, next);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commands_take_a_token_from_a_flag_a_variable_or_a_file() {
     let guarded = Guarded::start(1, &[]);
     let of = |words: &str| command(&guarded, words);
