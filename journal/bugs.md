@@ -748,3 +748,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2504](2504-a-kept-batch-listed-a-remnant.md) A kept batch listed a deleted Claude session's remnant.
 - [2505](2505-status-misses-a-half-without-room.md) Status misses a new half whose followers have no room.
 - [2506](2506-a-closing-note-hides-a-kept-session.md) A closing note hides a kept Claude session.
+- [2650](2650-one-rule-for-leaps-of-most-clocks.md) Nodes missed, forgot or prolonged a leap of most clocks.
+- [2651](2651-time-jumped-before-its-lead.md) The log's time jumped before it had the lead.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, EntryType, MessageType};
-use runnel_model::notes::{Reckoning, Witnessed};
+use runnel_model::notes::{Reckoning, WallError, Witnessed};
 use runnel_model::storage::{Mark, Positioned, Remainder};
 use runnel_model::summary::LogEnd;
 use runnel_proto::wire::{Cluster, ClusterDiff};
@@ -223,6 +223,9 @@ pub struct Heartbeat {
     /// What the sender votes with while its wall clock is in quarantine.
     #[prost(message, optional, tag = "41")]
     pub reckoning: Option<Reckoning>,
+    /// What the sender has last heard of the cluster's wall clocks, while any is outside its node's bounds.
+    #[prost(message, repeated, tag = "42")]
+    pub wall_errors: Vec<WallError>,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,

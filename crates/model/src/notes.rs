@@ -58,7 +58,7 @@ pub struct ExcuseNote {
 }
 
 /// What a node knew of the time of day at one moment. A later process can use it until the machine reboots.
-#[derive(Clone, Copy, PartialEq, Eq, Message)]
+#[derive(Clone, PartialEq, Eq, Message)]
 pub struct SavedClock {
     /// The [id of the boot](crate::config::Boot::id).
     #[prost(fixed64, tag = "1")]
@@ -84,6 +84,23 @@ pub struct SavedClock {
     /// How many billionths faster than the monotonic clock the wall clock had been found to run.
     #[prost(sint64, optional, tag = "8")]
     pub wall_rate: Option<i64>,
+    /// What it had last heard of the cluster's wall clocks.
+    #[prost(message, repeated, tag = "9")]
+    pub wall_errors: Vec<WallError>,
+}
+
+/// A node's word on how far its wall clock is outside its bounds on the time of day.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct WallError {
+    /// The node's id.
+    #[prost(uint32, tag = "1")]
+    pub node: u32,
+    /// A later word has a higher one.
+    #[prost(uint64, tag = "2")]
+    pub version: u64,
+    /// Negative if the clock is behind.
+    #[prost(sint64, tag = "3")]
+    pub millis: i64,
 }
 
 /// This node's replica of a shard.

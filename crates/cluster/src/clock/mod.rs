@@ -17,6 +17,7 @@
 
 mod drift_line;
 mod reading;
+mod walls;
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -28,6 +29,8 @@ use runnel_model::ids::LogTime;
 use runnel_model::notes::Reckoning;
 use runnel_model::notes::SavedClock;
 use runnel_model::time::Instant;
+use runnel_proto::NodeId;
+pub use walls::Walls;
 
 use reading::{Interval, JUMP, Micros, NEAR, drift_micros, micros, offset, span_micros, time};
 
@@ -48,6 +51,8 @@ const STALL: Micros = 450_000;
 const READING_LIFETIME: Micros = 350_000;
 /// How long calls wait when two clocks are suddenly more than twice [`NEAR`] apart. It covers a handover.
 const SUDDEN_DISPUTE: Micros = 2_000_000;
+/// How long the first vote after a gap waits for the clocks that could show most to have been set meanwhile.
+const ROLL_CALL: Duration = Duration::from_millis(500);
 /// How long a starting node waits for a third clock, if the two that it has disagree.
 const DISPUTE_AT_START: Micros = 4_000_000;
 /// It then serves if they differ by no more than this. Things end late by the difference, and expiry may be 10 s late.
@@ -64,12 +69,6 @@ const QUARANTINE: Duration = Duration::from_secs(10 * 60);
 /// How far outside `bounds` a wall clock may be without having leapt, while no sound clock has a vote.
 fn leap_margin(bounds: Interval) -> Micros {
     (SMALLEST_LEAP - bounds.width() / 2).clamp(0, NEAR)
-}
-
-/// By how many milliseconds a wall clock is after its node's bounds, or before them if that is negative. It is `None` without bounds.
-pub fn wall_error(wall: LogTime, earliest: LogTime, latest: LogTime) -> Option<i64> {
-    let distance = |from: LogTime, to: LogTime| to.saturating_sub(from).min(1 << 52) as i64;
-    (earliest != 0).then(|| distance(latest, wall) - distance(wall, earliest))
 }
 
 /// A disagreement between a node's wall clock and its bounds.
@@ -113,15 +112,6 @@ struct Dispute {
     awaits_third_until: Micros,
 }
 
-/// By how many milliseconds most wall clocks are out in one direction.
-#[derive(Clone, Copy, Debug, Default)]
-struct WallsError {
-    /// By most of the clocks that are heard.
-    shown: u64,
-    /// What no majority rules out, since a clock that is not heard may be out by any amount. It is never less.
-    possible: u64,
-}
-
 /// One node's bounds on the time of day, and its judgment of its own wall clock.
 #[derive(Debug, Default)]
 pub struct Clock {
@@ -146,10 +136,10 @@ pub struct Clock {
     has_stalled: bool,
     /// The latest bound when the bounds were last [settled](Clock::is_settled), and so when a call was last taken.
     settled_latest: LogTime,
-    /// By how many milliseconds most wall clocks are behind their nodes' earliest bounds, whether they have a vote or not.
-    walls_lag: WallsError,
-    /// By how many they are ahead of the latest bounds.
-    walls_lead: WallsError,
+    /// The errors of all wall clocks, whether they have a vote or not.
+    pub walls: Walls,
+    /// Since when the vote has waited for more clocks. See [`Clock::count_walls`].
+    awaits_walls_since: Option<Instant>,
 }
 
 impl Clock {
@@ -172,7 +162,8 @@ impl Clock {
             .reckoning
             .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
         let pace = DriftLine::restore(saved.wall_rate, own.interval.least, at);
-        Clock { own, leap, bounds: Some(bounds), reckoning, pace, ..Clock::default() }
+        let walls = Walls::restore(&saved.wall_errors);
+        Clock { own, leap, bounds: Some(bounds), reckoning, pace, walls, ..Clock::default() }
     }
 
     /// What [`Clock::restore`] needs, if there are bounds to save.
@@ -187,6 +178,7 @@ impl Clock {
             leap_began: self.leap.map(|leap| leap.began),
             reckoning: self.reckoning_at(updated_at, wall_offset),
             wall_rate: self.pace.rate(),
+            wall_errors: self.walls.errors(),
         })
     }
 
@@ -260,45 +252,46 @@ impl Clock {
         if doubt > NEAR as u64 / 1_000 { doubt } else { 0 }
     }
 
-    /// Takes each peer's [`wall_error`]. `members` is as for [`Clock::check`].
-    pub fn hear_wall_errors(&mut self, peers: impl Iterator<Item = i64> + Clone, members: usize) {
-        let now = Instant::from_micros(self.own.at.max(0) as u64);
-        let all = peers.chain([wall_error(self.wall(), self.earliest(now), self.latest(now)).unwrap_or(0)]);
-        let heard = all.clone().count();
-        let of_most = |sign: i64| {
-            let out = all.clone().filter(|error| sign * error > NEAR / 1_000);
-            let mut out = Vec::from_iter(out.map(i64::unsigned_abs));
-            out.sort_unstable_by(|one, other| other.cmp(one));
-            let at = |place: usize| out.get(place).copied().unwrap_or(0);
-            let middle = ((heard.max(members) - 1) / 2).checked_sub(members.saturating_sub(heard));
-            WallsError { shown: at(heard.max(members.min(2)) / 2), possible: middle.map_or(u64::MAX, at) }
-        };
-        let ahead = of_most(1);
-        self.walls_lead =
-            WallsError { shown: self.walls_lead.shown.clamp(ahead.shown, ahead.possible), ..ahead };
-        self.walls_lag = of_most(-1);
+    /// Measures this node's wall clock against its bounds, and works out whether most clocks have leapt. `members` counts the
+    /// whole cluster. Says whether the next vote should wait for more of them: after a gap it lets the log's time jump, which
+    /// ends whatever was due meanwhile. `hears_peer` says whether there could be a vote.
+    pub fn count_walls(&mut self, me: NodeId, is_alone: bool, members: usize, hears_peer: bool) -> bool {
+        let Some(bounds) = self.bounds else { return false };
+        let moment = |at: Micros| Instant::from_micros(at.max(0) as u64);
+        let now = moment(self.own.at);
+        let unchecked_from = (!self.is_confirmed(now)).then(|| moment(bounds.updated_at));
+        self.walls.measure(me, self.wall_error(bounds), self.earliest(now), unchecked_from, now);
+        let waits = self.walls.count(is_alone, members, now) && unchecked_from.is_some() && hears_peer;
+        self.awaits_walls_since = waits.then(|| self.awaits_walls_since.unwrap_or(now));
+        self.awaits_walls_since.is_some_and(|since| now < since + ROLL_CALL)
+    }
+
+    /// Whether a peer's reading still has a vote. A starting node keeps older readings too.
+    pub fn is_current(&self, reading: &Reading) -> bool {
+        !self.is_set || self.own.at < reading.at + READING_LIFETIME
     }
 
     /// By how many milliseconds the log's `time` is behind most wall clocks, if those have leapt ahead. They may have been set right.
     #[inline]
     pub fn possible_lag(&self, time: LogTime, now: Instant) -> u64 {
-        if self.walls_lead.shown == 0 {
-            0
-        } else {
-            (self.latest(now) + self.walls_lead.shown).saturating_sub(time)
-        }
+        if self.walls.ahead == 0 { 0 } else { (self.latest(now) + self.walls.ahead).saturating_sub(time) }
+    }
+
+    /// Whether most wall clocks have leapt back.
+    #[inline]
+    pub fn has_walls_behind(&self) -> bool {
+        self.walls.behind != 0
     }
 
     /// Whether neither this node's wall clock nor most others have leapt ahead.
     pub fn has_no_walls_ahead(&self) -> bool {
-        self.walls_lead.possible == 0 && self.leap_millis() <= 0
+        self.walls.ahead == 0 && self.leap_millis() <= 0
     }
 
     /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been
-    /// set right, and the log's time cannot follow them. A lead that is `known` stands until most clocks rule it out.
-    pub fn possible_lead(&self, time: LogTime, known: u64, now: Instant) -> u64 {
-        let ahead = time.saturating_sub(self.latest(now));
-        let lead = known.clamp(ahead + self.walls_lag.shown, ahead.saturating_add(self.walls_lag.possible));
+    /// set right, and the log's time cannot follow them.
+    pub fn possible_lead(&self, time: LogTime, now: Instant) -> u64 {
+        let lead = time.saturating_sub(self.latest(now)) + self.walls.behind;
         if lead > NEAR as u64 / 1_000 { lead } else { 0 }
     }
 
@@ -371,7 +364,10 @@ impl Clock {
 
     /// How many milliseconds the wall clock is ahead of the bounds during a leap. It is negative if the clock is behind.
     pub fn leap_millis(&self) -> i64 {
-        let Some(bounds) = self.leap.and(self.bounds) else { return 0 };
+        self.leap.and(self.bounds).map_or(0, |bounds| self.wall_error(bounds))
+    }
+
+    fn wall_error(&self, bounds: Bounds) -> i64 {
         let (wall, Interval { least, most }) = (self.wall_offset(), bounds.at(self.own.at));
         (wall - wall.clamp(least, most)) / 1_000
     }
@@ -459,10 +455,9 @@ impl Clock {
 
     fn vote(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
         let now = self.own.at;
-        // A starting node keeps older readings too, but its monotonic clock has blurred them by as much as it can drift.
+        // The monotonic clock has blurred older readings by as much as it can drift.
         let aged = |reading: Reading| reading.widened(drift_micros(now - reading.at - READING_LIFETIME));
-        let mut voters: Vec<Reading> =
-            peers.filter(|reading| !self.is_set || now < reading.at + READING_LIFETIME).map(aged).collect();
+        let mut voters: Vec<Reading> = peers.filter(|reading| self.is_current(reading)).map(aged).collect();
         let heard = voters.len() + 1;
         let quarantined: Vec<Reading> = voters.extract_if(.., |it| it.trust == Trust::Quarantined).collect();
         // Of two nodes, neither could outvote the other.

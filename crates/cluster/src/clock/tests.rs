@@ -139,7 +139,7 @@ fn a_saved_clock_exposes_a_leap_until_the_machine_reboots() {
     let saved = Node::new(100).clock.save(Boot { id: 7, uptime_at_zero: Duration::from_secs(50) });
     let restarted = |id, uptime| {
         let boot = Boot { id, uptime_at_zero: Duration::from_secs(uptime) };
-        let mut clock = Clock::restore(saved, Some(boot), Instant::ZERO);
+        let mut clock = Clock::restore(saved.clone(), Some(boot), Instant::ZERO);
         assert!(!clock.is_set());
         clock.read_wall(2 * DAY, Instant::ZERO);
         clock.check(std::iter::empty(), 1);

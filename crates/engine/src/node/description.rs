@@ -142,6 +142,7 @@ impl Node {
             (peer.heartbeat_due, peer.cluster_sent_at) = (Instant::ZERO, None);
         }
         self.view.peers.all.retain(|&node, _| !cluster.has_removed(node));
+        self.view.clock.walls.forget(|node| cluster.has_removed(node));
         self.workers.iter_mut().for_each(|worker| worker.out.forget_removed(cluster));
         self.witnessing.others.retain(|&node, _| !cluster.has_removed(node));
         self.view.peers.check_heartbeats = true;

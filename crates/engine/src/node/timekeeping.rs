@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use runnel_cluster::clock::{Leap, Reading, wall_error};
+use runnel_cluster::clock::{Leap, Reading};
 use runnel_cluster::peer::{Heartbeat, Moment, Trust};
 use runnel_model::config::{Boot, TICK};
 use runnel_model::notes::{Note, SavedClock};
@@ -71,6 +71,7 @@ impl Node {
             latest: self.view.clock.latest(self.now),
             is_clock_set: self.view.clock.is_checked(self.now),
             reckoning: self.view.clock.reckoning(),
+            wall_errors: self.view.clock.walls.to_tell(self.now),
             health: self.view.health,
             ..Heartbeat::default()
         }
@@ -97,7 +98,12 @@ impl Node {
         let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
-        peer.wall_error = wall_error(heartbeat.wall, heartbeat.earliest, heartbeat.latest);
+        if heartbeat.earliest != 0 {
+            self.view.clock.walls.hear(from, &heartbeat.wall_errors, since, now);
+        }
+        if !heartbeat.wall_errors.is_empty() {
+            self.view.clock.walls.forget(|node| self.view.cluster.has_removed(node));
+        }
         let round_trips = peer.round_trips.extremes(now);
         // A heartbeat that has waited out a pause or a cut measures a round trip too, but one that is far too long.
         let link_delay = round_trips.map(|extremes| extremes.shortest).filter(|&delay| delay < STALE);
@@ -134,9 +140,11 @@ impl Node {
         let walls = self.view.peers.all.values().filter_map(|peer| peer.wall);
         // A member that is nobody's witness yet may never have started, and must not be waited for.
         let witnesses = self.view.cluster.member(self.view.node).map_or(0, |member| member.witnesses.len());
-        self.view.clock.check(walls, witnesses + 1);
-        let heard = self.view.peers.all.values().filter(|peer| peer.heard_within(self.now, STALE));
-        self.view.clock.hear_wall_errors(heard.filter_map(|peer| peer.wall_error), witnesses + 1);
+        let (clock, me, members) = (&mut self.view.clock, self.view.node, self.view.cluster.members.len());
+        let hears_peer = walls.clone().any(|reading| clock.is_current(&reading));
+        let waits = clock.count_walls(me, witnesses == 0, members, hears_peer);
+        clock.check(walls.filter(|_| !waits), witnesses + 1);
+        clock.count_walls(me, witnesses == 0, members, hears_peer);
         self.report_leap();
     }
 
@@ -168,11 +176,12 @@ impl Node {
 
     /// Appends the clock to the log if that is due, so that a restarted process can recognise a leap.
     pub(super) fn save_clock(&mut self, is_log_busy: bool, log: &mut impl Log) {
-        let interval = if is_log_busy { BUSY_SAVE_INTERVAL } else { IDLE_SAVE_INTERVAL };
+        let is_pressing = is_log_busy || self.view.clock.walls.has_unsaved_change;
+        let interval = if is_pressing { BUSY_SAVE_INTERVAL } else { IDLE_SAVE_INTERVAL };
         if self.timekeeping.saved_at.is_some_and(|at| self.now < at + interval) {
             return;
         }
-        self.timekeeping.saved_at = Some(self.now);
+        (self.timekeeping.saved_at, self.view.clock.walls.has_unsaved_change) = (Some(self.now), false);
         if let Some(clock) = self.saved_clock() {
             Note { clock: Some(clock), ..Note::default() }.append(self.workers.quotas().next_space(), log);
         }

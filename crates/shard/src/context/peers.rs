@@ -41,8 +41,6 @@ pub struct Peer {
     pub wall: Option<Reading>,
     /// What its wall clock showed in its last heartbeat, right or wrong.
     pub claimed_time: LogTime,
-    /// By how many milliseconds that was after its bounds, or before them if this is negative.
-    pub wall_error: Option<i64>,
     /// The latest run in which it has been heard to serve.
     pub run: u64,
     pub health: Health,

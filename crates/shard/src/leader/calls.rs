@@ -116,9 +116,8 @@ impl Leading<'_> {
     }
 
     #[inline]
-    fn must_defer_calls(&self) -> bool {
-        // After a pause the log's time is behind, and whatever was counted from it would end early.
-        !self.cx.view.clock.is_settled(self.cx.now) || self.cx.rate_limit.makes_calls_wait()
+    fn must_defer_calls(&mut self) -> bool {
+        !self.cx.knows_time() || self.cx.rate_limit.makes_calls_wait()
     }
 
     fn defer(&mut self, connection: ConnectionId, generation: u64, call: &Call) {

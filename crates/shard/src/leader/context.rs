@@ -55,7 +55,25 @@ impl LeaderContext<'_> {
     /// The present on the [log's clock](Term::time).
     #[inline]
     pub fn time(&mut self) -> LogTime {
-        self.term.time(self.state.summary.time, &self.view.clock, self.local.wall, self.now)
+        if self.shard == ShardId::CONTROL {
+            // It has no callers' times, and logs no lead.
+            return self.running_time();
+        }
+        self.term.time(&self.state.summary, &self.view.clock, self.local.wall, self.now)
+    }
+
+    /// See [`Term::running_time`].
+    pub fn running_time(&mut self) -> LogTime {
+        self.term.running_time(self.state.summary.time, &self.view.clock, self.local.wall, self.now)
+    }
+
+    /// Whether spans may be counted from [`Self::time`]. After a pause that is behind, and they would end early.
+    #[inline]
+    pub fn knows_time(&mut self) -> bool {
+        if self.view.clock.has_walls_behind() || self.term.awaits_lead() {
+            self.time();
+        }
+        self.view.clock.is_settled(self.now) && !self.term.awaits_lead()
     }
 
     /// Whether no other leader can have answered a call that stops deliveries.

@@ -11,7 +11,7 @@ use runnel_proto::ShardId;
 use super::context::LeaderContext;
 
 /// The lead is logged again once it is out by more than so many milliseconds.
-const LEAD_TOLERANCE: u64 = 300;
+pub const LEAD_TOLERANCE: u64 = 300;
 /// The end of a false leap is logged again after this long, if it has not been applied.
 const REPEAT_GAP: Duration = Duration::from_secs(1);
 
@@ -28,9 +28,9 @@ impl Leaps {
             return;
         }
         let (time, logged) =
-            (cx.time(), self.proposed_lead.unwrap_or(cx.state.summary.lead.unwrap_or_default()));
+            (cx.running_time(), self.proposed_lead.unwrap_or(cx.state.summary.lead.unwrap_or_default()));
         let expected = logged.at_log_time(time);
-        let millis = cx.view.clock.possible_lead(time, expected, cx.now);
+        let millis = cx.view.clock.possible_lead(time, cx.now);
         if millis.abs_diff(expected) > LEAD_TOLERANCE || millis == 0 && logged.millis != 0 {
             // A lead that has lost only a little is being made up. If that guess is wrong, the next change corrects it.
             let shrinks = millis != 0 && (millis..millis + 2 * LEAD_TOLERANCE).contains(&expected);

@@ -8,10 +8,13 @@
 use std::time::Duration;
 
 use runnel_cluster::clock::{Clock, drift};
+use runnel_model::channel::Lead;
 use runnel_model::ids::LogTime;
+use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
 
 use super::evidence::Evidence;
+use super::leaps::LEAD_TOLERANCE;
 
 /// If the log's time is more than so many milliseconds ahead of a leader's bounds, it runs slowly. Otherwise it waits.
 const FAR_AHEAD: LogTime = 400;
@@ -30,6 +33,10 @@ pub struct Term {
     reached_at: Instant,
     /// Whether `reached` came from the log, and was far ahead of this node's bounds.
     is_log_ahead: bool,
+    /// What [`Term::time`] last gave.
+    last_time: LogTime,
+    /// The lead that the log had when the time began to stand still for a greater one.
+    outdated_lead: Option<Lead>,
     pub evidence: Evidence,
 }
 
@@ -45,6 +52,8 @@ impl Term {
             reached: 0,
             reached_at: now,
             is_log_ahead: false,
+            last_time: 0,
+            outdated_lead: None,
             evidence: Evidence::default(),
         }
     }
@@ -101,9 +110,32 @@ impl Term {
         self.fenced_until.take_if(|until| *until <= now || unanimous()).is_some()
     }
 
-    /// The present on the log's clock, which is never ahead of the true time. It goes on even if the log
-    /// was once stamped too far ahead, but slowly, so that the true time catches up.
-    pub fn time(&mut self, logged: LogTime, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
+    /// The present on the log's clock, which is never ahead of the true time.
+    ///
+    /// Clocks may have been set back while the shard had no running leader. The time then stands still until the log has the
+    /// new [`Lead`], or a jump over that gap would end what is no longer due.
+    pub fn time(&mut self, summary: &Summary, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
+        let (last, next) =
+            (self.last_time.max(summary.time), self.running_time(summary.time, clock, wall, now));
+        let lead = summary.lead.unwrap_or_default();
+        let must_stand = next > last + LEAD_TOLERANCE
+            && clock.possible_lead(next, now) > lead.at_log_time(next) + LEAD_TOLERANCE
+            // Clocks that keep going back must not stop the time for good.
+            && (!self.is_announced || self.outdated_lead.is_none_or(|outdated| outdated == lead));
+        self.outdated_lead = must_stand.then_some(lead);
+        self.last_time = if must_stand { last } else { next };
+        self.last_time
+    }
+
+    /// Whether [`Self::time`] has stood still at its last reading.
+    #[inline]
+    pub fn awaits_lead(&self) -> bool {
+        self.outdated_lead.is_some()
+    }
+
+    /// What [`Self::time`] is unless it stands still. It goes on even if the log was once stamped too far ahead, but slowly,
+    /// so that the true time catches up.
+    pub fn running_time(&mut self, logged: LogTime, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
         let (reached, at) = (self.reached, self.reached_at);
         // Otherwise the monotonic clock has no say, since it may be the one clock that is wrong.
         let passed = if self.is_log_ahead { now - at - drift(now - at) } else { Duration::ZERO };

@@ -629,3 +629,31 @@ fn a_correction_of_most_clocks_stands_while_one_of_them_is_down_and_another_paus
         });
     }
 }
+
+#[test]
+fn clocks_that_are_set_right_while_no_node_runs_end_nothing_that_was_due_meanwhile() {
+    type Step = fn(&mut World, NodeId);
+    let gaps: [(Step, Step); 3] =
+        [(World::kill, World::start), (World::pause, World::unpause), (World::isolate, World::rejoin)];
+    for (leave, come_back) in gaps {
+        for corrected in [&ALL[..], &ALL[1..], &ALL[..2]] {
+            unjudged(3, |world, client| {
+                let (message, ends) = (world.sent(client), world.now() + seconds(10));
+                suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+                let hold = world.attached(client);
+                ALL.into_iter().for_each(|node| leave(world, node));
+                world.run_for(seconds(2));
+                step_clocks(world, corrected, -60_000);
+                world.run_for(seconds(14));
+                for node in ALL {
+                    come_back(world, node);
+                    world.run_for(Duration::from_millis(100));
+                }
+                world.run_for(ends + seconds(59) - world.now());
+                assert_eq!(world.hold(hold).taken, []);
+                world.run_for(seconds(3));
+                assert_eq!(world.hold(hold).taken, [message]);
+            });
+        }
+    }
+}

@@ -175,7 +175,7 @@ impl Follows {
         }
         let waits = view.must_wait();
         // A renewal is never taken back, so it must not be counted from a clock that may just have jumped.
-        if view.cursor.is_some() && !cx.view.clock.is_settled(now) {
+        if view.cursor.is_some() && !cx.knows_time() {
             return self.park(
                 id,
                 Spot { slot, concern: view.concern(), deadline: now + TICK, opens_at: None },
