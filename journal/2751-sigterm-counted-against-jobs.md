@@ -1,0 +1,15 @@
+# SIGTERM counted against a worker's jobs
+
+**Found by** an independent test of [2327](2327-a-death-parked-a-job-that-had-not-caused-it.md): `a-rolling-restart-parks-jobs-of-a-quiet-pool`.
+
+**Cause.** The signal's default action ends a process without closing its client. A job that is alone in its third such worker shows the broker just what a poison message does, so only the process can tell them apart.
+
+**Fix.** Once a client joins a pool or serves turns, the Python and TypeScript libraries catch SIGTERM unless the application does. They close those clients, for up to 2 s, and raise the signal again.
+
+**What is left.** Go cannot ask whether the application has called `signal.Notify`. A library that raised the signal again would give such an application a second one, which commonly means "quit now", and one that did not would keep all others alive.
+In Rust, tokio and signal-hook call the handler that they replace and share one among all their users, so a library cannot see through them whether the application wants the signal either.
+So there the application closes its client, as those languages expect. Python lets only the main thread set a handler. Nothing can announce SIGKILL.
+
+**Tests.** `test_sigterm_ends_a_worker_and_costs_no_attempt`, and "SIGTERM costs no attempt" in TypeScript.
+
+**Cost.** Both languages run handlers between other work. So SIGTERM no longer ends a Node.js worker whose event loop is blocked for good, or a Python one whose main thread never returns from C.
