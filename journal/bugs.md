@@ -750,3 +750,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2506](2506-a-closing-note-hides-a-kept-session.md) A closing note hides a kept Claude session.
 - [2650](2650-one-rule-for-leaps-of-most-clocks.md) Nodes missed, forgot or prolonged a leap of most clocks.
 - [2651](2651-time-jumped-before-its-lead.md) The log's time jumped before it had the lead.
+- [2750](2750-turns-serve-had-its-own-isolation.md) `runnel turns serve` had an isolation of its own.
+- [2751](2751-sigterm-counted-against-jobs.md) SIGTERM counted against a worker's jobs.

@@ -292,8 +292,31 @@ async def test_a_handler_s_death_parks_no_last_attempt_that_ran_beside_a_first(
         assert await ends() == [end, "completed"]
 
 
-async def test_a_last_attempt_that_fails_beside_a_sound_turn_drains_no_server(
+async def test_a_handler_s_death_just_after_another_turn_s_answer_parks_nothing(
     cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    turns = await Turns.open(client, topic, max_attempts=1)
+
+    async def end_of(name: str) -> set[str]:
+        return {"parked", "completed"} & {(await turns.read(name))[0]["status"]}
+
+    async def handle(request: web.BaseRequest) -> web.Response:
+        call = await request.json()
+        if (call["conversation"], call["turn"]["attempt"]) != ("innocent", 1):
+            return web.Response(text=DONE)
+        await turns.send("poison", "?")
+        await until(lambda: end_of("poison"))
+        return web.Response(text="")
+
+    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
+        await turns.send("innocent", "?")
+        await until(lambda: end_of("innocent"))
+        assert await end_of("innocent") == {"completed"}
+
+
+@pytest.mark.parametrize("end", ["parked", "stopped"])
+async def test_a_turn_that_waits_to_run_alone_holds_up_neither_its_stop_nor_new_turns(
+    end: str, cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
     turns, may_end = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
     names: list[str] = []
@@ -302,20 +325,30 @@ async def test_a_last_attempt_that_fails_beside_a_sound_turn_drains_no_server(
         names.append(name := (await request.json())["conversation"])
         if name == "sound":
             await may_end.wait()
-        return web.Response(text=DONE if name == "sound" else "")
+        return web.Response(text="" if name == "broken" else DONE)
 
-    async def is_parked() -> bool:
-        return (await turns.read("broken"))[0]["status"] == "parked"
+    async def has(name: str, status: str) -> bool:
+        return (await turns.read(name))[0]["status"] == status
+
+    async def attempts() -> int:
+        return (await client.inspect("broken", topic=topic)).groups["default"].paused.attempts
 
     async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
         await turns.send("sound", "?")
         await until(lambda: names)
-        await turns.send("broken", "?")
+        await turns.send("broken", "?", id="broken")
         try:
-            await until(is_parked)
+            await until(attempts)
+            await turns.send("new", "?")
+            await until(lambda: has("new", "completed"))
+            if end == "stopped":
+                await turns.stop("broken", id="broken")
+            else:
+                may_end.set()
+            await until(lambda: has("broken", end))
         finally:
             may_end.set()
-        assert names.count("broken") == 1
+        assert names.count("broken") == (2 if end == "parked" else 1)
 
 
 async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(

@@ -143,7 +143,7 @@ export function failure(reason = "", round?: number): wire.Fail {
   if (typeof reason !== "string") throw new Refused("BAD_REQUEST", "a reason must be a string");
   const kept = Buffer.alloc(MAX_REASON_BYTES);
   const taken = round === undefined ? undefined : BigInt(integer("a round", round));
-  return { reason: kept.subarray(0, kept.write(reason)), round: taken };
+  return { reason: kept.subarray(0, kept.write(reason)), round: taken, shared: false };
 }
 
 /** The name of a topic or a group. */

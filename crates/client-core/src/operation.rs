@@ -168,8 +168,9 @@ fn millis(span: Duration) -> u64 {
 }
 
 /// A `fail`, with as much of its reason as the broker keeps.
-pub(crate) fn fail(reason: &str, round: Option<u64>) -> Kind {
+pub(crate) fn fail(reason: &str, round: Option<u64>, shared: bool) -> Kind {
     Kind::Fail(wire::Fail {
+        shared,
         round,
         reason: Bytes::copy_from_slice(runnel_proto::limits::kept_reason(reason).as_bytes()),
     })
@@ -183,7 +184,7 @@ impl HoldOperation {
             HoldOperation::CommitAndSuspend(position, suspension) => suspension.into_kind(Some(position)),
             HoldOperation::Extend(deadline) => Kind::Extend(loan_millis(deadline)),
             HoldOperation::Resume => Kind::Resume(Empty {}),
-            HoldOperation::Fail => fail("", None),
+            HoldOperation::Fail => fail("", None, false),
         }
     }
 }
@@ -221,7 +222,7 @@ impl Operation {
             Operation::Skip(channel, message) => (channel, Kind::Skip(message)),
             Operation::FailLease(channel, token, reason, round) => {
                 let call = leased(channel, token, LeaseOperation::Hold(HoldOperation::Fail))?;
-                return Ok(wire::Call { kind: Some(fail(&reason, round)), ..call });
+                return Ok(wire::Call { kind: Some(fail(&reason, round, false)), ..call });
             }
             Operation::Read(channel, start, limit) => (channel, read(start, limit, false)),
             Operation::ReadSome(channel, start, limit) => (channel, read(start, limit, true)),

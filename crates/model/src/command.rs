@@ -147,6 +147,8 @@ pub enum Change<'a> {
         reason: &'a str,
         /// The round in which the holder took the message, if it has said so. It is below `u64::MAX`.
         round: Option<u64>,
+        /// The holder says that another of its loans may have caused the failure.
+        shared: bool,
     },
     /// An operator commits the group's first unread message, if it is this one.
     Skip(Position),
@@ -611,9 +613,11 @@ impl<'a> Change<'a> {
             Change::SuspendUntil(time) => [4, time, 0],
             Change::SuspendFor(duration) => [5, duration, 0],
             Change::Resume => [6, 0, 0],
-            Change::Fail { reason, round } => {
-                [7, (!reason.is_empty()).into(), round.map_or(0, |round| round + 1)]
-            }
+            Change::Fail { reason, round, shared } => [
+                if shared { 181 } else { 7 },
+                (!reason.is_empty()).into(),
+                round.map_or(0, |round| round + 1),
+            ],
             Change::Skip(position) => [180, position.life, position.seq],
             Change::Delete { force } => [8, force.into(), 0],
             Change::Borrow { turn } => [9, turn, 0],
@@ -633,10 +637,14 @@ impl<'a> Change<'a> {
             4 => Change::SuspendUntil(first),
             5 => Change::SuspendFor(first),
             6 => Change::Resume,
-            7 if first == 0 => Change::Fail { reason: "", round: second.checked_sub(1) },
-            7 => Change::Fail {
-                reason: str::from_utf8(rest.string()?).map_err(|_| Malformed)?,
+            7 | 181 => Change::Fail {
+                reason: if first == 0 {
+                    ""
+                } else {
+                    str::from_utf8(rest.string()?).map_err(|_| Malformed)?
+                },
                 round: second.checked_sub(1),
+                shared: kind == 181,
             },
             180 => Change::Skip(Position::new(first, second)),
             8 => Change::Delete { force: first != 0 },

@@ -146,9 +146,11 @@ impl Engine {
                 self.calls
                     .insert(machine.aside(id, |it| it.call_hold(now, deadline, hold, operation)), answerer);
             }
-            Request::Fail(hold, reason, answerer) => {
-                self.calls
-                    .insert(machine.aside(id, |it| it.fail_hold(now, deadline, hold, &reason)), answerer);
+            Request::Fail { hold, reason, shared, answerer } => {
+                self.calls.insert(
+                    machine.aside(id, |it| it.fail_hold(now, deadline, hold, &reason, shared)),
+                    answerer,
+                );
             }
             Request::Release(hold) => {
                 self.loans.remove(&hold);

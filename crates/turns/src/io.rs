@@ -43,7 +43,12 @@ pub enum Request {
     /// The instant is the call's deadline.
     Call(Operation, Instant, Answerer),
     CallHold(HoldId, HoldOperation, Answerer),
-    Fail(HoldId, String, Answerer),
+    Fail {
+        hold: HoldId,
+        reason: String,
+        shared: bool,
+        answerer: Answerer,
+    },
     Release(HoldId),
     Join(MemberId, Pool, Watched<Membership>),
     Leave(MemberId),
@@ -336,8 +341,8 @@ impl Loan {
         self.io.ask(|answerer| Request::CallHold(self.id, operation, answerer))
     }
 
-    pub fn fail(&self, reason: String) -> Pending {
-        self.io.ask(|answerer| Request::Fail(self.id, reason, answerer))
+    pub fn fail(&self, reason: String, shared: bool) -> Pending {
+        self.io.ask(|answerer| Request::Fail { hold: self.id, reason, shared, answerer })
     }
 
     pub fn is_lost(&self) -> bool {

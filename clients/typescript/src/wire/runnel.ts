@@ -630,6 +630,7 @@ export interface Suspend {
 export interface Fail {
   reason: Uint8Array;
   round?: bigint | undefined;
+  shared: boolean;
 }
 
 export interface Paused {
@@ -4500,7 +4501,7 @@ export const Suspend: MessageFns<Suspend> = {
 };
 
 function createBaseFail(): Fail {
-  return { reason: new Uint8Array(0), round: undefined };
+  return { reason: new Uint8Array(0), round: undefined, shared: false };
 }
 
 export const Fail: MessageFns<Fail> = {
@@ -4513,6 +4514,9 @@ export const Fail: MessageFns<Fail> = {
         throw new globalThis.Error("value provided for field message.round of type uint64 too large");
       }
       writer.uint32(16).uint64(message.round);
+    }
+    if (message.shared !== false) {
+      writer.uint32(24).bool(message.shared);
     }
     return writer;
   },
@@ -4544,6 +4548,14 @@ export const Fail: MessageFns<Fail> = {
             }
 
             message.round = reader.uint64() as bigint;
+            continue;
+          }
+          case 3: {
+            if (tag !== 24) {
+              break;
+            }
+
+            message.shared = reader.bool();
             continue;
           }
         }

@@ -321,9 +321,13 @@ impl Client {
                         self.forget(hold, events)?;
                         self.machine.detach(at, deadline, hold)
                     }
-                    Kind::Fail(fail) => {
-                        self.machine.fail_hold(at, deadline, hold, &String::from_utf8_lossy(&fail.reason))
-                    }
+                    Kind::Fail(fail) => self.machine.fail_hold(
+                        at,
+                        deadline,
+                        hold,
+                        &String::from_utf8_lossy(&fail.reason),
+                        fail.shared,
+                    ),
                     other => self.machine.call_hold(at, deadline, hold, translate::hold_operation(other)?),
                 }
             }

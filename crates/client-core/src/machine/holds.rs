@@ -66,10 +66,18 @@ impl Machine {
         caller.id
     }
 
-    /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Fail`], and says why.
-    pub fn fail_hold(&mut self, now: Instant, deadline: Instant, id: HoldId, reason: &str) -> CallId {
+    /// Like [`call_hold`](Self::call_hold) with [`HoldOperation::Fail`], and says why. A failure is `shared` if another
+    /// loan may have caused it, and then parks nothing.
+    pub fn fail_hold(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        id: HoldId,
+        reason: &str,
+        shared: bool,
+    ) -> CallId {
         let caller = self.new_caller(deadline);
-        if self.enqueue_for_hold(now, id, crate::operation::fail(reason, None), caller) {
+        if self.enqueue_for_hold(now, id, crate::operation::fail(reason, None, shared), caller) {
             self.restart(now, id);
         }
         caller.id

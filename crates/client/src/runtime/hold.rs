@@ -86,7 +86,7 @@ impl Holder {
     /// Like [`fail`](Self::fail), with a reason that `inspect` shows to an operator. Its first 256 bytes are kept.
     pub fn fail_with(&self, reason: &str) -> Pending<Paused> {
         Pending::new(self.handle(), self.patience, PAUSED, |state, now, deadline| {
-            state.machine.fail_hold(now, deadline, self.id, reason)
+            state.machine.fail_hold(now, deadline, self.id, reason, false)
         })
     }
 

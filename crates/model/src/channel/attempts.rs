@@ -61,11 +61,12 @@ impl Record {
         }
     }
 
-    /// Counts an attempt at a hold's next message, and backs off or parks.
+    /// Counts an attempt at a hold's next message, and backs off or parks. A `shared` one never parks.
     pub fn fail(
         &mut self,
         hold: (GroupId, Token, SessionId),
         reason: &str,
+        shared: bool,
         topic: &Topic,
         now: LogTime,
     ) -> Result<Cursor, Code> {
@@ -79,7 +80,12 @@ impl Record {
         }
         cursor.back_off(topic, now);
         cursor.attempts = cursor.attempts.saturating_add(1);
-        cursor.parked |= topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
+        let is_used_up = topic.max_attempts != 0 && cursor.attempts >= topic.max_attempts;
+        cursor.parked |= is_used_up && !shared;
+        if is_used_up && shared {
+            // That makes the next loan a last attempt, and doubles its time alone.
+            cursor.worker_deaths = cursor.worker_deaths.max(DEATHS_BEFORE_ISOLATION).saturating_add(1);
+        }
         (cursor.may_fail_late, cursor.awaits_parking) = (false, false);
         cursor.hand_back();
         let failed = *cursor;

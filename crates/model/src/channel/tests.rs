@@ -91,7 +91,7 @@ impl Shard {
             }),
             "operator_resume" => record.cursors[0].resume(Requester::Operator)?,
             "resume" => record.check_fencing_token(hold.0, hold.1, hold.2)?.resume(Requester::Holder)?,
-            "fail" => drop(record.fail(hold, "", &settings, now)?),
+            "fail" => drop(record.fail(hold, "", false, &settings, now)?),
             "abandon" => record
                 .abandon(hold.0, hold.1, super::Evidence::Certain, &settings, now)
                 .then_some(())
@@ -138,7 +138,7 @@ impl Shard {
             18 => {
                 record.check_fencing_token(hold.0, hold.1, hold.2)?.suspend(Requester::Operator, now + 1 + b)
             }
-            19 => drop(record.fail(hold, "it broke", &settings, now)?),
+            19 => drop(record.fail(hold, "it broke", false, &settings, now)?),
             20 => drop(record.abandon(
                 hold.0,
                 hold.1,

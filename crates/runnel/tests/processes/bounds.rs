@@ -80,7 +80,13 @@ async fn a_failures_reason_is_shown_only_to_whoever_may_consume_for_its_group() 
     worker.call("chat", 0, send("hello")).unwrap();
     let hold = worker.attach("chat", 0);
     worker.delivery(hold);
-    worker.call("chat", hold, call::Kind::Fail(wire::Fail { reason: "secret".into(), round: None })).unwrap();
+    worker
+        .call(
+            "chat",
+            hold,
+            call::Kind::Fail(wire::Fail { reason: "secret".into(), round: None, shared: false }),
+        )
+        .unwrap();
     let other_group =
         runnel_auth::Grant { group: Some("audit".into()), ..on_prefix(Action::Consume, "default", "") };
     for (grant, reason) in [

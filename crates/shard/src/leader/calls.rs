@@ -210,6 +210,7 @@ impl Leading<'_> {
                 Change::Fail {
                     reason: limits::kept_reason(&reason),
                     round: fail.round.filter(|&it| it < u64::MAX),
+                    shared: fail.shared,
                 }
             }
             call::Kind::Skip(message) => Change::Skip(*message),

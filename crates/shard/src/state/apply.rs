@@ -779,9 +779,9 @@ impl State {
                     cursor.resume(by)?;
                 }
             }
-            Change::Fail { reason, round } => {
+            Change::Fail { reason, round, shared } => {
                 record.check_failed_round(hold, round)?;
-                return Ok(record.fail(hold, reason, eras.topic(), latest)?.paused().into());
+                return Ok(record.fail(hold, reason, shared, eras.topic(), latest)?.paused().into());
             }
             Change::Skip(message) => record.skip(group, message, latest)?,
             Change::Delete { force } => record.delete(force)?,

@@ -545,14 +545,18 @@ impl Replay {
             Change::Fail { .. } if cursor.paused.parked && cursor.paused.attempts == 0 => {
                 return Err(Code::WrongPosition);
             }
-            Change::Fail { .. } => {
+            Change::Fail { shared, .. } => {
                 cursor.awaits_parking = false;
                 cursor.move_on();
                 let paused = &mut cursor.paused;
                 paused.retry_at =
                     latest + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
                 paused.attempts += 1;
-                paused.parked |= (1..=paused.attempts).contains(&topic.max_attempts);
+                let is_used_up = (1..=paused.attempts).contains(&topic.max_attempts);
+                paused.parked |= is_used_up && !shared;
+                if is_used_up && shared {
+                    cursor.deaths = cursor.deaths.max(2) + 1;
+                }
                 cursor.hand_back();
                 answer::Kind::Paused(cursor.paused)
             }

@@ -129,7 +129,7 @@ fn call_kind() -> impl Strategy<Value = call::Kind> {
         1 => (prefix(), channel(), small_number())
             .prop_map(|(prefix, after, limit)| Kind::List(wire::List { prefix, after, limit, unread: limit % 2 == 1 })),
         3 => option::weighted(0.9, admin).prop_map(|kind| Kind::Admin(wire::Admin { kind })),
-        2 => (channel(), proptest::option::of(number())).prop_map(|(reason, round)| Kind::Fail(wire::Fail { reason, round })),
+        2 => (channel(), proptest::option::of(number()), any::<bool>()).prop_map(|(reason, round, shared)| Kind::Fail(wire::Fail { reason, round, shared })),
         1 => position().prop_map(Kind::Skip),
         4 => select(plain.map(|kind| kind(Empty {})).to_vec()),
     ]

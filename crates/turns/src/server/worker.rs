@@ -139,20 +139,7 @@ pub(super) async fn run(server: &Server, loan: Loan) {
     let outcome = race(worker.work(), pulse.keep_beating()).await;
     worker.wind_up().await;
     if let Err(failure) = outcome {
-        let mut is_excused = false;
-        let suspicion = worker.suspicion.take().filter(|_| server.settings.has_separate_handler);
-        if let Some(suspicion) = &suspicion {
-            suspicion.note_failure(topic.channel(&name));
-            is_excused =
-                race(suspicion.is_excused(&topic.io).map(Ok), pulse.keep_beating().map_ok(|()| true))
-                    .await
-                    .unwrap_or(true);
-        }
-        worker.give_up(failure, is_excused).await;
-        if let Some(suspicion) = suspicion {
-            suspicion.linger(&topic.io);
-        }
-        return;
+        return worker.give_up(failure).await;
     }
     let keep = server.settings.keep.filter(|_| worker.has_recorded_answer);
     drop(worker);
@@ -189,19 +176,6 @@ impl Worker<'_> {
         if let Some(turn) = self.start().await? {
             self.answer(&turn).await?;
             self.wind_up().await;
-            // A handler may report a fatal error before it dies.
-            let has_failed = self
-                .conversation
-                .transcript
-                .turns
-                .get(&turn.seq)
-                .is_some_and(|it| it.status == Status::Failed);
-            if let Some(suspicion) =
-                self.suspicion.take().filter(|_| has_failed && self.server.settings.has_separate_handler)
-            {
-                suspicion.note_failure(topic.channel(name));
-                suspicion.linger(&topic.io);
-            }
             is_old = topic.io.time() > turn.created_at + RELIST_AFTER;
         }
         let caught_up = self.conversation.catch_up().await;
@@ -293,7 +267,7 @@ impl Worker<'_> {
                     self.outputs.insert(token, outputs::create(topic, topic.output(name, token)).await?);
                     let record = Object::of_type("start").with("id", &turn.id).with("epoch", token);
                     match &self.suspicion {
-                        Some(suspicion) => suspicion.declare(&topic.io, record).await?,
+                        Some(suspicion) => suspicion.declare(record).await?,
                         None => record,
                     }
                 }
@@ -476,7 +450,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    async fn give_up(&self, failure: Failure, is_excused: bool) {
+    async fn give_up(&self, failure: Failure) {
         let (topic, name, code) = (&self.server.topic, &self.loan.name, failure.code());
         if !self.outputs.is_empty() && (self.loan.is_lost() || code == Code::NoSuchChannel) {
             self.release_if_deleted().await;
@@ -484,13 +458,15 @@ impl Worker<'_> {
         if self.loan.is_lost() || HANDOVERS.contains(&code) {
             return;
         }
-        if is_setback(&failure) || is_excused {
+        if is_setback(&failure) {
             tracing::warn!("putting off the conversation {name:?}: {failure}");
             _ = self.loan.call(HoldOperation::Suspend(Suspension::For(SETBACK))).await;
         } else {
             let error = failure.error().clone();
             topic.io.emit(Event::Problem { call: self.server.call, conversation: name.clone(), error });
-            _ = self.loan.fail(failure.to_string()).await;
+            let shared = self.server.settings.has_separate_handler
+                && self.suspicion.as_ref().is_some_and(Suspicion::has_company);
+            _ = self.loan.fail(failure.to_string(), shared).await;
         }
     }
 

@@ -564,12 +564,14 @@ class Suspend(_message.Message):
     def __init__(self, until: _Optional[int] = ..., duration: _Optional[int] = ..., commit: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
 
 class Fail(_message.Message):
-    __slots__ = ("reason", "round")
+    __slots__ = ("reason", "round", "shared")
     REASON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
     reason: bytes
     round: int
-    def __init__(self, reason: _Optional[bytes] = ..., round: _Optional[int] = ...) -> None: ...
+    shared: bool
+    def __init__(self, reason: _Optional[bytes] = ..., round: _Optional[int] = ..., shared: bool = ...) -> None: ...
 
 class Paused(_message.Message):
     __slots__ = ("suspended_until", "retry_at", "attempts", "parked")
