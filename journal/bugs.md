@@ -531,6 +531,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2703](2703-a-lost-manifest-still-has-a-date.md) A lost manifest still has a date.
 - [2704](2704-a-rotation-replaced-the-file-of-keys.md) A rotation replaced the file of keys.
 - [2705](2705-an-empty-variable-hid-the-file-s-keys.md) An empty variable hid the file's keys and zone.
+- [2706](2706-a-removal-names-its-process-and-its-time.md) A removal names its process and its time.
+- [2707](2707-restores-from-two-archives-both-went-on.md) Restores from two archives both went on.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

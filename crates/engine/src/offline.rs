@@ -263,6 +263,8 @@ pub fn refound(before: &Cluster, id: u64, founders: Vec<Member>, highest: u64, n
         last_node: cluster.last_node,
         epoch: cluster.epoch,
         replaced_ids: cluster.replaced_ids,
+        planned_at: now,
+        started_at: 0,
         replaced_epochs: cluster.replaced_epochs,
         surviving_disks: cluster.surviving_disks,
         // A backup has nothing that had died before it, so an order to erase has no work left.

@@ -39,6 +39,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use runnel_cluster::identity::{ClusterIdentity, Superseded};
 use runnel_cluster::witness::Proof;
@@ -86,8 +87,8 @@ pub enum Error {
     Claimed,
     /// It is no longer a member.
     #[error(
-        "node {0} has been removed from its cluster, which needs nothing in this data folder. To use the machine as \
-         a new node, empty the folder and start it with --join"
+        "node {0} has been removed from its cluster. If this data folder still has a log, it may be an old copy with \
+         messages that are nowhere else. To use the machine as a new node, move the folder away and start it with --join"
     )]
     Removed(NodeId),
     /// Another process has taken its place at this address.
@@ -162,6 +163,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         successor: None,
         is_new: false,
         was_admitted: false,
+        began: Instant::now(),
         is_irreplaceable: false,
         has_run: false,
         applied: Vec::new(),
@@ -245,6 +247,7 @@ struct Process<'a> {
     is_new: bool,
     /// That id was made for this process, or was still a member's while it ran.
     was_admitted: bool,
+    began: Instant,
     /// The disk may have acknowledged messages that no other has. It was its cluster's only one when it was last opened, or
     /// has served although it was old, or is from before a salvage.
     is_irreplaceable: bool,
@@ -309,7 +312,7 @@ impl Process<'_> {
                 engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
             self.applied = std::mem::take(&mut membership.applied);
             self.is_new &= !membership.has_served;
-            self.was_admitted |= membership.was_member;
+            self.was_admitted |= membership.was_member || membership.removed_at > Some(self.began);
             self.is_irreplaceable |= membership.has_served && matches!(ended, Err(Error::Distrusted(_)));
             (self.proven_mark, self.has_run) = (membership.proven_mark, membership.has_run);
             let outcome =

@@ -33,6 +33,8 @@ pub struct Membership<'a> {
     pub has_served: bool,
     /// The node has been a member while this process ran, so a removal is meant for it and not for a predecessor.
     pub was_member: bool,
+    /// When the node was removed, if it has heard of that.
+    pub removed_at: Option<Instant>,
     /// A broker has run on the disk, so that was fit to be opened.
     pub has_run: bool,
     /// How often this process has found damage before this broker.
@@ -76,6 +78,7 @@ impl<'a> Membership<'a> {
             to_remember,
             has_served,
             was_member: false,
+            removed_at: None,
             has_run: false,
             damage_found: 0,
             served_epoch: None,
@@ -101,6 +104,7 @@ impl<'a> Membership<'a> {
         self.ask_around(broker, now);
         self.remember(broker);
         if broker.is_removed() {
+            self.removed_at = broker.time_since_removal().and_then(|since| now.checked_sub(since));
             self.is_data_spare =
                 broker.has_handed_all_over() && self.served_epoch == Some(broker.cluster().epoch);
             return Err(Error::Removed(self.node));

@@ -27,7 +27,7 @@ impl Cluster {
         }
         for member in &before.members {
             if self.member(NodeId(member.id)).is_none() {
-                self.note_removal(Removal { version: self.version, member: member.id, topic: 0 });
+                self.note_removal(Removal { version: self.version, member: member.id, ..Removal::default() });
             }
         }
     }
@@ -37,6 +37,11 @@ impl Cluster {
         let members = self.members.iter().map(|it| it.changed_version.max(it.witnesses_version));
         let removals = self.removals.iter().filter(|it| it.member != 0).map(|it| it.version);
         self.shards.iter().map(|it| it.changed_version).chain(members).chain(removals).max().unwrap_or(0)
+    }
+
+    /// The record of a member's removal, unless many others have displaced it.
+    pub fn removal_of(&self, node: NodeId) -> Option<&Removal> {
+        self.removals.iter().find(|removal| removal.member == node.0)
     }
 
     pub(crate) fn note_removal(&mut self, removal: Removal) {

@@ -55,7 +55,7 @@ impl Cluster {
     pub fn delete_topic(&mut self, id: u32) {
         self.topics_version = self.version;
         self.remove_topic(id);
-        self.note_removal(Removal { version: self.version, topic: id, member: 0 });
+        self.note_removal(Removal { version: self.version, topic: id, ..Removal::default() });
     }
 
     pub(crate) fn put_topic(&mut self, topic: Topic) {

@@ -16,6 +16,8 @@ export interface Cluster {
   topicsVersion: bigint;
   epoch: bigint;
   replacedIds: bigint[];
+  plannedAt: bigint;
+  startedAt: bigint;
   replacedEpochs: bigint[];
   survivingDisks: bigint[];
   eraseWithin: bigint;
@@ -37,6 +39,8 @@ export interface Removal {
   version: bigint;
   member: number;
   topic: number;
+  process: bigint;
+  time: bigint;
 }
 
 export interface TopicIndex {
@@ -336,6 +340,8 @@ function createBaseCluster(): Cluster {
     topicsVersion: 0n,
     epoch: 0n,
     replacedIds: [],
+    plannedAt: 0n,
+    startedAt: 0n,
     replacedEpochs: [],
     survivingDisks: [],
     eraseWithin: 0n,
@@ -410,6 +416,18 @@ export const Cluster: MessageFns<Cluster> = {
         writer.fixed64(v);
       }
       writer.join();
+    }
+    if (message.plannedAt !== 0n) {
+      if (BigInt.asUintN(64, message.plannedAt) !== message.plannedAt) {
+        throw new globalThis.Error("value provided for field message.plannedAt of type uint64 too large");
+      }
+      writer.uint32(2160).uint64(message.plannedAt);
+    }
+    if (message.startedAt !== 0n) {
+      if (BigInt.asUintN(64, message.startedAt) !== message.startedAt) {
+        throw new globalThis.Error("value provided for field message.startedAt of type uint64 too large");
+      }
+      writer.uint32(2168).uint64(message.startedAt);
     }
     if (message.replacedEpochs.length !== 0) {
       writer.uint32(98).fork();
@@ -603,6 +621,22 @@ export const Cluster: MessageFns<Cluster> = {
 
             break;
           }
+          case 270: {
+            if (tag !== 2160) {
+              break;
+            }
+
+            message.plannedAt = reader.uint64() as bigint;
+            continue;
+          }
+          case 271: {
+            if (tag !== 2168) {
+              break;
+            }
+
+            message.startedAt = reader.uint64() as bigint;
+            continue;
+          }
           case 12: {
             if (tag === 97) {
               message.replacedEpochs.push(reader.fixed64() as bigint);
@@ -767,7 +801,7 @@ export const Cluster: MessageFns<Cluster> = {
 };
 
 function createBaseRemoval(): Removal {
-  return { version: 0n, member: 0, topic: 0 };
+  return { version: 0n, member: 0, topic: 0, process: 0n, time: 0n };
 }
 
 export const Removal: MessageFns<Removal> = {
@@ -783,6 +817,18 @@ export const Removal: MessageFns<Removal> = {
     }
     if (message.topic !== 0) {
       writer.uint32(24).uint32(message.topic);
+    }
+    if (message.process !== 0n) {
+      if (BigInt.asUintN(64, message.process) !== message.process) {
+        throw new globalThis.Error("value provided for field message.process of type fixed64 too large");
+      }
+      writer.uint32(2161).fixed64(message.process);
+    }
+    if (message.time !== 0n) {
+      if (BigInt.asUintN(64, message.time) !== message.time) {
+        throw new globalThis.Error("value provided for field message.time of type uint64 too large");
+      }
+      writer.uint32(2168).uint64(message.time);
     }
     return writer;
   },
@@ -822,6 +868,22 @@ export const Removal: MessageFns<Removal> = {
             }
 
             message.topic = reader.uint32();
+            continue;
+          }
+          case 270: {
+            if (tag !== 2161) {
+              break;
+            }
+
+            message.process = reader.fixed64() as bigint;
+            continue;
+          }
+          case 271: {
+            if (tag !== 2168) {
+              break;
+            }
+
+            message.time = reader.uint64() as bigint;
             continue;
           }
         }

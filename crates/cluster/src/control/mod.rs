@@ -100,9 +100,36 @@ pub fn adds_state(admin: &Admin) -> bool {
     }
 }
 
-/// A change as the control group's log has it.
-pub fn encode(admin: &Admin) -> Vec<u8> {
-    [admin.encode_to_vec(), topics::LIMITS.encode_to_vec()].concat()
+/// Follows the call that removes a member in its entry.
+#[derive(Clone, Copy, PartialEq, Message)]
+struct RemovedProcess {
+    #[prost(fixed64, tag = "2700")]
+    process: u64,
+}
+
+/// A change as the control group's log has it. `process_of` gives a member's process that the leader has last heard.
+pub fn encode(admin: &Admin, process_of: impl Fn(NodeId) -> Option<u64>) -> Vec<u8> {
+    let process = match admin.kind {
+        Some(admin::Kind::RemoveNode(node)) => process_of(NodeId(node)).unwrap_or(0),
+        _ => 0,
+    };
+    [admin.encode_to_vec(), topics::LIMITS.encode_to_vec(), RemovedProcess { process }.encode_to_vec()]
+        .concat()
+}
+
+/// Completes the record of a member's removal that has just been [applied](apply), so that a node can tell whether it is meant.
+pub fn date_removal(cluster: &mut Cluster, logged: &[u8], time: u64) {
+    if let (Some(removal), Ok(removed)) = (cluster.removals.last_mut(), RemovedProcess::decode(logged)) {
+        (removal.process, removal.time) = (removed.process, time);
+    }
+}
+
+/// Takes the time of each of the control group's entries, and records the first one after a restore.
+pub fn date_start(cluster: &mut Cluster, time: u64) {
+    if cluster.planned_at != 0 && cluster.started_at == 0 {
+        cluster.begin_version();
+        cluster.started_at = time;
+    }
 }
 
 /// Makes a change from the log and gives it, or else leaves the description as it is.

@@ -5,6 +5,7 @@
 //! By then its removal is committed, and every remaining voter durably knows so.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::notes::{Identity, Note};
@@ -170,8 +171,15 @@ impl Node {
 
     /// Whether this very disk had handed everything over before that. An old copy may have served since, as on a vouch.
     pub fn has_handed_all_over(&self) -> bool {
+        let removal = self.cluster().removal_of(self.view.node);
         self.view.unfollowed_removal.is_none()
-            || self.view.ran_before_removal && !self.witnessing.is_vouched_for()
+            || removal.is_some_and(|it| it.process == self.process) && !self.witnessing.is_vouched_for()
+    }
+
+    /// How long ago it was removed, if that is known.
+    pub fn time_since_removal(&self) -> Option<Duration> {
+        let removal = self.cluster().removal_of(self.view.node)?;
+        Some(Duration::from_millis(self.view.clock.time_for_tokens(self.now).saturating_sub(removal.time)))
     }
 }
 

@@ -94,10 +94,7 @@ pub struct NodeView {
     pub own_copies: BTreeSet<ShardId>,
     /// The index has shown damage and has not been scrubbed since, so no other node may count on this one's copies.
     pub is_index_doubted: bool,
-    /// The node has been removed, and had had heartbeats from all its remaining peers and most of the present control group.
-    /// A removed node gets none, except from old copies.
-    pub ran_before_removal: bool,
-    /// The description that has removed it, if it still had shards. It does not follow that one, which would delete their replicas.
+    /// The description that has removed the node, if it still had shards. It does not follow that one, which would delete their replicas.
     pub unfollowed_removal: Option<Box<Cluster>>,
 }
 
@@ -126,7 +123,6 @@ impl NodeView {
             awaited_copies: BTreeMap::new(),
             own_copies: BTreeSet::new(),
             is_index_doubted: false,
-            ran_before_removal: false,
             unfollowed_removal: None,
         }
     }
@@ -140,16 +136,8 @@ impl NodeView {
     /// Takes a description that the control group has committed, if it is newer.
     pub fn adopt(&mut self, cluster: &Cluster) {
         if self.would_adopt(cluster) {
-            if cluster.has_removed(self.node) && !self.cluster.has_removed(self.node) {
-                let seats = || cluster.shard(ShardId::CONTROL).into_iter().flat_map(|it| it.node_ids());
-                let was_heard = |seat: &NodeId| self.peers.all.get(seat).is_some_and(|peer| peer.run > 0);
-                let mut needed =
-                    self.peers.all.iter().filter(|(node, peer)| peer.needed && !cluster.has_removed(**node));
-                self.ran_before_removal = 2 * seats().filter(was_heard).count() > seats().count()
-                    && needed.all(|(node, _)| was_heard(node));
-                if self.cluster.shards_on(self.node).next().is_some() {
-                    return self.unfollowed_removal = Some(Box::new(cluster.clone()));
-                }
+            if cluster.has_removed(self.node) && self.cluster.shards_on(self.node).next().is_some() {
+                return self.unfollowed_removal = Some(Box::new(cluster.clone()));
             }
             self.cluster.clone_from(cluster);
         }

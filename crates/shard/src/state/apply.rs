@@ -257,6 +257,9 @@ impl State {
         if time > self.summary.time {
             self.summary.time = time;
             self.summary.note_landmark(entry.header.term, entry.header.index);
+            if let Some(cluster) = &mut self.summary.cluster {
+                control::date_start(cluster, time);
+            }
         }
         if self.summary.is_newly_restored && time != 0 {
             self.number_by_own_time();
@@ -789,9 +792,12 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    fn administer(&mut self, admin: &[u8]) -> Result<(), Code> {
+    fn administer(&mut self, logged: &[u8]) -> Result<(), Code> {
         let cluster = self.summary.cluster.as_mut().ok_or(Code::WrongShard)?;
-        let admin = control::apply(cluster, admin).map_err(|error| error.code())?;
+        let admin = control::apply(cluster, logged).map_err(|error| error.code())?;
+        if matches!(admin.kind, Some(admin::Kind::RemoveNode(_))) {
+            control::date_removal(cluster, logged, self.summary.time);
+        }
         if matches!(admin.kind, Some(admin::Kind::Erase(_))) {
             cluster.erase_before = self.latest.saturating_add(ERASURE_MARGIN);
         }
