@@ -1,4 +1,4 @@
-# A stored position skips messages after a restore (partly open)
+# A stored position skips messages after a restore
 
 **How it showed.** An independent test of restores found it, with the case `a-stored-position-skips-messages-after-a-restore`. A read skipped 2 of 5 new messages.
 
@@ -23,3 +23,5 @@ That follows from two promises: a restored message keeps its position, and `seq`
 **Cost.** A script that reads an older channel from a position of after the restore needs the flag.
 
 **Test.** `restores::a_read_from_a_lost_position_is_refused_and_one_from_a_kept_or_new_position_is_not`. The case `a-library-s-bare-position-skips-messages` is expected to fail.
+
+**Since then.** [2708](2708-a-bare-position-counts-as-an-old-one.md) has the fix.

@@ -498,7 +498,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2129](2129-an-earlier-plan-undid-an-erasure.md) A plan from before an erasure restored the erased channel.
 - [2130](2130-an-erasure-missed-the-second-archive.md) After a restore, an erasure did not cover a second archive.
 - [2131](2131-a-plan-kept-an-erased-name.md) A plan kept an erased name.
-- [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore (partly open).
+- [2132](2132-a-bare-position-skips-after-a-restore.md) A stored position skips messages after a restore.
 - [2133](2133-a-slow-clock-lowers-fencing-tokens.md) A plan under a slow clock gave out lower fencing tokens.
 - [2134](2134-one-bad-byte-in-the-records-cost-a-shard.md) One bad byte in a backup's records cost a shard.
 - [2135](2135-an-expiry-on-another-branch-passed-for-a-deletion.md) An expiry on another branch passed for a deletion.
@@ -533,6 +533,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2705](2705-an-empty-variable-hid-the-file-s-keys.md) An empty variable hid the file's keys and zone.
 - [2706](2706-a-removal-names-its-process-and-its-time.md) A removal names its process and its time.
 - [2707](2707-restores-from-two-archives-both-went-on.md) Restores from two archives both went on.
+- [2708](2708-a-bare-position-counts-as-an-old-one.md) A bare position counts as one from before any restore.
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

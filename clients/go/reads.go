@@ -16,7 +16,12 @@ type Start struct {
 // Oldest starts at the oldest retained message. It is the zero value.
 func Oldest() Start { return Start{} }
 
-// From starts at the first message at or after a position.
+// AnyGeneration is the generation for a position that is known to be from after the last restore or salvage, such as
+// one that a send or a delivery has just given. [FromStored] does not check it.
+const AnyGeneration uint64 = 1<<53 - 1
+
+// From starts at the first message at or after a position. The read is refused with NOT_HELD if a restore or a salvage
+// may have given out the position before it twice.
 func From(first Position) Start { return Start{&wire.Read{Start: &wire.Read_From{From: first.wire()}}} }
 
 // FromStored is like [From], for a position from a page of that generation. The read is refused with NOT_HELD

@@ -30,6 +30,15 @@ async def read(start: runnel.Position) -> list[str] | None:
         return [message.text for message in page.messages]
 
 
+async def follow_one_by_one(count: int) -> list[str]:
+    async with runnel.Client(cluster.servers) as client:
+        texts, after = [], None
+        for _ in range(count):
+            answer = await client.follow("chat", after, max_bytes=1)
+            texts, after = texts + [message.text for message in answer.messages], answer.next_after
+        return texts
+
+
 asyncio.run(send(["kept"]))
 back_up(cluster)
 stored = asyncio.run(send(["lost"] * 3))
@@ -37,5 +46,7 @@ restore(cluster)
 cluster.found()
 new = [f"new{number}" for number in range(5)]
 asyncio.run(send(new))
+if (followed := asyncio.run(follow_one_by_one(6))) != ["kept", *new]:
+    judge(False, f"Follows from each `next_after` gave {followed}.")
 found = asyncio.run(read(stored))
 judge(found in (None, new), f"The read gave {found or 'a refusal'}.")

@@ -1,6 +1,6 @@
 """A client read a channel to its end before a salvage. Afterwards it is refused a read from a position that it has just been given.
 
-NOT_HELD says that messages are gone, and docs/disasters.md asks only that positions of before the salvage are forgotten.
+NOT_HELD says that messages are gone, and docs/disasters.md asks only that a position comes with its generation.
 CONTROL=1 leaves the earlier replay out.
 """
 
@@ -33,9 +33,11 @@ async def main() -> None:
     other, refusals = await runnel.Client(cluster.servers, timeout=30), []
     for n in range(100):
         position = await other.send("chat", f"new {n}")
+        generation = (await other.read("chat", last=1)).generation
         for _ in range(3):
             try:
-                require([it.text async for it in client.replay("chat", start=position)] == [f"new {n}"], "?")
+                messages = client.replay("chat", start=position, generation=generation)
+                require([it.text async for it in messages] == [f"new {n}"], "?")
                 break
             except runnel.Refused as error:
                 refusals.append(f"{position}: {error}")

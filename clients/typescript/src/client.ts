@@ -111,8 +111,9 @@ export interface ReadOptions extends ChannelOptions {
    */
   mayEndEarly?: boolean | undefined;
   /**
-   * That of the page from which the position `start` comes. The read is then refused with `NOT_HELD` if a restore or
-   * a salvage has undone what came before. A `nextStart` brings its own.
+   * That of the page from which the position `start` comes, or `ANY_GENERATION`. The read is refused with `NOT_HELD` if a
+   * restore or a salvage has undone what came before. A `nextStart` brings its own, and any other position counts as from
+   * before all of those.
    */
   generation?: number | undefined;
 }

@@ -27,7 +27,7 @@ export { nodeStatus, salvage, vouch } from "./node.js";
 export { Loan, Pool, type RunOptions } from "./pool.js";
 export type { AppendOptions, Appended, FollowOptions, Followed, Outgoing, Producer } from "./streams.js";
 export type { TlsOptions } from "./tls.js";
-export { Finished, Message, Position } from "./values.js";
+export { ANY_GENERATION, Finished, Message, Position } from "./values.js";
 export type {
   ChannelInfo,
   Form,

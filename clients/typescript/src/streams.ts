@@ -11,6 +11,7 @@ import {
   type Position,
   formFrom,
   heldFrom,
+  pageGenerations,
   positionFrom,
 } from "./values.js";
 import type * as wire from "./wire/runnel.js";
@@ -95,7 +96,7 @@ export interface Appended {
 export interface FollowOptions extends CallOptions {
   /** Without it, from the oldest message that is held. */
   after?: Position | "end" | undefined;
-  /** That of the answer which gave `after`. With it, a position that a restore or a salvage has undone gets `NOT_HELD`. */
+  /** That of the answer which gave `after`, as for `read`. A `nextAfter` brings its own. */
   generation?: number | undefined;
   /** For so many milliseconds, until there is a message or the channel is closed or gone. The most is 30,000, which `Infinity` also means. */
   wait?: number | undefined;
@@ -175,7 +176,7 @@ export function follow(
   subject: limits.Subject,
   {
     after,
-    generation,
+    generation = typeof after === "object" ? pageGenerations.get(after) : undefined,
     wait = 0,
     maxBytes = 0,
     goesOn = false,
@@ -216,6 +217,7 @@ function followedFrom(answer: wire.Followed, messages: Message[]): Followed {
     formFrom(answer.form),
   ];
   const nextAfter = messages.at(-1)?.position ?? after;
+  if (answer.generation) pageGenerations.set(nextAfter, Number(answer.generation));
   return {
     messages,
     after,

@@ -252,7 +252,13 @@ export function formFrom(form: wire.Form | undefined): Form {
   };
 }
 
-/** The generation of the page that gave each `nextStart`. A salvage or a restore gives positions to other messages. */
+/**
+ * The generation for a position that is known to be from after the last restore or salvage, such as one that a send or
+ * a delivery has just given. A read or a follow from it is not checked.
+ */
+export const ANY_GENERATION: number = Number.MAX_SAFE_INTEGER;
+
+/** The generation of each `nextStart` and `nextAfter`. A salvage or a restore gives positions to other messages. */
 export const pageGenerations = new WeakMap<object, number>();
 
 export function pageFrom(page: wire.Page, messages: Message[]): Page {

@@ -54,7 +54,7 @@ pub use channel::{Channel, keep_invalid};
 pub use config::{Access, Config, Secret};
 pub use hold::Preview;
 pub use machine::{Location, Machine, Stats, Until};
-pub use message::{Held, HoldEvent, Message, Page, Start};
+pub use message::{ANY_GENERATION, Held, HoldEvent, Message, Page, Start};
 pub use operation::{HoldOperation, LeaseOperation, Operation, Suspension};
 pub use outcome::{Failure, Outcome, Reply};
 pub use pool::{Lent, Pool};

@@ -85,12 +85,17 @@ impl HoldEvent {
     }
 }
 
+/// The generation for a position that is known to be from after the last restore or salvage, such as one that a send or
+/// a delivery has just given. A read or a follow from it is not checked.
+pub const ANY_GENERATION: u64 = (1 << 53) - 1;
+
 /// Where a read starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
     /// At the oldest message that is held.
     Oldest,
-    /// At the first message at or after this position. Refused with `NOT_HELD` if that one has gone.
+    /// At the first message at or after this position. Refused with `NOT_HELD` if that one has gone, or if a restore or a
+    /// salvage may have given out the position before it twice. [`Start::Next`] says which of the two is meant.
     From(Position),
     /// At the first message at or after this time, in milliseconds since the Unix epoch. Refused with
     /// `NOT_HELD` if such a one may have gone.
@@ -102,7 +107,7 @@ pub enum Start {
     Next {
         /// The position after that page's last.
         position: Position,
-        /// That page's generation.
+        /// That page's generation, or [`ANY_GENERATION`].
         generation: u64,
     },
 }

@@ -12,6 +12,7 @@ use runnel_proto::wire::{self, Empty, Header, TopicChange, admin, read, suspend}
 use runnel_proto::{Code, Error, NEVER, NodeId, Position, ShardId, Token, name};
 
 use crate::channel::Channel;
+use crate::message::ANY_GENERATION;
 use crate::message::Start;
 use crate::pool::loan_millis;
 
@@ -209,7 +210,12 @@ impl Operation {
                 check_append(&append)?;
                 (channel, Kind::Append(append))
             }
-            Operation::Follow(channel, follow) => (channel, checked_follow(follow)?),
+            Operation::Follow(channel, mut follow) => {
+                if let Some(wire::follow::Start::After(after)) = follow.start {
+                    follow.generation = generation_to_check(after, follow.generation);
+                }
+                (channel, checked_follow(follow)?)
+            }
             Operation::Lease(channel, span) => (channel, checked_lease(span)?),
             Operation::LeaseIf(channel, span, condition) => {
                 let call = Operation::Lease(channel, span).into_call(window)?;
@@ -303,8 +309,17 @@ fn leased(channel: Channel, token: Token, operation: LeaseOperation) -> Result<w
     Ok(wire::Call { token: token.0, ..channel.into_call(kind) })
 }
 
+/// A position without a generation may have been stored before any restore, so it counts only if none has undone it.
+fn generation_to_check(position: Position, generation: Option<u64>) -> Option<u64> {
+    generation.or(Some(0)).filter(|&generation| generation != ANY_GENERATION && position.life != 0)
+}
+
 fn read(start: Start, limit: u32, may_end_early: bool) -> Kind {
-    let generation = if let Start::Next { generation, .. } = start { Some(generation) } else { None };
+    let generation = match start {
+        Start::From(position) => generation_to_check(position, None),
+        Start::Next { position, generation } => generation_to_check(position, Some(generation)),
+        Start::Oldest | Start::Since(_) | Start::Last(_) => None,
+    };
     let start = match start {
         Start::Oldest => None,
         Start::From(position) | Start::Next { position, .. } => Some(read::Start::From(position)),

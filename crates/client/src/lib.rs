@@ -68,7 +68,8 @@ pub use runnel_tls::{Error as TlsError, Tls};
 
 #[doc(inline)]
 pub use protocol::{
-    Channel, Failure, Held, HoldEvent, Lent, Location, Message, Outcome, Page, Pool, Reply, Start, Stats,
+    ANY_GENERATION, Channel, Failure, Held, HoldEvent, Lent, Location, Message, Outcome, Page, Pool, Reply,
+    Start, Stats,
 };
 pub use runtime::{
     BackupConnection, Builder, Client, Event, Hold, Holder, Inbox, Lease, Listing, Loan, Pending, Report,

@@ -9,6 +9,7 @@ from ._node import node_status, salvage, vouch
 from ._pool import Loan, Pool
 from ._streams import Appended, Followed, Producer, Verdict
 from ._values import (
+    ANY_GENERATION,
     ChannelInfo,
     Finished,
     Form,
@@ -27,6 +28,7 @@ from .wire.codes import Code
 from .wire.runnel_pb2 import NodeStatus
 
 __all__ = [
+    "ANY_GENERATION",
     "Admin",
     "Appended",
     "Attaching",

@@ -396,9 +396,9 @@ class Client:
         Args:
             may_end_early: A slow disk gives what it has read in half a second, and at least one message.
                 Only the page's `next_start` then tells whether there is more.
-            generation: That of the page from which the position `start` comes. The read is then refused with
-                `NOT_HELD` if a restore or a salvage has undone what came before it.
-                A `next_start` brings its own.
+            generation: That of the page from which the position `start` comes, or `ANY_GENERATION`. The read
+                is refused with `NOT_HELD` if a restore or a salvage has undone what came before it.
+                A `next_start` brings its own, and any other position counts as from before all of those.
         """
         read = pb.Read(last=None if last is None else limits.integer("last", last))
         # `may_end_early` keeps a page within its timeout on any disk. It is off because a caller who asks for
@@ -460,8 +460,7 @@ class Client:
 
         Args:
             after: Without it, from the oldest message that is held.
-            generation: That of the answer which gave `after`. With it, a position that a restore or a salvage
-                has undone is refused with `NOT_HELD`.
+            generation: That of the answer which gave `after`, as for `read`.
             wait: For so long, at most 30 s, until there is a message or the channel is closed or gone.
                 `math.inf` means those 30 s.
             max_bytes: The answer ends with the message that reaches this. 0 means 1 MiB, the most.
@@ -478,6 +477,8 @@ class Client:
         # when the writer may not have begun.
         wire.follow.goes_on = limits.flag("goes_on", goes_on)
         wire.follow.await_creation = limits.flag("await_creation", await_creation)
+        if generation is None and isinstance(after, PageStart):
+            generation = after.generation
         if generation is not None:
             wire.follow.generation = limits.integer("a generation", generation)
         return streams.follow(self._engine, wire, after, wait, max_bytes, timeout)
@@ -488,6 +489,7 @@ class Client:
         channel: str,
         after: Position | Literal["end"] | None = None,
         *,
+        generation: int | None = None,
         await_creation: bool = False,
         topic: str = DEFAULT,
     ) -> AsyncGenerator[Iterable[Message], None]:
@@ -495,7 +497,9 @@ class Client:
 
         If the channel was abandoned, it raises `Refused` with `CHANNEL_CLOSED` after the last message.
         """
-        answer = await self.follow(channel, after, await_creation=await_creation, topic=topic)
+        answer = await self.follow(
+            channel, after, generation=generation, await_creation=await_creation, topic=topic
+        )
         while True:
             yield answer.messages
             if answer.is_finished:

@@ -15,7 +15,7 @@ from . import _limits as limits
 from ._calls import Call
 from ._errors import Refused
 from ._limits import Duration, Headers
-from ._values import Form, Held, Message, Position, form_from, held_from, position_from
+from ._values import Form, Held, Message, PageStart, Position, form_from, held_from, position_from
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
 
@@ -89,8 +89,10 @@ class Followed:
 
     @property
     def next_after(self) -> Position:
-        """The `after` of the next follow."""
-        return self.messages[-1].position if self.messages else self.after
+        """The `after` of the next follow, which brings its own generation."""
+        after = PageStart(*(self.messages[-1].position if self.messages else self.after))
+        after.generation = self.generation
+        return after
 
     @property
     def is_finished(self) -> bool:

@@ -11,6 +11,10 @@ from typing import NamedTuple
 
 from .wire import runnel_pb2 as pb
 
+# The generation for a position that is known to be from after the last restore or salvage, such as one that a
+# send or a delivery has just given. A read or a follow from it is not checked.
+ANY_GENERATION: int = 2**53 - 1
+
 
 class Position(NamedTuple):
     """A message's place in its channel. Positions compare as they should, and so do their texts."""
@@ -35,7 +39,7 @@ class Position(NamedTuple):
 
 
 class PageStart(Position):
-    """Where a page ended, with its generation, since a salvage gives positions to other messages."""
+    """Where a page or a follow ended, with its generation, since a salvage gives out positions again."""
 
     generation: int | None = None
 

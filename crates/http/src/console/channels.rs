@@ -8,7 +8,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use futures_util::future::join_all;
-use runnel_client::{Channel, ChannelInfo, Failure, Position, ShardId, Start};
+use runnel_client::{ANY_GENERATION, Channel, ChannelInfo, Failure, Position, ShardId, Start};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -67,7 +67,10 @@ pub async fn inspect(State(pollers): State<Pollers>, Query(named): Query<Named>)
 pub async fn read(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
     let from = named.from.as_deref().map(str::parse::<Position>).transpose();
     let from = from.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    let start = from.map_or(Start::Last(MESSAGES.into()), Start::From);
+    let start = from.map_or(Start::Last(MESSAGES.into()), |position| Start::Next {
+        position,
+        generation: ANY_GENERATION,
+    });
     let (poller, question) = (pollers.visit()?, format!("read {named:?}"));
     let own = poller.clone();
     let find = async move {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use runnel_client::{
-    Append, Appended, Channel, Client, Code, Failure, Follow, FollowStart, Position, Verdict,
+    ANY_GENERATION, Append, Appended, Channel, Client, Code, Failure, Follow, FollowStart, Position, Verdict,
 };
 use tokio::time::Instant;
 
@@ -58,8 +58,8 @@ async fn call(client: &Client, channel: &Channel, append: Append) -> Result<Appe
 async fn growth(client: &Client, channel: &Channel, mut end: Position, by: u64) -> Result<(), Failure> {
     let (enough, wait) = (end.seq + by, PATIENCE.as_millis() as u32);
     while end.seq < enough {
-        let start = Some(FollowStart::After(end));
-        let follow = Follow { start, wait, max_bytes: 1, goes_on: true, ..Follow::default() };
+        let (start, generation) = (Some(FollowStart::After(end)), Some(ANY_GENERATION));
+        let follow = Follow { start, generation, wait, max_bytes: 1, goes_on: true, ..Follow::default() };
         let followed = client.follow(channel, follow).await?;
         if followed.messages.is_empty() {
             break;

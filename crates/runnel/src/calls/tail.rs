@@ -5,7 +5,9 @@
 
 use anyhow::Result;
 use runnel_client::limits::MAX_WAIT;
-use runnel_client::{Channel, Client, Code, Failure, Follow, FollowStart, Message, Outcome, Position, Start};
+use runnel_client::{
+    ANY_GENERATION, Channel, Client, Code, Failure, Follow, FollowStart, Message, Outcome, Position, Start,
+};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::connection::{Connection, Named};
@@ -44,7 +46,7 @@ pub async fn tail(args: Tail, connection: &Connection) -> Result<()> {
 async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<()> {
     let channel = args.named.channel();
     let mut after = position_before(client, &channel, Start::Last(args.last)).await?;
-    let (mut printed, mut generation) = (0, None);
+    let (mut printed, mut generation) = (0, Some(ANY_GENERATION));
     loop {
         let start = Some(FollowStart::After(after));
         let follow = Follow { start, generation, wait: MAX_WAIT, goes_on: true, ..Follow::default() };
@@ -52,7 +54,8 @@ async fn watch(client: &Client, args: &Tail, connection: &Connection) -> Result<
             Ok(followed) => followed,
             Err(failure) if has_life_ended(client, &channel, after, &failure).await? => {
                 note!("The channel has been deleted or has expired.");
-                (after, generation) = (position_before(client, &channel, Start::Oldest).await?, None);
+                (after, generation) =
+                    (position_before(client, &channel, Start::Oldest).await?, Some(ANY_GENERATION));
                 continue;
             }
             Err(failure) => return Err(failure.into()),

@@ -390,7 +390,9 @@ async fn the_page_after_one_that_a_salvage_has_undone_is_refused() {
     assert_eq!(client.read("paged", kept, 0).await.unwrap().messages.len(), 6);
     // Other readers of the same client neither inherit that refusal nor lift it.
     let Start::Next { position, .. } = undone else { panic!("{undone:?}") };
-    assert_eq!(client.read("paged", Start::From(position), 0).await.unwrap().messages.len(), 2);
+    let fresh = Start::Next { position, generation: runnel_client::ANY_GENERATION };
+    assert_eq!(client.read("paged", fresh, 0).await.unwrap().messages.len(), 2);
+    assert_refused(client.read("paged", Start::From(position), 0).await, Code::NotHeld);
     assert_eq!(client.read("paged", after_page(5).await, 0).await.unwrap().messages.len(), 2);
     assert_refused(client.read("paged", undone, 0).await, Code::NotHeld);
 }

@@ -167,6 +167,14 @@ async fn a_read_from_a_lost_position_is_refused_and_one_from_a_kept_or_new_posit
     assert!(client.read("chat", Start::From(second), 0).await.unwrap().messages.is_empty());
 
     history.send(&["chat"; 2], "new").await;
+    assert_refused(client.read("chat", Start::From(third), 0).await, Code::NotHeld);
+    assert_eq!(client.read("chat", Start::From(second), 0).await.unwrap().messages.len(), 2);
+    let after_second =
+        |generation| Follow { start: Some(FollowStart::After(second)), generation, ..Follow::default() };
+    assert_refused(client.follow("chat", after_second(None)).await, Code::NotHeld);
+    let vouched = client.follow("chat", after_second(Some(runnel_client::ANY_GENERATION))).await;
+    assert_eq!(vouched.unwrap().messages.len(), 1);
+    assert_eq!(history.run("tail chat --raw --last 1 --limit 1").await.ok(), "new\n");
     history.run(&format!("read chat --from {third}")).await.failed(3, "could skip");
     assert_eq!(history.run(&format!("read chat --raw --from {second}")).await.ok(), "new\nnew\n");
     let generation = &history.run("channel inspect chat --json").await.json()["generation"];

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use futures_util::future::{ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use runnel_client_core::{Operation, Outcome};
+use runnel_client_core::{ANY_GENERATION, Operation, Outcome};
 use runnel_proto::name::TURNS_INDEX;
 use runnel_proto::wire::append::Mode;
 use runnel_proto::wire::{Append, Effects, Empty, Follow, effects, follow};
@@ -182,8 +182,9 @@ fn index_of(folder: &str) -> String {
 /// The entries, newest first, and the last position of the index.
 async fn read(topic: &Topic, folder: &str) -> Outcome<(Vec<(String, Entry)>, Option<Position>)> {
     let (mut entries, mut after) = (BTreeMap::<String, Entry>::new(), None);
+    let mut generation = None;
     loop {
-        let follow = Follow { start: after.map(follow::Start::After), ..Follow::default() };
+        let follow = Follow { start: after.map(follow::Start::After), generation, ..Follow::default() };
         let Some(page) = unless(GONE, topic.io.follow(topic.channel(&index_of(folder)), follow).await)?
         else {
             entries.clear();
@@ -199,7 +200,7 @@ async fn read(topic: &Topic, folder: &str) -> Outcome<(Vec<(String, Entry)>, Opt
                 entry.recency = entry.recency.max(recency.unwrap_or((message.time, own)));
             }
         }
-        after = Some(next_after(&page));
+        (after, generation) = (Some(next_after(&page)), Some(page.generation));
         if after >= page.end {
             break;
         }
@@ -328,8 +329,13 @@ async fn look_up(topic: &Topic, folder: &str, leaf: &str, entry: &Entry) -> Outc
     let (name, (time, seq)) = (format!("{folder}{leaf}"), entry.recency);
     let start =
         Some(follow::Start::After(Position::new(entry.title.life, entry.title.seq.saturating_sub(1))));
-    let page =
-        topic.io.follow(topic.channel(&name), Follow { start, max_bytes: 1, ..Follow::default() }).await;
+    let page = topic
+        .io
+        .follow(
+            topic.channel(&name),
+            Follow { start, generation: Some(ANY_GENERATION), max_bytes: 1, ..Follow::default() },
+        )
+        .await;
     if page.as_ref().is_err_and(|failure| matches!(failure.code(), Code::NoSuchChannel | Code::BadName)) {
         return Ok(None);
     }

@@ -20,7 +20,7 @@ from .._client import Client
 from .._errors import Refused
 from .._limits import NEVER, Duration, millis
 from .._transient import is_transient
-from .._values import ChannelInfo, Message, Position
+from .._values import ANY_GENERATION, ChannelInfo, Message, Position
 from ..wire.cluster_pb2 import Cluster, Topic
 from ..wire.codes import Code
 
@@ -119,7 +119,7 @@ class RecordLog:
     async def replay(self, start: Position | None = None) -> list[Record]:
         """The records from `start` to the end, or none if the channel is gone. It never gives only some."""
         try:
-            messages = self.client.replay(self.channel, start, topic=self.topic)
+            messages = self.client.replay(self.channel, start, generation=ANY_GENERATION, topic=self.topic)
             records = [record async for record in self._records(messages)]
         except Refused as error:
             if error.code not in GONE:
@@ -136,7 +136,8 @@ class RecordLog:
         """
         is_start_checked = after is not None
         try:
-            async for record in self._records(self.client.tail(self.channel, after, topic=self.topic)):
+            messages = self.client.tail(self.channel, after, generation=ANY_GENERATION, topic=self.topic)
+            async for record in self._records(messages):
                 if not is_start_checked and record.position.seq > 1:
                     await self.check_start()
                 is_start_checked = True
@@ -236,7 +237,9 @@ class RecordLog:
             return Record(last.position, last.body)
         first = Position(last.position.life, int(headers["first"]))
         parts = []
-        async for part in self.client.replay(self.channel, first, topic=self.topic):
+        async for part in self.client.replay(
+            self.channel, first, generation=ANY_GENERATION, topic=self.topic
+        ):
             if part.position == first or dict(part.headers).get("first") == headers["first"]:
                 parts.append(part.body)
             if part.position == last.position:

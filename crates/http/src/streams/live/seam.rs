@@ -57,7 +57,8 @@ impl Seam {
         }
         let mut end = Vec::new();
         for seq in (1..=chunk.after.seq).rev().take(MAX_MESSAGES_BACK) {
-            let start = Start::From(Position::new(chunk.after.life, seq));
+            let start =
+                Start::Next { position: Position::new(chunk.after.life, seq), generation: chunk.generation };
             let messages = match client.read(channel, start, 1).await {
                 Err(failure) if failure.code() == Code::NotHeld => break,
                 page => page?.messages,
