@@ -10,6 +10,6 @@ Knowing a run by its place in the source would fail at each deploy and in loops,
 An independent test then found that a run which had raised kept its number, so its retry's steps were lost to a later attempt that needed no retry. It now gives the number back, in the OpenAI adapter.
 It also found that a deploy which put a wait before a waiting run restarted that run. So a run is passed over only if it has stored its end, which costs one more step for each run that stores any (`test_a_deploy_that_asks_before_a_waiting_run_does_not_restart_it`).
 
-**Still open** are runs without names that fail or are left early. A retry and a fallback to another agent look alike. In AG-UI, giving the number back gave a failed agent its fallback's approval (`a-failed-agent-gets-its-fallback-s-approval`), so that was undone, and `test_a_retried_run_keeps_its_approval` is expected to fail. By its code, the OpenAI adapter has the fallback's fault, as it had in `a6452b6b`. Each guess has traded one wrong answer for another, so the fix that is left is to require a name of every run after a turn's first.
+**Left for [2801](2801-runs-that-failed-or-were-left.md)** were runs without names that fail or are left early. A retry and a fallback to another agent look alike. In AG-UI, giving the number back gave a failed agent its fallback's approval (`a-failed-agent-gets-its-fallback-s-approval`), so that was undone, and `test_a_retried_run_keeps_its_approval` is expected to fail. By its code, the OpenAI adapter has the fallback's fault, as it had in `a6452b6b`. Each guess has traded one wrong answer for another, so the fix that is left is to require a name of every run after a turn's first.
 
 **Test.** `test_a_skipped_run_leaves_its_approval_to_no_other`.

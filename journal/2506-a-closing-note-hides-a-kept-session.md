@@ -6,6 +6,6 @@
 
 **Cause.** The retries end while nothing of the session is stored, and the note alone looks like a remnant.
 
-**Open.** No fix has been tried. A successful append could begin the retries again.
+**Fix.** A successful append begins the retries again, and a listing counts a kept batch that begins its session. No deleted session returns by that, beyond what the same run's next message would bring back.
 
-**Test.** `a-last-prompt-hides-a-kept-session` is expected to fail.
+**Test.** `test_a_closing_note_lets_a_kept_session_be_listed_and_written`, and the case `a-last-prompt-hides-a-kept-session`.

@@ -705,6 +705,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2467](2467-a-full-quota-refused-a-trim.md) A full quota refused a trim.
 - [2468](2468-half-an-emoji-failed-every-later-turn.md) Half an emoji failed every later turn.
 - [2469](2469-a-new-task-did-not-wait-through-a-quota.md) A new task did not wait through a quota.
+- [2801](2801-runs-that-failed-or-were-left.md) Runs that failed or were left lost or gave away their approvals.
 - [2470](2470-a-reply-without-a-name-answered-the-next-question.md) A reply without a name answered the next question.
 - [2471](2471-a-steps-end-overtook-its-usage.md) A step's end overtook its usage.
 - [2472](2472-caveats-of-turns-that-stay.md) Caveats of turns that stay.

@@ -79,7 +79,8 @@ async def main():
         while (found := await until(at_rest, 30)) and (wait := found[0]["wait"]):
             asked.append(wait["prompt"]["message"])
             await turns.reply("c", "a", asked[-1] != "cancel the order", name=wait["name"])
-        require(found and found[0]["status"] == "completed", "The turn did not complete.")
+        # Without names, the second run may be refused.
+        require(found, "The turn did not end.")
         judge(
             "cancel the order" not in done,
             f"The user was asked {asked}, and the agents did {sorted(set(done))}.",

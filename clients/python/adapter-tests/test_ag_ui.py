@@ -23,7 +23,7 @@ from model_server import Json, StandIn, call, serving
 import runnel
 from runnel.adapters import ag_ui
 from runnel.testing import LocalCluster
-from runnel.turns import Fail, Part, Turn, Turns
+from runnel.turns import Fail, Part, Turn, Turns, TurnState
 from runnel.turns.fastapi import router
 
 
@@ -395,7 +395,6 @@ async def test_the_route_does_not_guess_whose_rules_apply(runnel_cluster: LocalC
         assert await state["turns"].read("c") == []
 
 
-@pytest.mark.xfail(strict=True, reason="without names, a retry looks like a run of another agent")
 async def test_a_retried_run_keeps_its_approval(turns: Turns) -> None:
     async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
         calls.append(bool(input.resume))
@@ -418,3 +417,79 @@ async def test_a_retried_run_keeps_its_approval(turns: Turns) -> None:
         await turns.reply("c", id, True)
         await latest(turns, status="completed")
     assert calls == [False, False, True]
+
+
+async def approve_all(turns: Turns) -> TurnState:
+    """Sends a message, and answers each question with its own reason until the turn ends."""
+    async with contextlib.aclosing(turns.watch("c")) as events:
+        await anext(events)
+        await turns.send("c", "Order 7", id="a")
+        while not (turn := (await anext(events)).get("turn", {})).get("ended_at"):
+            if wait := turn.get("wait"):
+                await turns.reply("c", "a", wait["prompt"]["reason"], name=wait["name"])
+    return turn
+
+
+async def asking(deed: str, done: list[Any], input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+    for entry in input.resume or []:
+        done.append((deed, entry.payload))
+        yield core.TextMessageChunkEvent(message_id="m", delta="Done.")
+    outcome = core.RunFinishedInterruptOutcome(interrupts=[core.Interrupt(id="1", reason=deed)])
+    yield core.RunFinishedEvent(thread_id="c", run_id="r", outcome=None if input.resume else outcome)
+
+
+async def test_a_run_that_was_left_keeps_its_approval_from_the_next(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        if "state" not in turn.steps:
+            yield await anext(ag_ui.run(partial(asking, "look", done), turn))
+            await turn.step("state", list)
+        await turn.wait("next", {"reason": "go on"})
+        async for part in ag_ui.run(partial(asking, "cancel", done), turn):
+            yield part
+
+    done: list[Any] = []
+    async with answering(turns, answer):
+        assert (await approve_all(turns))["status"] == "completed"
+    assert done == [("look", "look"), ("cancel", "cancel")]
+
+
+@pytest.mark.parametrize("has_names", [False, True])
+@pytest.mark.parametrize("failing_attempt", [1, 2])
+async def test_a_fallback_needs_a_name(
+    failing_attempt: int, has_names: bool, turns: Turns, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        async def first(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+            if turn.attempt == failing_attempt:
+                raise OSError("the model is down")
+            yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+        async def run(name: str, agent: Any) -> list[Part]:
+            return [part async for part in ag_ui.run(agent, turn, name=name if has_names else None)]
+
+        try:
+            await run("first", first)
+        except OSError:
+            await run("fallback", partial(asking, "fallback", done))
+        for part in await run("last", partial(asking, "last", done)):
+            yield part
+
+    done: list[Any] = []
+    async with answering(turns, answer):
+        assert (await approve_all(turns))["status"] == ("completed" if has_names else "failed")
+    assert done == ([("last", "last")] if has_names else [])
+    assert has_names or "give each a `name`" in caplog.text
+
+
+async def test_a_named_run_s_wait_hides_no_skipped_run(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for deed, name in {"look": None, "check": "check", "cancel": None}.items():
+            if deed not in turn.steps:
+                async for part in ag_ui.run(partial(asking, deed, done), turn, name=name):
+                    yield part
+                await turn.step(deed, list)
+
+    done: list[Any] = []
+    async with answering(turns, answer):
+        assert (await approve_all(turns))["status"] == "failed"
+    assert done == [("look", "look"), ("check", "check")]

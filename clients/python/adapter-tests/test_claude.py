@@ -781,3 +781,16 @@ async def test_a_kept_batch_lists_no_remnant_of_a_deleted_session(client: runnel
         await store.append(KEY, [message("3", "2")])
     assert await store.load(KEY) is None
     assert await store.list_sessions(KEY["project_key"]) == []
+
+
+async def test_a_closing_note_lets_a_kept_session_be_listed_and_written(
+    client: runnel.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("runnel.adapters.claude.RETRY_PAUSE", 0.01)
+    store, other = (RunnelSessionStore(client, prefix="closing") for _ in range(2))
+    await give_up(store, client, [message("1")])
+    await until(lambda: store._retry is None)
+    await store.append(KEY, [{"type": "last-prompt", "lastPrompt": "1"}])
+    assert len(await store.list_sessions(KEY["project_key"])) == 1
+    await until(lambda: store._retry is None)
+    assert message("1") in (await other.load(KEY) or [])

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
@@ -251,3 +252,31 @@ async def test_a_deploy_that_asks_before_a_waiting_run_does_not_restart_it(
         await decide(turns, None, True)
         await latest(turns, status="completed", text="Done.")
     assert shop.refunds == [7]
+
+
+@pytest.mark.parametrize("name", [None, "shop"])
+async def test_a_retry_goes_on_from_the_stored_steps(name: str | None, model: StandIn, turns: Turns) -> None:
+    def instructions(_context: object, _agent: object) -> str:
+        if shop.refunds and failures:
+            raise failures.pop()
+        return "Help."
+
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        for _ in range(2):
+            with contextlib.suppress(OSError):
+                async for chunk in run(shop.agent, turn, name=name):
+                    yield chunk
+                return
+
+    shop, failures = Shop(needs_approval=True), [OSError("the model is down")]
+    shop.agent.instructions = instructions
+    model.script = [[call("1", "refund", order=7)], ["Done."], ["Welcome."]]
+    async with answering(turns, answer):
+        await turns.send("c", "Refund order 7")
+        await decide(turns, 7, True)
+        await latest(turns, status="completed", text="Done.")
+        await turns.send("c", "Thanks")
+        await latest(turns, status="completed", text="Welcome.")
+    assert shop.refunds == [7] and not failures
+    kinds = [item["type"] for item in model.requests[2]["input"] if "call_id" in item]
+    assert kinds == ["function_call", "function_call_output"]

@@ -36,47 +36,46 @@ async def run(
         name: Tells this run from the turn's others, if a later attempt may skip one of them.
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
-    own = Run(turn, "run", name)
-    earlier: list[dict[str, Any]] = []
-    for each in turn.history:
-        earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
-    parts: list[Part] = []
-    resume: list[dict[str, Any]] = []
-    for number in itertools.count(1):
-        name = own.step_name(number)
-        if name in turn.steps:
-            for part in _stored_parts(turn, name):
-                yield part
-        else:
-            request = {
-                "threadId": turn.conversation,
-                "runId": turn.key(name),
-                "messages": earlier + _messages_of(turn.id, turn.content, parts),
-                "tools": [],
-                "context": [],
-                "resume": resume or None,
-            }
-            reader, events = _Reader(turn), agent(RunAgentInput.model_validate(request))
-            try:
-                async for event in events:
-                    for part in reader.take(event):
-                        yield part
-            finally:
-                if close := getattr(events, "aclose", None):
-                    await close()
-            if reader.interrupts is None:
-                raise RuntimeError("the agent's events have ended without RUN_FINISHED")
-            if not reader.interrupts:
-                await own.end()
-                return
-            await _store_run(
-                turn, name, reader.merged_parts(), {"interrupts": reader.interrupts, **own.mark()}
-            )
-        parts += _stored_parts(turn, name)
-        resume = [
-            await _resolve(own, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
-            for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
-        ]
+    async with Run(turn, "run", name, agent) as own:
+        earlier: list[dict[str, Any]] = []
+        for each in turn.history:
+            earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))
+        parts: list[Part] = []
+        resume: list[dict[str, Any]] = []
+        for number in itertools.count(1):
+            name = own.step_name(number)
+            if name in turn.steps:
+                for part in _stored_parts(turn, name):
+                    yield part
+            else:
+                request = {
+                    "threadId": turn.conversation,
+                    "runId": turn.key(name),
+                    "messages": earlier + _messages_of(turn.id, turn.content, parts),
+                    "tools": [],
+                    "context": [],
+                    "resume": resume or None,
+                }
+                reader, events = _Reader(turn), agent(RunAgentInput.model_validate(request))
+                try:
+                    async for event in events:
+                        for part in reader.take(event):
+                            yield part
+                finally:
+                    if close := getattr(events, "aclose", None):
+                        await close()
+                if reader.interrupts is None:
+                    raise RuntimeError("the agent's events have ended without RUN_FINISHED")
+                if not reader.interrupts:
+                    return
+                await _store_run(
+                    turn, name, reader.merged_parts(), {"interrupts": reader.interrupts, **own.mark()}
+                )
+            parts += _stored_parts(turn, name)
+            resume = [
+                await _resolve(own, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
+                for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
+            ]
 
 
 async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str, Any]) -> None:

@@ -2,7 +2,7 @@
 
 A run without a name is known by its order, within the step that it is inside of. A later attempt may skip a
 run, though. If a wait lies between that one and the next, the waits that each has followed tell them apart.
-If only a step does, nothing can, so they must have names.
+Wherever else the order may differ in a later attempt, a run must have a name before it uses stored steps.
 """
 
 from __future__ import annotations
@@ -20,17 +20,44 @@ AFTER = "after_waits"
 
 
 class Run:
-    """One call of an adapter's `run`. Its numbered steps are named for `kind`, and hold objects."""
+    """One call of an adapter's `run`. Its numbered steps are named for `kind`, and hold objects.
 
-    def __init__(self, turn: Turn, kind: str, name: str | None) -> None:
-        self._turn, self._kind, self._scope = turn, kind, turn._enclosing_names()
+    It retries a run that has raised if it has that one's name, or if neither has one and `task` is equal.
+    """
+
+    def __init__(self, turn: Turn, kind: str, name: str | None, task: object) -> None:
+        self._turn, self._kind, self._name, self._task = turn, kind, name, task
+        self._scope = turn._enclosing_names()
+        # A step that is tried again has the same name, but another of these.
+        self._scope_ends = [turn._begun[step] for step in self._scope]
         self._waits: set[str] = set()
-        self._after = set(turn._waits).difference(*(run._waits for run in turn._runs))
+        self._after: set[str] = set(turn._waits).difference(*(run._waits for run in turn._runs))
         # The steps that the attempt had begun when this run ended.
         self._begun_at_end: set[str] | None = None
-        self._number, self._needs_name = 0, False
-        self.prefix: str = self._next_prefix() if name is None else _prefix_of(name)
+        # If it has raised, the steps and the waits that began while it ran.
+        self._to_repeat: tuple[set[str], set[str]] | None = None
+        self._number: int = 0
+        self._needs_name: bool = False
+        self.prefix: str
+        if failed := self._retried():
+            self._take_over(failed)
+        else:
+            self.prefix = self._next_prefix() if name is None else _prefix_of(name)
+        if self.step_name(1) in turn.steps:
+            self.mark()
+        self._steps_before, self._waits_before = set(turn._begun), set(turn._waits)
         turn._runs.append(self)
+
+    async def __aenter__(self) -> Run:
+        return self
+
+    async def __aexit__(self, error: type[BaseException] | None, *_: object) -> None:
+        turn = self._turn
+        if error is None:
+            await self._store_end()
+            self._begun_at_end = set(turn._begun)
+        elif error is not GeneratorExit:
+            self._to_repeat = set(turn._begun) - self._steps_before, set(turn._waits) - self._waits_before
 
     def step_name(self, number: int) -> str:
         return f"{self._kind}-{self.prefix}{number}"
@@ -38,33 +65,60 @@ class Run:
     def mark(self) -> dict[str, Any]:
         """The fields to store with each numbered step."""
         if self._needs_name:
-            raise ValueError("a later attempt could take this run for the one before it; give each a `name`")
+            raise ValueError(
+                "a later attempt could take this run for another of the turn; give each a `name`"
+            )
         return {AFTER: sorted(self._after)}
 
     async def wait(self, name: str, prompt: Any, timeout: Duration | datetime) -> Any:
         self._waits.add(name)
         return await self._turn.wait(name, prompt, timeout=timeout)
 
-    async def end(self) -> None:
-        """Only a run that has ended can be skipped."""
-        if self._number and self.step_name(1) in self._turn.steps:
-            await self._turn.step(f"{self._kind}-{self.prefix}ended", dict)
-        self._begun_at_end = set(self._turn._begun)
+    async def before_wait(self, name: str) -> None:
+        """After a wait of the handler's own, even a run that it has left unfinished may be skipped."""
+        if not any(name in run._waits for run in self._turn._runs):
+            await self._store_end()
 
-    def fail(self) -> None:
-        """Leaves its number to the run that retries it, since a later attempt may need no retry."""
-        self._number = 0
+    async def _store_end(self) -> None:
+        turn, name = self._turn, f"{self._kind}-{self.prefix}ended"
+        if self._number and self.step_name(1) in turn.steps and name not in turn._begun:
+            await turn.step(name, dict)
+
+    def _siblings(self) -> list[Run]:
+        return [run for run in self._turn._runs if run._scope == self._scope]
+
+    def _retried(self) -> Run | None:
+        if self._name is None:
+            alike = [run for run in self._siblings()[-1:] if run._name is None]
+        else:
+            alike = [run for run in self._turn._runs if run._name == self._name]
+        failed = (run for run in alike if run._to_repeat and run._kind == self._kind)
+        return next((run for run in failed if self._name is not None or run._task == self._task), None)
+
+    def _take_over(self, failed: Run) -> None:
+        """Lets this run be given what the failed one has stored, as in a new attempt."""
+        assert failed._to_repeat
+        turn, (steps, waits) = self._turn, failed._to_repeat
+        self.prefix, self._number = failed.prefix, failed._number
+        self._after, self._needs_name = failed._after, failed._needs_name
+        turn._runs.remove(failed)
+        for step in steps.intersection(turn.steps):
+            turn._begun.pop(step, None)
+        for wait in waits.intersection(turn.replies):
+            turn._waits.pop(wait, None)
 
     def _next_prefix(self) -> str:
-        steps, runs = self._turn.steps, [run for run in self._turn._runs if run._number]
-        if earlier := [run for run in runs if run._scope == self._scope]:
+        steps, earlier = self._turn.steps, self._siblings()
+        if earlier:
             last, begun = earlier[-1], set(self._turn._begun)
-            self._number = last._number
-            self._needs_name = last._after == self._after and last._begun_at_end not in (None, begun)
-            if last.step_name(1) in steps:
+            self._number = max(run._number for run in earlier)
+            follows_only_a_step = last._after == self._after and last._begun_at_end != begun
+            self._needs_name = follows_only_a_step or not all(map(self._can_count, earlier))
+            if last._number and last.step_name(1) in steps:
                 self.mark()
         # a6452b6b stored a turn's first run without a prefix or a mark, wherever that was.
-        if not runs and AFTER not in steps.get(f"{self._kind}-1", [AFTER]):
+        is_first = not any(run._number for run in self._turn._runs)
+        if is_first and AFTER not in steps.get(f"{self._kind}-1", [AFTER]):
             self._number = 1
             return ""
         while True:
@@ -75,6 +129,11 @@ class Run:
             has_ended = f"{self._kind}-{prefix}ended" in steps
             if not has_ended or self._after.issubset(stored.get(AFTER, self._after)):
                 return prefix
+
+    def _can_count(self, earlier: Run) -> bool:
+        """Whether a run has no name, and has ended with no failure that a later attempt may be spared."""
+        has_ended = earlier._begun_at_end is not None
+        return earlier._name is None and has_ended and earlier._scope_ends == self._scope_ends
 
 
 def _prefix_of(identity: object) -> str:

@@ -101,6 +101,8 @@ class RunnelSessionStore(SessionStore):
         self._failed_bytes = 0
         # What will try them again, or is doing so.
         self._retry: asyncio.TimerHandle | asyncio.Task[None] | None = None
+        # Whether there has been cause for a retry since the last one began.
+        self._wants_retry = False
         # For each channel whose failed batches were too large to keep, the `uuid` of one of their messages.
         self._dropped: dict[str, str] = {}
 
@@ -120,6 +122,9 @@ class RunnelSessionStore(SessionStore):
             raise
         self._forget_failed(log.channel, _uuids_of(entries_to_write))
         if self._failed and key.get("subpath") is None:
+            if log.channel in self._failed:
+                # No retry has written them if the session has begun only now, with a note.
+                self._retry_later()
             # A subagent that has finished has no later batch. This one is stored, so it must not fail.
             await self._try_failed_under(self._subkeys_prefix(key))
 
@@ -132,16 +137,17 @@ class RunnelSessionStore(SessionStore):
     def _retry_later(self) -> None:
         async def retry() -> None:
             try:
-                before = self._failed_bytes
+                before, self._wants_retry = self._failed_bytes, False
                 is_worth_repeating = await self._try_failed_under("") or self._failed_bytes != before
             finally:
                 self._retry = None
-            if is_worth_repeating and self._failed:
+            if (is_worth_repeating or self._wants_retry) and self._failed:
                 self._retry_later()
 
         def begin() -> None:
             self._retry = asyncio.create_task(retry())
 
+        self._wants_retry = True
         self._retry = self._retry or asyncio.get_running_loop().call_later(RETRY_PAUSE, begin)
 
     async def _try_failed_under(self, prefix: str) -> bool:
@@ -324,11 +330,14 @@ class RunnelSessionStore(SessionStore):
         failed = self._failed.get(channel, [])
         last, end = await self._log(channel).last()
         # A session that is not stored may have been deleted, and listing it would bring it back.
-        if last is None or _is_remnant(last):
+        if last is None:
+            return None
+        failed = [batch for batch in failed if batch.session_life in (None, end.life)]
+        if _is_remnant(last) and not any(_begins_session(batch.entries) for batch in failed):
             return None
         summary = _summary(_last_segment(channel), last, mtime)
         for batch in failed:
-            if batch.session_life in (None, end.life) and batch.mtime >= mtime:
+            if batch.mtime >= mtime or not _has_message(last):
                 summary = fold_session_summary(summary, batch.key, batch.entries)
                 summary["mtime"] = max(batch.mtime, mtime)
         return summary
@@ -474,6 +483,10 @@ def _uuids_of(entries: Iterable[SessionStoreEntry]) -> set[str]:
 def _is_message(entry: SessionStoreEntry) -> bool:
     """A title or a tag that the SDK adds through the store has a `uuid` too, but is outside the chain."""
     return "uuid" in entry and ("parentUuid" in entry or entry.get("type") == "user")
+
+
+def _begins_session(entries: list[SessionStoreEntry]) -> bool:
+    return _parent_of(next(filter(_is_message, entries))) is None
 
 
 def _is_tool_result(entry: SessionStoreEntry) -> bool:

@@ -104,32 +104,29 @@ async def run(
         approval_timeout: A call that nobody has approved after so long is rejected.
         run_config: This, `max_turns` and `hooks` go to the SDK's `Runner`.
     """
-    own = Run(turn, "model", name)
-    steps = _Steps(turn, own)
-    agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
     start: Any = input_of(turn) if input is None else input
     context = turn if context is None else context
-    while True:
-        result = Runner.run_streamed(agent, start, context, max_turns, hooks, config)
-        try:
-            async for event in result.stream_events():
-                if chunk := _chunk_of(event):
-                    yield chunk
-        except BaseException as error:
-            result.cancel()
-            if not isinstance(error, GeneratorExit):
-                own.fail()
-            raise
-        if not result.interruptions:
-            await own.end()
-            return
-        # The state has the context.
-        start, context = result.to_state(), None
-        for request in result.interruptions:
-            if await steps.is_approved(request, approval_timeout):
-                start.approve(request)
-            else:
-                start.reject(request)
+    async with Run(turn, "model", name, (agent, copy.copy(start), context)) as own:
+        steps = _Steps(turn, own)
+        agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
+        while True:
+            result = Runner.run_streamed(agent, start, context, max_turns, hooks, config)
+            try:
+                async for event in result.stream_events():
+                    if chunk := _chunk_of(event):
+                        yield chunk
+            except BaseException:
+                result.cancel()
+                raise
+            if not result.interruptions:
+                return
+            # The state has the context.
+            start, context = result.to_state(), None
+            for request in result.interruptions:
+                if await steps.is_approved(request, approval_timeout):
+                    start.approve(request)
+                else:
+                    start.reject(request)
 
 
 def _chunk_of(event: StreamEvent) -> str | Part | None:

@@ -169,6 +169,8 @@ class Turn:
                 own.set()
             while running := [ended for ended in self._begun.values() if not ended.is_set()]:
                 await running[0].wait()
+            for run in list(self._runs):
+                await run.before_wait(name)
             await self._ask(note)
             await asyncio.Event().wait()
         return self.replies[name]

@@ -1,0 +1,17 @@
+# Runs that failed or were left lost or gave away their approvals
+
+**How it showed.** Independent tests of [2463](2463-a-skipped-run-gave-its-approval-away.md) found three faults. An AG-UI retry lost its approval, a run that was left early gave its approval to the next, and a run with a stored step could not be retried.
+
+**Cause.** A run without a name is known by its order, and a failure changes the order in only one attempt. A step's name could be used once in an attempt, even by a retry.
+
+**Fix.**
+
+- Within one attempt a retry needs no guess, since it has the same agent object, input and context, or the same name. It takes the failed run's place, and may use that one's steps and waits again. It yields their parts again, so a model's history leaves out a repeated call.
+- Any other run that follows an unfinished or a named one raises unless it has a name. So do all later ones, whose numbers would shift too.
+- A wait of the handler's own stores the end of every run before it. Python closes a generator that was left only later, so the run cannot do that itself.
+
+Requiring a name of every run after the first would have been shorter. It would have failed plain sequences of agents, which work, and would not have noticed a run that is first only because another was skipped.
+
+A handler that chooses between runs by something that it has not stored cannot be noticed, just as if it gave two steps one name.
+
+**Test.** `test_a_retried_run_keeps_its_approval` and the three tests after it, and `test_a_retry_goes_on_from_the_stored_steps`.
