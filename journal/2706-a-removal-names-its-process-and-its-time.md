@@ -9,8 +9,10 @@ They also noted that an old copy's last words said that the cluster "needs nothi
 A node that has not seen its shards leave deletes its data only if it is that process. This replaces the rule on heartbeats, which old copies could also meet among themselves.
 An empty node stops if the removal is later than its own start. The process can't decide that, since the leader may never have heard it. The message now warns of old copies.
 
+At first a node that had been vouched for still kept its data. An independent test of the operator's tools showed that every grown single node is such a one: `a-vouched-founder-keeps-deleted-text-when-removed`. The leader now names only a process that it has heard serve, and the vouch no longer counts.
+
 **Limit.** A node keeps its data, and logs that, if it was cut off throughout its drain and the leader has never heard it, or if 256 topics were deleted before it hears of its removal.
 
 **Cost.** 18 bytes for each removed member in the description.
 
-**Tests.** Both cases, which `scripts/test` runs beside those of removed copies.
+**Tests.** The three cases, which `scripts/test` runs beside those of removed copies.

@@ -534,6 +534,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2706](2706-a-removal-names-its-process-and-its-time.md) A removal names its process and its time.
 - [2707](2707-restores-from-two-archives-both-went-on.md) Restores from two archives both went on.
 - [2708](2708-a-bare-position-counts-as-an-old-one.md) A bare position counts as one from before any restore.
+- [2709](2709-a-prune-deleted-other-programs-backups.md) A prune deleted other programs' backups.
+- [2710](2710-an-archive-s-removals-were-not-synced.md) An archive's removals were not synced.
+- [2711](2711-a-salvage-forgot-the-first-backup.md) A salvage forgot the first backup.
+- [2712](2712-no-numbering-survives-every-wrong-clock.md) No numbering of restores survives every wrong clock (open).
+- [2713](2713-two-caveats-of-restores-are-bugs.md) Two caveats of restores are bugs (open).
 - [2300](2300-a-split-left-the-throttle-shut.md) A split in an overload stopped a client's sends to the new shard.
 - [2301](2301-a-quota-decided-how-an-array-was-cut.md) A quota decided how an array was cut, so a repeat lost its rest.
 - [2200](2200-a-maintenance-page-passed-for-a-stored-pack.md) A gateway's page passed for a stored pack.

@@ -38,6 +38,6 @@ require(any(file.startswith("d1/") for file in files_with_secret()), "Node 1 has
 run("channel", "purge", "alice/", "--force")
 run("node", "remove", addr(1))
 cluster.processes[1].wait(30)
-say(run("cluster", "erase").stdout.strip(), cluster.log(1))
+say(run("cluster", "erase", "--ignore-backups").stdout.strip(), cluster.log(1))
 files = files_with_secret()
 judge(not files, f"After `cluster erase`, the purged text is in {files or 'no file'}.")

@@ -11,7 +11,7 @@ mod s3;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -30,7 +30,7 @@ use object_store::{
     GetOptions, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode, coalesce_ranges,
 };
 
-use crate::folders::{create_folder, names};
+use crate::folders::{create_folder, names, sync_folder};
 use crate::{Error, RUNTIME};
 
 /// So much of the end of each upload is read back.
@@ -323,7 +323,7 @@ impl Objects {
         files.map_ok(|file| (file.location.into(), file.size)).try_collect().await
     }
 
-    /// Removes files, some of which may be missing.
+    /// Removes files durably, some of which may be missing.
     pub fn remove(&self, names: Vec<String>) -> Result<(), Error> {
         let Some(first) = names.first() else { return Ok(()) };
         let has_all = |folder: &&Path| names.iter().all(|name| Path::new(name).starts_with(folder));
@@ -344,7 +344,16 @@ impl Objects {
                 false => Ok(()),
             }
         };
-        RUNTIME.block_on(self.persist(folder, attempt))
+        RUNTIME.block_on(self.persist(folder, attempt))?;
+        self.sync_parents(&names)
+    }
+
+    /// The library syncs no removal, and callers rely on the order of theirs.
+    fn sync_parents(&self, names: &[String]) -> Result<(), Error> {
+        let local = names.iter().filter(|_| self.is_folder());
+        let parents =
+            BTreeSet::from_iter(local.filter_map(|name| Some(self.path(name).parent()?.to_owned())));
+        parents.iter().filter(|parent| parent.exists()).try_for_each(|parent| sync_folder(parent))
     }
 
     /// Removes a folder with all that is in it, also the remains of interrupted writes.

@@ -77,11 +77,11 @@ pub fn restore(archive: &Archive, plan: &Plan, address: &str, data: &Path) -> Re
         fs::rename(unfinished.join(part), data.join(part)).map_err(Error::io(data))?;
         sync_folder(data)?;
     }
-    clean_up()
+    clean_up().and_then(|()| sync_folder(data))
 }
 
 fn read_claim(unfinished: &Path) -> Option<String> {
-    fs::read_to_string(unfinished.join(CLAIM)).ok().filter(|claim| !claim.is_empty())
+    fs::read_to_string(unfinished.join(CLAIM)).ok().filter(|claim| u128::from_str_radix(claim, 16).is_ok())
 }
 
 fn write_claim(unfinished: &Path) -> Result<String, Error> {

@@ -107,7 +107,7 @@ struct RemovedProcess {
     process: u64,
 }
 
-/// A change as the control group's log has it. `process_of` gives a member's process that the leader has last heard.
+/// A change as the control group's log has it. `process_of` gives a member's process that the leader has last heard, if that served.
 pub fn encode(admin: &Admin, process_of: impl Fn(NodeId) -> Option<u64>) -> Vec<u8> {
     let process = match admin.kind {
         Some(admin::Kind::RemoveNode(node)) => process_of(NodeId(node)).unwrap_or(0),

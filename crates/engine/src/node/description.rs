@@ -172,8 +172,7 @@ impl Node {
     /// Whether this very disk had handed everything over before that. An old copy may have served since, as on a vouch.
     pub fn has_handed_all_over(&self) -> bool {
         let removal = self.cluster().removal_of(self.view.node);
-        self.view.unfollowed_removal.is_none()
-            || removal.is_some_and(|it| it.process == self.process) && !self.witnessing.is_vouched_for()
+        self.view.unfollowed_removal.is_none() || removal.is_some_and(|it| it.process == self.process)
     }
 
     /// How long ago it was removed, if that is known.

@@ -52,13 +52,19 @@ pub async fn erase(
     }
     let (began, mut cutoff) = (Instant::now(), 0);
     let check_for_backups = async |client: &Client| {
-        if archive.is_empty() && !ignore_backups && client.describe().await?.backed_up_at != 0 {
-            bail!(
-                "the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
-                 with --archive, or add --ignore-backups"
-            );
+        if !archive.is_empty() || ignore_backups {
+            return Ok(());
         }
-        Ok(())
+        let cluster = client.describe().await?;
+        let doubt = match (cluster.backed_up_at, cluster.epoch) {
+            (0, 0) => return Ok(()),
+            (0, _) => "a salvage may have lost the note that ",
+            _ => "",
+        };
+        bail!(
+            "{doubt}the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
+             with --archive, or add --ignore-backups"
+        )
     };
     let request = async |client: &Client| {
         check_for_backups(client).await?;

@@ -248,3 +248,13 @@ async fn a_first_backup_of_which_the_cluster_has_not_heard_gets_no_manifest() {
     assert!(ended.status != Some(0) && ended.stderr.contains("an erasure might pass"), "{ended:?}");
     assert!(!store.objects().keys().any(|key| key.ends_with("manifest")));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_whose_claim_was_torn_can_be_run_again() {
+    let history = History::begin();
+    history.back_up().await;
+    let unfinished = history.place.path().join("data/restoring");
+    fs::create_dir_all(&unfinished).unwrap();
+    fs::write(unfinished.join(".claim"), [0; 32]).unwrap();
+    history.run("restore --as-copy --from archive --data data").await.ok();
+}

@@ -225,8 +225,8 @@ impl Leading<'_> {
                 check_room_for_eras(admin, &self.cx)?;
                 self.check_room_for_split(admin)?;
                 let for_topics = self.parts.topics.check_room_for_topics(admin, &mut self.cx)?;
-                let logged =
-                    control::encode(admin, |node| Some(self.cx.view.peers.all.get(&node)?.sent.process));
+                let serving = |node| self.cx.view.peers.all.get(&node).filter(|peer| peer.health.serving);
+                let logged = control::encode(admin, |node| Some(serving(node)?.sent.process));
                 self.log(reply_to, call, Action::Admin(&logged))?;
                 if let Some(cost) = for_topics {
                     self.parts.topics.charge(cost, self.cx.now);

@@ -1,0 +1,9 @@
+# A prune deleted other programs' backups
+
+**How it showed.** An independent test of the operator's tools gave a backup a volume that had `backups/2027-01-08/`. The first prune deleted that folder.
+
+**Cause.** Any name that began with digits and a hyphen passed for an interrupted backup.
+
+**Fix.** Only a name with a number and then a time such as `20270108T131500Z` is a backup's. Every build has written just those.
+
+**Test.** The case `a-prune-deletes-another-program-s-backups`.
