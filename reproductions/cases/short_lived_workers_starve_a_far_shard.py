@@ -9,7 +9,7 @@ from verdict import judge, require, say
 
 ROUND_TRIP_MS, CONCURRENCY, LOANS, WORK_MS = (int(os.environ.get(*it)) for it in [
     ("ROUND_TRIP_MS", 20), ("CONCURRENCY", 16), ("LOANS", 10), ("WORK_MS", 0)])
-FAR, CLIENT_HOST, SECONDS = 3, 1, 25
+FAR, CLIENT_HOST, SECONDS = 3, 1, int(os.environ.get("SECONDS_", 25))
 
 
 def leader_of(cluster, name):

@@ -15,6 +15,8 @@ use crate::time::Instant;
 
 /// How long room is kept for an answer.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A head start allows so much for distance: seven round trips of the slowest link that is supported.
+const FARTHEST: Duration = Duration::from_millis(4_500);
 /// After so long without room, a member tells the shards that count on it.
 const LONG_BUSY: Duration = Duration::from_secs(1);
 /// Withheld room comes back once the application has taken so many loans in time.
@@ -67,14 +69,34 @@ pub(crate) enum HeadStart {
     /// No other shard is joined until this one has answered a borrow, has nothing to offer, or is late.
     Given {
         shard: ShardId,
-        until: Instant,
+        since: Instant,
+        joined_at: Option<Instant>,
     },
     Over,
 }
 
 impl HeadStart {
     pub fn give(now: Instant, shard: ShardId) -> HeadStart {
-        HeadStart::Given { shard, until: now + PATIENCE }
+        HeadStart::Given { shard, since: now, joined_at: None }
+    }
+
+    pub fn note_joined(&mut self, now: Instant, joined: ShardId) {
+        if let HeadStart::Given { shard, joined_at, .. } = self
+            && *shard == joined
+        {
+            joined_at.get_or_insert(now);
+        }
+    }
+
+    /// The first shard, if it has no leader or takes longer than its distance explains. The answer to the join shows that distance.
+    pub fn late_shard(self, now: Instant, is_leaderless: impl Fn(ShardId) -> bool) -> Option<ShardId> {
+        let HeadStart::Given { shard, since, joined_at } = self else { return None };
+        let for_distance = match joined_at {
+            Some(at) => ((at - since) * 2).min(FARTHEST),
+            None if is_leaderless(shard) => Duration::ZERO,
+            None => FARTHEST,
+        };
+        (since + for_distance + PATIENCE <= now).then_some(shard)
     }
 }
 

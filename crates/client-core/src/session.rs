@@ -125,6 +125,7 @@ impl Session {
             attempt: self.attempt,
             holds: self.holds.len() as u32,
             frozen_up_to: self.neglected,
+            detaches_overruns: true,
             makes_room: self.calls.values().any(|call| {
                 matches!(call.wire.kind, Some(wire::call::Kind::Delete(_) | wire::call::Kind::Admin(_)))
             }),

@@ -14,7 +14,7 @@ use runnel_proto::wire::LeaseCondition;
 use runnel_proto::{Code, Position, ShardId, Token};
 
 use crate::append::Append;
-use crate::channel::{Evidence, Extent, Key, Lead};
+use crate::channel::{Evidence, Extent, Key, LateDeath, Lead};
 use crate::codec::{Malformed, Put, Reader};
 use crate::cold::ColdExtent;
 use crate::fingerprint::Fingerprint;
@@ -56,6 +56,8 @@ pub enum Command<'a> {
     Recall(Key<'a>, GroupId, Token),
     /// Ends a loan whose worker has died, if the group still has it, and counts that as an attempt.
     Abandon(Key<'a>, GroupId, Token, Evidence),
+    /// Counts a worker's death against the loan with this fencing token, which had been recalled by then.
+    Blame(Key<'a>, GroupId, Token, LateDeath),
     /// Takes back the attempt that a worker's death cost this message, because the worker has come back. The fencing
     /// token is the lost loan's, and keeps one death from being taken back twice.
     Acquit(Key<'a>, GroupId, Position, Token),
@@ -217,6 +219,7 @@ mod tag {
     pub const ACQUIT: u8 = 181;
     pub const ABANDON_IN_DOUBT: u8 = 182;
     pub const ABANDON_SHARED: u8 = 183;
+    pub const BLAME: u8 = 184;
 }
 
 impl Origin {
@@ -297,6 +300,15 @@ impl<'a> Command<'a> {
                 out.string(key.name);
                 out.number(group.0);
                 out.number(token.0);
+            }
+            Command::Blame(key, group, token, LateDeath { session, message, was_last_attempt, evidence }) => {
+                out.number(tag::BLAME);
+                out.number(key.topic.0);
+                out.string(key.name);
+                [group.0.into(), token.0, session.0, message.life, message.seq]
+                    .into_iter()
+                    .for_each(|n| out.number(n));
+                out.extend([u8::from(was_last_attempt), evidence as u8]);
             }
             Command::Acquit(key, group, message, token) => {
                 out.number(tag::ACQUIT);
@@ -477,6 +489,17 @@ impl<'a> Command<'a> {
                     _ => Command::Abandon(key, group, token, Evidence::Doubtful),
                 });
             }
+            tag::BLAME => {
+                let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
+                let (group, token) = (GroupId(reader.number()?), Token(reader.number()?));
+                let session = SessionId(reader.number()?);
+                let message = Position::new(reader.number()?, reader.number()?);
+                let [was_last, kind] = reader.array()?;
+                let kinds = [Evidence::Certain, Evidence::Doubtful, Evidence::Shared];
+                let evidence = kinds.into_iter().find(|&it| it as u8 == kind).ok_or(Malformed)?;
+                let death = LateDeath { session, message, was_last_attempt: was_last != 0, evidence };
+                return Ok(Command::Blame(key, group, token, death));
+            }
             tag::ACQUIT => {
                 let key = Key { topic: TopicId(reader.number()?), name: reader.string()? };
                 let group = GroupId(reader.number()?);
@@ -566,7 +589,7 @@ impl<'a> Command<'a> {
         Ok(match *self {
             Command::Call(_, Action::Change(key, ..)) | Command::Recall(key, ..) => Some(key),
             Command::Touch(key) | Command::Renew(key, ..) | Command::Restamp(key, ..) => Some(key),
-            Command::Archive(key, ..) | Command::Discount(key, ..) => Some(key),
+            Command::Archive(key, ..) | Command::Discount(key, ..) | Command::Blame(key, ..) => Some(key),
             Command::Abandon(key, ..) | Command::Acquit(key, ..) | Command::Redate(key, _) => Some(key),
             Command::Call(_, Action::Send(message)) => {
                 let message = Stored::decode(message)?;
@@ -808,6 +831,7 @@ mod tests {
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Certain),
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Doubtful),
                 Command::Abandon(key, GroupId(small), Token(a), Evidence::Shared),
+                Command::Blame(key, GroupId(small), Token(a), LateDeath { session: SessionId(c), message: Position::new(b, c), was_last_attempt: a % 2 == 0, evidence: Evidence::Shared }),
                 Command::Acquit(key, GroupId(small), Position::new(a, b), Token(a)),
                 Command::Call(origin, Action::Change(key, GroupId(small), Token(0), Change::Skip(Position::new(b, c)))),
                 Command::Touch(key),

@@ -331,9 +331,22 @@ impl Machine {
         self.note_neglect(now, id);
         if self.lost(id).is_none() {
             self.unlist(id);
+        } else if self.phase == Phase::Running {
+            self.detach_if_overrun(now, id);
         }
         self.holds.remove(id.0 as usize);
         self.free_room(now, id);
+    }
+
+    pub(super) fn has_overrun(&self, id: HoldId) -> bool {
+        self.lost(id).is_some_and(|it| it.code() == Code::LoanOverrun)
+    }
+
+    /// Tells the shard that a recalled loan can no longer be to blame for this client's death.
+    pub(super) fn detach_if_overrun(&mut self, now: Instant, id: HoldId) {
+        if self.has_overrun(id) {
+            self.enqueue_own_detach(now, id);
+        }
     }
 
     /// Takes a live hold out of its session.

@@ -253,6 +253,9 @@ impl Machine {
         if self.phase == Phase::Running {
             self.phase = Phase::Closing;
             self.agenda.set(deadline, Timer::Abort);
+            for loan in Vec::from_iter(self.loans.keys().copied()) {
+                self.detach_if_overrun(now, loan);
+            }
             for member in self.live_members() {
                 self.dismiss(now, member, Code::Closed.into());
             }

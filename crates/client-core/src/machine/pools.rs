@@ -175,11 +175,9 @@ impl Machine {
         shards
     }
 
-    /// Has a live member join the other shards, if `is_over` says so of its first shard and the end of its patience.
-    fn end_head_start(&mut self, now: Instant, id: MemberId, is_over: impl Fn(ShardId, Instant) -> bool) {
-        if let HeadStart::Given { shard: first, until } = self.member(id).head_start
-            && is_over(first, until)
-        {
+    /// Has a live member join the other shards, if it has waited for `first`.
+    fn end_head_start(&mut self, now: Instant, id: MemberId, first: ShardId) {
+        if matches!(self.member(id).head_start, HeadStart::Given { shard, .. } if shard == first) {
             self.member(id).head_start = HeadStart::Over;
             for shard in self.shuffled_shards().into_iter().filter(|&shard| shard != first) {
                 self.ask_to_join(now, id, shard);
@@ -248,6 +246,7 @@ impl Machine {
         let cluster = self.cluster.clone().expect("a shard is open");
         let Some(member) = self.live_member(id) else { return };
         member.joins.remove(&shard);
+        member.head_start.note_joined(now, shard);
         let before = member.reach;
         let (has_new_reach, outcome) = match answer {
             Some(answer::Kind::PoolSize(size)) => (member.reach.learn(now, shard, size), Ok(())),
@@ -268,7 +267,7 @@ impl Machine {
         }
         // Offers come ahead of the answer, so the borrows for them have been made by now.
         if !self.member(id).is_borrowing() {
-            self.end_head_start(now, id, |first, _| first == shard);
+            self.end_head_start(now, id, shard);
         }
         self.tell_of_room(now, id);
     }
@@ -282,7 +281,7 @@ impl Machine {
     ) {
         let call = (ShardId(borrow.wire.shard), CallNumber(borrow.wire.number));
         if self.live_member(id).is_some() {
-            self.end_head_start(now, id, |first, _| first == call.0);
+            self.end_head_start(now, id, call.0);
         }
         let asked = self.live_member(id).and_then(|member| member.borrowed(call));
         let asked = asked.filter(|&asked| now - asked < self.config.borrow_timeout);
@@ -358,7 +357,10 @@ impl Machine {
             {
                 self.ask_to_join(now, id, shard);
             }
-            self.end_head_start(now, id, |_, until| until <= now);
+            let is_leaderless = |shard| self.sessions.get(&shard).is_none_or(|it| it.search.refusals > 1);
+            if let Some(shard) = self.members[&id].head_start.late_shard(now, is_leaderless) {
+                self.end_head_start(now, id, shard);
+            }
             self.leave_former_shards(id);
             self.survey(now, id);
             self.tell_of_room(now, id);

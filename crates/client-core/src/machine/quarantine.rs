@@ -75,7 +75,7 @@ impl Machine {
             if offer.overdue && !offer.last_attempt {
                 self.quarantine.kept_out_at = Some(now);
             }
-            if offer.overdue && !offer.isolated && alone_until <= now {
+            if offer.overdue && (!offer.isolated || self.has_overrun(hold)) && alone_until <= now {
                 self.announce_sharing(now, hold);
             }
             return true;
@@ -149,8 +149,11 @@ impl Machine {
         }
     }
 
+    /// One that has overrun can still be parked by the client's death, until its shard knows that it is shared.
     fn last_attempt(&self) -> Option<&LastAttempt> {
-        self.quarantine.last_attempt.as_ref().filter(|it| self.lost(it.hold).is_none())
+        self.quarantine.last_attempt.as_ref().filter(|it| {
+            self.lost(it.hold).is_none() || self.has_overrun(it.hold) && it.sharing != Sharing::Confirmed
+        })
     }
 
     /// The loans whose handlers may be at work. One that has lost its loan can still kill the client, until it lets go.

@@ -235,6 +235,19 @@ fn the_other_shards_wait_for_the_first_borrow_but_not_for_long() {
 }
 
 #[test]
+fn the_other_shards_wait_for_as_long_as_the_first_one_s_distance_explains() {
+    let mut stage = Stage::new(config());
+    stage.cluster.shards.extend([2, 3].map(|id| wire::Shard { id, nodes: vec![1], ..Default::default() }));
+    stage.machine.join(stage.now, Pool::new()).unwrap();
+    stage.settle();
+    stage.wait(750);
+    stage.open_all(1);
+    assert_eq!(stage.calls().len(), 1);
+    stage.wait(750);
+    assert_eq!(stage.calls().len(), 0);
+}
+
+#[test]
 fn a_member_that_has_left_keeps_its_loan_and_takes_no_other() {
     let (mut stage, member, hold) = lent();
     stage.machine.leave(stage.now, member);
@@ -258,7 +271,7 @@ fn after_a_loan_has_overrun_untaken_a_member_borrows_only_what_its_application_a
     assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));
     assert_eq!([(); 2].map(|()| is_borrowed(&mut stage, &offer)), [true, false]);
 
-    stage.answer(1, 4, held(6, 0));
+    stage.answer(1, 5, held(6, 0));
     assert!(stage.machine.take_loan(stage.now, member).unwrap().is_some());
     assert!(!is_borrowed(&mut stage, &offer));
     assert_eq!(stage.machine.take_loan(stage.now, member), Ok(None));

@@ -9,6 +9,7 @@ use runnel_model::channel::Evidence;
 use runnel_model::command::ClientId;
 use runnel_model::config::{CLIENT_SILENCE, STALL};
 use runnel_model::ids::{ConnectionId, SubjectId};
+use runnel_model::time::Instant;
 use runnel_proto::grants::Grants;
 use runnel_proto::limits::{MAX_FRAME_BYTES, NO_DESCRIPTION};
 use runnel_proto::wire::replica_status::Repair;
@@ -110,23 +111,30 @@ impl Node {
         self.workers.iter_mut().for_each(|worker| worker.note_departure(id, evidence, &self.view, self.now));
     }
 
+    /// Whether a connection has no relay, or its relays have answered since then.
+    fn is_own_silence(&self, id: ConnectionId, since: Instant) -> bool {
+        let client = self.workers.local().clients.all.get(&id);
+        client.is_some_and(|it| !it.is_relayed || it.shared.acknowledged_at.get() >= since)
+    }
+
     /// Closes the connections that have been silent for too long. A loan's deadline may be longer than that.
     pub(super) fn close_silent_connections(&mut self) {
         let now = self.now;
-        let due = self
-            .workers
-            .local()
-            .clients
-            .all
-            .iter()
-            .map(|(&id, it)| (id, it.shared.heard_at.get() + CLIENT_SILENCE, it.shared.holds.get()));
-        for (id, due, holds) in Vec::from_iter(due.filter(|&(_, due, _)| due <= now + PROBE_BEFORE_CLOSING)) {
+        let due = self.workers.local().clients.all.iter().map(|(&id, it)| {
+            (id, it.shared.heard_at.get() + CLIENT_SILENCE, it.shared.holds.get() > 0 || it.is_relayed)
+        });
+        for (id, due, needs_probe) in
+            Vec::from_iter(due.filter(|&(_, due, _)| due <= now + PROBE_BEFORE_CLOSING))
+        {
             if due <= now {
                 if self.context().read().has_vanished(id) {
                     self.note_departure(id, Evidence::Doubtful);
+                } else if self.is_own_silence(id, due - PROBE_BEFORE_CLOSING) {
+                    // A proxy acknowledges for a machine that has vanished.
+                    self.workers.iter_mut().for_each(|worker| worker.note_silence(id, &self.view, now));
                 }
                 self.dismiss(id, Error::new(Code::Unavailable, "the connection was silent for a minute"));
-            } else if holds > 0 {
+            } else if needs_probe {
                 self.context().probe_client(id, due - PROBE_BEFORE_CLOSING);
             }
         }

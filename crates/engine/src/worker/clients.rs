@@ -117,6 +117,11 @@ impl Worker {
         self.tell_leaders(view, now, |mut leading| leading.note_departure(id, evidence));
     }
 
+    /// Tells every shard that a client has been silent for so long that its recalled loans may have killed it.
+    pub(crate) fn note_silence(&mut self, id: ConnectionId, view: &NodeView, now: Instant) {
+        self.tell_leaders(view, now, |mut leading| leading.blame_stragglers(id, Evidence::Doubtful));
+    }
+
     fn tell_leaders(&mut self, view: &NodeView, now: Instant, mut act: impl FnMut(Leading)) {
         let (shards, mut cx) = self.split(view, now);
         for replica in shards.iter_mut() {

@@ -38,6 +38,16 @@ pub enum Evidence {
     Shared,
 }
 
+/// The death of a worker that was still running a loan which had overrun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LateDeath {
+    pub session: SessionId,
+    /// The group's first unread message when the loan was recalled.
+    pub message: Position,
+    pub was_last_attempt: bool,
+    pub evidence: Evidence,
+}
+
 impl Record {
     /// Refuses a `fail` for a message that was taken in `round`, if the group's next message is another one by now.
     /// Also refuses one that names no round while it could be about either of the two.
@@ -105,21 +115,27 @@ impl Record {
         let is_that_loan =
             |cursor: &&mut Cursor| cursor.group == group && cursor.token() == token && cursor.is_lent();
         let Some(cursor) = self.cursors.iter_mut().find(is_that_loan) else { return false };
-        if cursor.worker_deaths > 0 {
-            cursor.back_off(topic, now);
-        }
-        cursor.doubtful_deaths =
-            cursor.doubtful_deaths.saturating_add((evidence == Evidence::Doubtful).into());
-        if cursor.is_last_attempt(topic) && evidence != Evidence::Shared {
-            if cursor.doubtful_deaths == 0 {
-                cursor.parked = true;
-            } else {
-                (cursor.awaits_parking, cursor.retry_at) = (true, now.saturating_add(BACKOFF_BEFORE_PARKING));
-            }
-        }
-        cursor.attempts = cursor.attempts.saturating_add(1);
-        cursor.worker_deaths = cursor.worker_deaths.saturating_add(1);
         cursor.release();
+        cursor.count_death(evidence, topic, now);
+        self.set_failure_reason(group, WORKER_DIED);
+        true
+    }
+
+    /// Counts a death against a loan that had overrun, if its message is still the next. Says whether it did.
+    pub fn blame(&mut self, group: GroupId, death: LateDeath, topic: &Topic, now: LogTime) -> bool {
+        let life = self.life;
+        let is_next =
+            |it: &&mut Cursor| it.group == group && Position::new(life, it.committed + 1) == death.message;
+        let Some(cursor) = self.cursors.iter_mut().find(is_next) else { return false };
+        let mut counted = *cursor;
+        counted.count_death(death.evidence, topic, now);
+        // Only a loan that began as a last attempt runs alone. So no other may park the channel, or become a last attempt.
+        let wrongs_company = cursor.is_last_attempt(topic) && !death.was_last_attempt
+            || counted.is_last_attempt(topic) && cursor.owner.is_some();
+        if cursor.parked || cursor.awaits_parking || wrongs_company {
+            return false;
+        }
+        *cursor = counted;
         self.set_failure_reason(group, WORKER_DIED);
         true
     }
@@ -205,6 +221,22 @@ impl Record {
 }
 
 impl Cursor {
+    fn count_death(&mut self, evidence: Evidence, topic: &Topic, now: LogTime) {
+        if self.worker_deaths > 0 && self.owner.is_none() {
+            self.back_off(topic, now);
+        }
+        self.doubtful_deaths = self.doubtful_deaths.saturating_add((evidence == Evidence::Doubtful).into());
+        if self.is_last_attempt(topic) && evidence != Evidence::Shared {
+            if self.doubtful_deaths == 0 {
+                self.parked = true;
+            } else {
+                (self.awaits_parking, self.retry_at) = (true, now.saturating_add(BACKOFF_BEFORE_PARKING));
+            }
+        }
+        self.attempts = self.attempts.saturating_add(1);
+        self.worker_deaths = self.worker_deaths.saturating_add(1);
+    }
+
     pub(super) fn clear_attempts(&mut self) {
         (self.attempts, self.worker_deaths, self.doubtful_deaths, self.awaits_parking) = (0, 0, 0, false);
     }

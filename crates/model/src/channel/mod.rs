@@ -29,7 +29,7 @@ use runnel_proto::{Position, wire};
 use smallvec::SmallVec;
 
 pub use appending::{Terms, is_accepted};
-pub use attempts::Evidence;
+pub use attempts::{Evidence, LateDeath};
 pub use backlog::Backlog;
 pub use borrowed::Borrowed;
 pub use encoding::{decode_run, encode_run};

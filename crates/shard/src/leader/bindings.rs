@@ -49,6 +49,8 @@ pub struct Binding {
     pub attempt: u64,
     /// The fencing token of the latest last attempt beside which the client runs other loans.
     pub shared_loan: u64,
+    /// As its latest `Open` said.
+    pub detaches_overruns: bool,
     /// When the session last lost its connection, or last had a request to come back that stopped waiting for this leader.
     seen_at: Instant,
     /// Its end is on its way through the log.
@@ -288,6 +290,10 @@ impl Bindings {
     /// Raises [`Binding::shared_loan`]. A call that is repeated may name an earlier loan.
     pub fn note_shared_loan(&mut self, session: SessionId, token: u64) {
         self.by_session.entry(session).and_modify(|it| it.shared_loan = it.shared_loan.max(token));
+    }
+
+    pub fn set_detaches_overruns(&mut self, session: SessionId, does: bool) {
+        self.by_session.entry(session).and_modify(|it| it.detaches_overruns = does);
     }
 
     /// Sets [`Binding::expected_until`].

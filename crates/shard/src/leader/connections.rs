@@ -75,6 +75,7 @@ impl Leading<'_> {
             _ => self.unbind(connection),
         }
         let last_call = self.parts.bindings.bind(session, connection, attempt, &self.cx);
+        self.parts.bindings.set_detaches_overruns(session, open.detaches_overruns);
         let (shard, term) = (self.cx.shard.0, self.cx.term.number());
         let opened = Opened {
             shard,
@@ -142,6 +143,7 @@ impl Leading<'_> {
             (&mut *self.parts, &mut self.cx);
         let Some(session) = bindings.unbind(connection, cx.now) else { return };
         pools.remove_members_of(connection);
+        holds.loans_mut().stragglers.forget(connection);
         follows.end_all_of(connection, cx);
         invitations.interrupt_deferral(session, bindings, cx);
         holds.end_all_of(connection, cx, |Hold { slot, token, .. }, holds, cx| {

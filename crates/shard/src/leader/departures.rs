@@ -14,23 +14,27 @@
 //! closed, or that ended while this node was paused or refusing calls. Nor does a new leader give one, since it has
 //! seen no connection close. In those cases the loans are lent again after the longer `absence`, with no attempt counted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;
 
-use runnel_model::channel::{Evidence, Key};
+use runnel_model::channel::{Evidence, Key, LateDeath};
 use runnel_model::command::Command;
 use runnel_model::ids::{ConnectionId, GroupId, SessionId, TopicId};
 use runnel_model::summary::Verdict;
 use runnel_model::time::Instant;
 use runnel_proto::Token;
 
-use super::bindings::Bindings;
+use super::bindings::{Binding, Bindings};
 use super::context::LeaderContext;
-use super::holds::Hold;
+use super::holds::{Hold, Holds};
 use super::pools::Pools;
+use super::stragglers::Straggler;
 use super::timer_queue::Timer;
 use crate::timer::Due;
+
+/// So many channels of dead workers can be on their way back to their places.
+const MAX_UNSERVED: usize = 4_096;
 
 #[derive(Default)]
 pub struct Departures {
@@ -43,6 +47,8 @@ pub struct Departures {
     acquittals: BTreeMap<u64, Verdict>,
     /// The connections whose machines seemed to have vanished. Anything that arrives later takes their verdicts back.
     vanished: BTreeMap<ConnectionId, Vanished>,
+    /// The loans without a commit whose ends are on their way through the log, in its order.
+    unserved: VecDeque<LostLoan>,
 }
 
 #[derive(Default)]
@@ -65,11 +71,26 @@ struct LostLoan {
     token: Token,
     /// `None` if the loan began after the connection had closed, so that its message cannot have killed the worker.
     evidence: Option<Evidence>,
+    has_committed: bool,
+    /// Present if the loan had been recalled already.
+    late: Option<LateDeath>,
 }
 
 impl LostLoan {
     fn new(key: Key, group: GroupId, token: Token, evidence: Option<Evidence>) -> LostLoan {
-        LostLoan { topic: key.topic, channel: key.name.into(), group, token, evidence }
+        LostLoan {
+            topic: key.topic,
+            channel: key.name.into(),
+            group,
+            token,
+            evidence,
+            has_committed: false,
+            late: None,
+        }
+    }
+
+    fn key(&self) -> Key<'_> {
+        Key { topic: self.topic, name: &self.channel }
     }
 }
 
@@ -119,19 +140,56 @@ fn id_of(verdict: &Verdict) -> (SessionId, Token) {
 }
 
 impl Departures {
-    /// Awaits a worker whose connection has closed while it had these loans.
-    pub fn begin_grace<'a>(
+    /// Awaits a worker whose connection has closed.
+    pub fn begin_grace(
         &mut self,
-        session: SessionId,
-        loans: impl Iterator<Item = (&'a Hold, Evidence)>,
+        (session, binding): (SessionId, &Binding),
+        evidence: Evidence,
+        holds: &Holds,
         cx: &mut LeaderContext,
     ) {
-        let loans = loans.map(|(hold, evidence)| {
-            LostLoan::new(cx.state.table.key(hold.slot), hold.group, hold.token, Some(evidence))
+        let table = &cx.state.table;
+        let loans = binding.connection.into_iter().flat_map(|it| holds.loans_of(it)).map(|hold| {
+            let id = holds.find_loan(table, hold.slot, hold.group);
+            let evidence = Some(binding.evidence_against(hold.token, evidence));
+            LostLoan {
+                has_committed: id.is_some_and(|id| holds.loans().has_committed(id)),
+                ..LostLoan::new(table.key(hold.slot), hold.group, hold.token, evidence)
+            }
         });
         let dead_at = cx.now + cx.view.config.reconnect_grace;
         self.awaited.insert(session, Departure { dead_at, loans: loans.collect() });
         cx.timers.arm(Timer::DeadWorkers);
+    }
+
+    /// Holds a worker's death against its stragglers, once its grace is over if it has one.
+    pub fn blame(
+        &mut self,
+        dead: Vec<Straggler>,
+        binding: &Binding,
+        evidence: Evidence,
+        cx: &mut LeaderContext,
+    ) {
+        for Straggler { job, token, session, was_last_attempt, .. } in dead {
+            let key = Key { topic: job.topic, name: &job.channel };
+            let departure =
+                self.awaited.entry(session).or_insert(Departure { dead_at: cx.now, loans: Vec::new() });
+            // The worker may have borrowed the same channel again.
+            if departure.loans.iter().any(|it| it.key() == key && it.group == job.group) {
+                continue;
+            }
+            let is_shared = was_last_attempt && token.0 <= binding.shared_loan;
+            let evidence = if is_shared { Evidence::Shared } else { evidence };
+            let late = Some(LateDeath { session, message: job.message, was_last_attempt, evidence });
+            departure.loans.push(LostLoan { late, ..LostLoan::new(key, job.group, token, Some(evidence)) });
+            cx.timers.arm(Timer::DeadWorkers);
+        }
+    }
+
+    /// Call when a loan of this channel has been ended. Gives its group if that was a dead worker's, and had committed nothing.
+    pub fn take_unserved(&mut self, key: Key) -> Option<GroupId> {
+        let at = self.unserved.iter().position(|it| it.key() == key)?;
+        self.unserved.drain(..=at).next_back().map(|it| it.group)
     }
 
     /// Call as soon as a session's `Open` is read.
@@ -205,11 +263,19 @@ impl Departures {
         for (session, Departure { dead_at, loans }) in dead.collect::<Vec<_>>() {
             let mut loans = loans.into_iter();
             while cx.has_room_for_upkeep()
-                && let Some(LostLoan { topic, channel, group, token, evidence }) = loans.next()
+                && let Some(loan) = loans.next()
             {
-                let key = Key { topic, name: &channel };
+                let (key, LostLoan { group, token, .. }) = (loan.key(), &loan);
                 cx.charge_upkeep(cx.upkeep_bytes(key));
-                cx.proposals.push(end_of_loan(key, group, token, evidence), now);
+                let command = match loan.late {
+                    Some(death) => Command::Blame(key, *group, *token, death),
+                    None => end_of_loan(key, *group, *token, loan.evidence),
+                };
+                cx.proposals.push(command, now);
+                if loan.late.is_none() && !loan.has_committed {
+                    self.unserved.drain(..self.unserved.len().saturating_sub(MAX_UNSERVED));
+                    self.unserved.push_back(loan);
+                }
             }
             if loans.len() > 0 {
                 self.awaited.insert(session, Departure { dead_at, loans: loans.collect() });

@@ -12,6 +12,7 @@ use runnel_model::ids::{Map, SessionId};
 use runnel_model::time::Instant;
 use runnel_proto::Token;
 
+use super::stragglers::Stragglers;
 use crate::state::HoldId;
 
 const DEFAULT_DEADLINE: Duration = Duration::from_secs(30);
@@ -71,6 +72,7 @@ pub struct Loans {
     spared_since: Option<Instant>,
     /// The latest loans that were recalled. The news is lost if their connection is closing.
     overruns: VecDeque<(SessionId, Token)>,
+    pub stragglers: Stragglers,
 }
 
 impl Loans {
@@ -129,6 +131,10 @@ impl Loans {
             self.due.remove(&(end, id));
             probe_times(length, end).into_iter().any(|at| self.probes.remove(&(at, id)));
         }
+    }
+
+    pub fn has_committed(&self, id: HoldId) -> bool {
+        self.last_commits.contains_key(&id)
     }
 
     /// How long a loan may go without progress.

@@ -53,6 +53,7 @@ mod rights;
 mod service;
 mod stopwatch;
 mod stored_count;
+mod stragglers;
 mod sweep;
 mod target;
 mod term;

@@ -8,12 +8,15 @@ use runnel_proto::wire::{Call, Empty, answer, call};
 use runnel_proto::{Code, Error, Token};
 
 use super::departures::{end_of_loan, is_kept_alive, judge_overrun};
+use super::holds::{Hold, is_last_attempt};
 use super::leading::{Leading, Parts};
 use super::loans::Probe;
 use super::query::Wanted;
 use super::reply_to::ReplyTo;
+use super::stragglers::{Job, Straggler};
 use super::target::target;
-use crate::state::{HoldId, State};
+use super::timer_queue::Timer;
+use crate::state::{HoldId, State, Subject};
 
 /// Tells whether a session's call with a given number has been applied.
 fn is_applied(state: &State) -> impl Fn(SessionId, u64) -> bool {
@@ -164,9 +167,52 @@ impl Leading<'_> {
             && !binding.is_back(&self.cx.local.clients)
             && (holds.loans_of(connection).next().is_some() || pools.has_members_on(connection))
         {
-            let loans =
-                holds.loans_of(connection).map(|it| (it, binding.evidence_against(it.token, evidence)));
-            departures.begin_grace(session, loans, &mut self.cx);
+            departures.begin_grace((session, binding), evidence, holds, &mut self.cx);
+        }
+        self.blame_stragglers(connection, evidence);
+    }
+
+    /// Holds a client's death against the loans that it was still running after their recall.
+    pub fn blame_stragglers(&mut self, connection: ConnectionId, evidence: Evidence) {
+        if !self.may_be_at_fault()
+            && let Parts { bindings, holds, departures, .. } = &mut *self.parts
+            && let Some((_, binding)) = bindings.of(connection)
+            && !binding.is_back(&self.cx.local.clients)
+        {
+            let dead = holds.loans_mut().stragglers.take_dead(connection, self.cx.now);
+            departures.blame(dead, binding, evidence, &mut self.cx);
+        }
+    }
+
+    pub(super) fn judge_dead_workers(&mut self) {
+        for connection in self.parts.holds.loans_mut().stragglers.recently_probed(self.cx.now) {
+            if !self.cx.view.is_behind && self.cx.read().has_vanished(connection) {
+                self.blame_stragglers(connection, Evidence::Doubtful);
+            }
+        }
+        self.parts.departures.abandon_loans_of_dead_workers(&mut self.cx);
+    }
+
+    /// Call when a recall has been applied, before its hold ends.
+    pub(super) fn note_stragglers(&mut self, Subject { slot, record }: Subject) {
+        let (Parts { bindings, holds, pools, .. }, cx) = (&mut *self.parts, &mut self.cx);
+        for cursor in &record.cursors {
+            if let Some(id) = holds.find_loan(&cx.state.table, slot, cursor.group)
+                && let Hold { token, connection, .. } = holds[id]
+                && token != cursor.token()
+                && !is_kept_alive(&holds[id], pools, cx)
+                && let Some((session, binding)) = bindings.of(connection)
+                && binding.detaches_overruns
+                // An overrun during this node's own pause proves nothing.
+                && cx.view.pause_grace_until + holds.loans().length(id) / 2 <= cx.now
+            {
+                let key = cx.state.table.key(slot);
+                let job = Job::new(key, cursor.group, record.position(cursor.committed + 1));
+                let (was_last_attempt, recalled_at) = (is_last_attempt(key.topic, cursor, cx), cx.now);
+                let straggler = Straggler { job, token, session, connection, was_last_attempt, recalled_at };
+                holds.loans_mut().stragglers.add(straggler);
+                cx.timers.arm(Timer::DeadWorkers);
+            }
         }
     }
 

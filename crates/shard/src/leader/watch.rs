@@ -11,6 +11,7 @@ use runnel_proto::{Code, Token};
 use super::Leader;
 use super::answers::to_answer;
 use super::leading::{Leading, Parts};
+use super::stragglers::Job;
 use super::timer_queue::Timer;
 use super::topics::report_topics;
 use crate::context::Context;
@@ -44,7 +45,9 @@ impl Observer for Watch<'_> {
     fn recalled(&mut self, state: &mut State, subject: Subject) {
         if let Some(leader) = self.leader.as_deref_mut() {
             let mut leading = leader.at_work(state, &mut self.cx);
+            leading.note_stragglers(subject);
             leading.changed(subject, Some(Code::LoanOverrun));
+            leading.put_back_if_unserved(subject);
             leading.reconsider(subject.slot, subject.record);
         }
     }
@@ -72,11 +75,16 @@ impl Observer for Watch<'_> {
         if let Some(leader) = self.leader.as_deref_mut() {
             self.cx.local.counters.abandoned_loans += 1;
             leader.parts.departures.note_verdict(&state.summary.verdicts);
+            if let Some(verdict) = state.summary.verdicts.last() {
+                let job = Job::new(state.table.key(subject.slot), GroupId(verdict.group), verdict.message);
+                leader.parts.holds.loans_mut().stragglers.end_wait(&job);
+            }
             let mut leading = leader.at_work(state, &mut self.cx);
             let Parts { departures, bindings, pools, .. } = &mut *leading.parts;
             departures.watch_for_return(bindings, pools, &mut leading.cx);
             // Only a frozen worker still has a hold, and so can be told.
             leading.changed(subject, Some(Code::LoanOverrun));
+            leading.put_back_if_unserved(subject);
             leading.reconsider(subject.slot, subject.record);
         }
     }
@@ -166,6 +174,9 @@ impl Leading<'_> {
                 self.parts.departures.add_unseen_loan(origin.session, key, group, token);
             }
         }
+        if let Action::Change(_, _, token, Change::Detach { .. }) = action {
+            self.parts.holds.loans_mut().stragglers.let_go(origin.session, token);
+        }
         if outcome.is_effective() {
             if is_birth {
                 self.cx.local.counters.births += 1;
@@ -176,9 +187,9 @@ impl Leading<'_> {
             self.invite_for(action, subject, displaced);
             self.cx.local.counters.committed_messages += newly_committed;
             self.took_effect(action, subject, entry);
-            if let Action::Change(key, group, _, Change::Detach { untaken: true }) = action {
+            if let Action::Change(_, group, _, Change::Detach { untaken: true }) = action {
                 let (pools, holders) = self.parts.pools_and_holders();
-                pools.put_back(key, group, subject.slot, subject.record, holders, &mut self.cx);
+                pools.put_back(subject, group, None, holders, &mut self.cx);
             }
             if awaited_parking && matches!(action, Action::Change(.., Change::Commit(_))) {
                 self.invite_holders(subject);
@@ -186,6 +197,14 @@ impl Leading<'_> {
             }
         }
         self.reconsider(subject.slot, subject.record);
+    }
+
+    /// A dead worker cannot say which loans its application never took, so all that had committed nothing keep their places.
+    fn put_back_if_unserved(&mut self, subject: Subject) {
+        if let Some(group) = self.parts.departures.take_unserved(self.cx.state.table.key(subject.slot)) {
+            let (pools, holders) = self.parts.pools_and_holders();
+            pools.put_back(subject, group, subject.record.backlog.since(), holders, &mut self.cx);
+        }
     }
 
     #[inline]

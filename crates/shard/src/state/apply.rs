@@ -5,7 +5,7 @@ use prost::Message;
 use runnel_cluster::control;
 use runnel_cluster::control::salvage::{GENERATION, GENERATION_LEAP, MAX_EXACT};
 use runnel_model::append::Append;
-use runnel_model::channel::{Cursor, Eras, Evidence, NO_SESSION, RUN_LENGTH, Record, Requester};
+use runnel_model::channel::{Cursor, Eras, Evidence, Key, NO_SESSION, RUN_LENGTH, Record, Requester};
 use runnel_model::codec::Reader;
 use runnel_model::cold::{ColdExtent, LastPack};
 use runnel_model::command::{self, Action, Change, Command, EVERY_GROUP, Membership, Origin};
@@ -15,7 +15,7 @@ use runnel_model::ids::{GroupId, LogTime, ReplicaId, SessionId, TopicId};
 use runnel_model::stats::Entry;
 use runnel_model::storage::EntryHeader;
 use runnel_model::summary::{Doubt, Verdict};
-use runnel_proto::wire::{Cluster, ClusterDiff, Paused, admin};
+use runnel_proto::wire::{Cluster, ClusterDiff, Paused, Topic, admin};
 use runnel_proto::{Code, Token};
 
 use super::table::{Keep, WARM_AT_ONCE};
@@ -321,24 +321,22 @@ impl State {
                 }
                 Command::Abandon(key, group, token, evidence) => {
                     let (_, slot) = slots.next().expect(CHECKED);
-                    let (mut record, now) = (self.record(slot), self.latest);
-                    let before = self.counted(key.topic, &record);
-                    let eras = self.summary.eras(key.topic);
-                    if let Some(&loan) = record.cursor(group)
-                        && eras.is_some_and(|eras| record.abandon(group, token, evidence, eras.topic(), now))
-                    {
-                        self.put(slot, &mut record, before);
-                        self.summary.add_verdict(Verdict {
-                            session: loan.session().0,
-                            token: token.0,
-                            topic: key.topic.0,
-                            channel: key.name.into(),
-                            group: group.0,
-                            message: record.position(loan.committed + 1),
-                            is_doubtful: evidence == Evidence::Doubtful,
-                        });
-                        observer.abandoned(self, Subject { slot, record: &record });
-                    }
+                    self.count_death(slot, (key, group, token), evidence, observer, |record, topic, now| {
+                        let session = record.cursor(group)?.session();
+                        record.abandon(group, token, evidence, topic, now).then_some(session)
+                    });
+                }
+                Command::Blame(key, group, token, death) => {
+                    let ((_, slot), is_own) = (slots.next().expect(CHECKED), self.summary.owns(key));
+                    self.count_death(
+                        slot,
+                        (key, group, token),
+                        death.evidence,
+                        observer,
+                        |record, topic, now| {
+                            (is_own && record.blame(group, death, topic, now)).then_some(death.session)
+                        },
+                    );
                 }
                 Command::Acquit(_, group, message, token) => {
                     let (_, slot) = slots.next().expect(CHECKED);
@@ -481,6 +479,35 @@ impl State {
                 let record = self.record(slot);
                 observer.retimed(self, Subject { slot, record: &record });
             }
+        }
+    }
+
+    /// Has `count` hold a death against a loan. If it does, it gives the worker's session, which can take the verdict back.
+    fn count_death(
+        &mut self,
+        slot: SlotId,
+        (key, group, token): (Key, GroupId, Token),
+        evidence: Evidence,
+        observer: &mut impl Observer,
+        count: impl FnOnce(&mut Record, &Topic, LogTime) -> Option<SessionId>,
+    ) {
+        let mut record = self.record(slot);
+        let before = self.counted(key.topic, &record);
+        if let Some(eras) = self.summary.eras(key.topic)
+            && let Some(session) = count(&mut record, eras.topic(), self.latest)
+            && let Some(&cursor) = record.cursor(group)
+        {
+            self.put(slot, &mut record, before);
+            self.summary.add_verdict(Verdict {
+                session: session.0,
+                token: token.0,
+                topic: key.topic.0,
+                channel: key.name.into(),
+                group: group.0,
+                message: record.position(cursor.committed + 1),
+                is_doubtful: evidence == Evidence::Doubtful,
+            });
+            observer.abandoned(self, Subject { slot, record: &record });
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use runnel_model::channel::LateDeath;
 use runnel_model::channel::{Evidence, Lead, Terms};
 use runnel_model::ids::GroupId;
 use runnel_proto::wire::append::Mode;
@@ -112,16 +113,34 @@ impl Cursor {
 
     /// Counts the death of the worker that has this loan, if it still does.
     pub fn abandon(&mut self, token: u64, evidence: Evidence, topic: &Topic, now: u64) {
-        if self.hold.take_if(|hold| hold.token == token && matches!(hold.owner, Owner::Loan(..))).is_none() {
-            return;
+        if self.hold.take_if(|hold| hold.token == token && matches!(hold.owner, Owner::Loan(..))).is_some() {
+            self.count_death(token, evidence, topic, now);
         }
+    }
+
+    pub fn blame(&mut self, token: u64, death: LateDeath, topic: &Topic, now: u64) -> bool {
+        let is_last_after =
+            |more| self.deaths + more >= 2 && (1..=self.paused.attempts + more).contains(&topic.max_attempts);
+        let may_count = match self.hold {
+            Some(_) => !is_last_after(1),
+            None => death.was_last_attempt || !is_last_after(0),
+        };
+        if !may_count || self.paused.parked || self.deaths > 0 && self.awaits_parking {
+            return false;
+        }
+        self.count_death(token, death.evidence, topic, now);
+        self.first_death = self.first_death.min(token);
+        true
+    }
+
+    fn count_death(&mut self, token: u64, evidence: Evidence, topic: &Topic, now: u64) {
         let paused = &mut self.paused;
         if self.deaths == 0 {
             (self.first_death, self.doubts, self.awaits_parking) = (token, 0, false);
         }
         (self.deaths, self.doubts) =
             (self.deaths + 1, self.doubts + u32::from(evidence == Evidence::Doubtful));
-        if self.deaths >= 2 {
+        if self.deaths >= 2 && self.hold.is_none() {
             paused.retry_at = now + 1 + (topic.backoff << paused.attempts.min(20)).min(topic.max_backoff);
         }
         let was_last = evidence != Evidence::Shared

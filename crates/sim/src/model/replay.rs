@@ -154,6 +154,18 @@ impl Replay {
                 });
                 self.doubted.extend((counts && is_doubtful).then_some(token.0));
             }
+            Command::Blame(key, group, token, death) => {
+                let mut counts = false;
+                self.amend(key, coverage, |channel| {
+                    if let Some(cursor) = channel.cursors.get_mut(&group.0)
+                        && (channel.life.number, cursor.committed + 1)
+                            == (death.message.life, death.message.seq)
+                    {
+                        counts = cursor.blame(token.0, death, &channel.topic, now);
+                    }
+                });
+                self.doubted.extend((counts && death.evidence == Evidence::Doubtful).then_some(token.0));
+            }
             Command::Acquit(.., token) if !self.is_first_acquittal(token.0) => {}
             Command::Acquit(key, group, message, token) => {
                 let was_doubtful = self.doubted.contains(&token.0);

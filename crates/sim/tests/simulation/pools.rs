@@ -788,9 +788,7 @@ fn loans_that_the_application_never_took_keep_their_places() {
     });
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "no application has had it")]
 fn a_loan_that_a_dead_worker_never_took_keeps_its_place() {
     let pace = Duration::from_millis(300)..Duration::from_millis(400);
     let setup = |seed| Setup { pace: pace.clone(), ..with_short_memory(seed) };

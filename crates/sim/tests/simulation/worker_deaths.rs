@@ -853,9 +853,7 @@ fn a_message_that_takes_machines_down_is_parked() {
     });
 }
 
-/// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "a vanished worker has cost no attempt")]
 fn a_worker_that_vanishes_during_a_very_short_loan_costs_an_attempt() {
     play(3, |world, client| {
         world.sent(client);
@@ -1291,5 +1289,112 @@ fn a_worker_that_dies_at_any_moment_of_a_borrow_is_replaced_within_a_second() {
                 await_loans(world, heir, 1, millis(700));
             },
         );
+    }
+}
+
+/// Hires a worker whose handler goes on after its loan has overrun, and waits until it has.
+fn straggling_worker(world: &mut World) -> (ClientId, HoldId) {
+    let client = world.add_client();
+    let worker =
+        world.join_pool(client, Terms { deadline: seconds(3), room: 1, ..Terms::new("default", GROUP) });
+    let loan = await_loans(world, worker, 1, seconds(10));
+    world.stall(loan);
+    world.run_for(seconds(4));
+    (client, loan)
+}
+
+#[test]
+fn a_death_counts_against_an_overrun_loan_only_until_its_handler_lets_go() {
+    for (lets_go, closes, attempts) in [(false, false, 1), (true, false, 0), (false, true, 0)] {
+        play_so_often(2, modelled, |world, client| {
+            world.sent(client);
+            let (member, loan) = straggling_worker(world);
+            let (_, heir) = hire(world);
+            await_loans(world, heir, 1, seconds(1));
+            if lets_go {
+                world.go_on(loan);
+                world.run_for(seconds(1));
+            }
+            if closes {
+                world.close_client(member);
+            } else {
+                world.kill_client(member);
+            }
+            world.run_for(seconds(2));
+            assert_eq!(paused(world, client, &chat()).attempts, attempts);
+        });
+    }
+}
+
+#[test]
+fn a_message_that_kills_its_workers_after_their_deadlines_is_parked() {
+    play_so_often(3, modelled, |world, client| {
+        limit_attempts(world, client, 3);
+        world.sent(client);
+        let hire = |world: &mut World| {
+            let member = world.add_client();
+            let terms = Terms { deadline: seconds(3), room: 1, ..Terms::new("default", GROUP) };
+            (member, world.join_pool(member, terms), 0)
+        };
+        let (mut workers, mut deaths) = ([(); 3].map(|()| hire(world)), 0);
+        for _ in 0..600 {
+            world.run_for(millis(100));
+            for hired in &mut workers {
+                let (member, worker, steps) = hired;
+                let Some(&loan) = world.worker(*worker).loans.first() else { continue };
+                world.stall(loan);
+                *steps += 1;
+                if *steps == 50 {
+                    world.kill_client(*member);
+                    (*hired, deaths) = (hire(world), deaths + 1);
+                }
+            }
+        }
+        assert_eq!((deaths, paused(world, client, &chat()).parked), (4, true));
+    });
+}
+
+#[test]
+fn a_last_attempt_that_has_overrun_is_not_parked_for_a_later_loan_s_death() {
+    play_so_often(2, modelled, |world, client| {
+        limit_attempts(world, client, 2);
+        world.sent(client);
+        lose_a_worker(world, 1);
+        lose_a_worker(world, 1);
+        let member = world.add_client();
+        let terms = Terms { deadline: seconds(1), room: 1, ..Terms::new("default", GROUP) };
+        let worker = world.join_pool(member, terms);
+        let loan = await_loans(world, worker, 1, seconds(10));
+        world.stall(loan);
+        world.run_for(seconds(2));
+        let other = world.join_pool(member, Terms { prefix: "bad".into(), ..Terms::new("default", GROUP) });
+        send_to(world, client, &Subject::new("default", "bad"));
+        await_loans(world, other, 1, seconds(10));
+        world.kill_client(member);
+        world.run_for(seconds(1));
+        assert!(!paused(world, client, &chat()).parked);
+    });
+}
+
+/// To the leader, a machine that has vanished behind a proxy looks like this.
+#[test]
+fn a_minute_of_silence_counts_against_an_overrun_loan_until_its_worker_is_back() {
+    for is_relayed in [false, true] {
+        play(3, |world, client| {
+            world.sent(client);
+            let member = slow_worker(world, seconds(10));
+            if is_relayed {
+                world.cut_client(member, A);
+                world.sent(member);
+            }
+            world.freeze(member);
+            world.run_for(seconds(50));
+            assert_eq!(paused(world, client, &chat()).attempts, 0);
+            world.run_for(seconds(15));
+            assert_eq!(paused(world, client, &chat()).attempts, 1, "relayed: {is_relayed}");
+            world.thaw(member);
+            world.run_for(seconds(10));
+            assert_eq!(paused(world, client, &chat()).attempts, 0);
+        });
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use runnel_model::channel::{Key, Record};
-use runnel_model::ids::{ConnectionId, GroupId, Map, SubjectId, TopicId};
+use runnel_model::ids::{ConnectionId, GroupId, LogTime, Map, SubjectId, TopicId};
 use runnel_model::storage::{JobId, Records};
 use runnel_model::time::Instant;
 use runnel_proto::wire::{Empty, Offer, Pass, PoolCensus, Rejoin, answer, event};
@@ -25,9 +25,10 @@ use super::context::LeaderContext;
 use super::holders::Holders;
 use super::holds::is_last_attempt;
 use super::query::{JoinCall, Scope};
+use super::stragglers::Job;
 use super::sweep::Sweep;
 use super::timer_queue::Timer;
-use crate::state::SlotId;
+use crate::state::{SlotId, Subject};
 use crate::timer::Due;
 use drainer::Drainer;
 use members::{MemberId, Members};
@@ -348,17 +349,19 @@ impl Pools {
 
     /// Returns the channel of an untaken loan to its old place. At the back, it might be borrowed ahead by
     /// one short-lived worker after another, and never reach an application.
+    ///
+    /// Give `since` if the record counts that loan as the channel's turn.
     pub fn put_back(
         &mut self,
-        key: Key,
+        Subject { slot, record }: Subject,
         group: GroupId,
-        slot: SlotId,
-        record: &Record,
+        since: Option<LogTime>,
         holders: Holders,
         cx: &mut LeaderContext,
     ) {
-        let Some(candidate) = candidate(key.topic, record, Some(slot), group, holders, cx) else { return };
-        let now = both_clocks(cx);
+        let (now, key) = (both_clocks(cx), cx.state.table.key(slot));
+        let Some(mut candidate) = candidate(key, record, Some(slot), group, holders, cx) else { return };
+        candidate.age.since = since.unwrap_or(candidate.age.since);
         for waiting in self.covering(key, group) {
             waiting.put_back(key.name, candidate, now);
         }
@@ -376,7 +379,7 @@ impl Pools {
         for at in 0..self.all.len() {
             let scope = &self.all[at].scope;
             if scope.covers(key) {
-                let candidate = candidate(key.topic, record, Some(slot), scope.group, holders, cx);
+                let candidate = candidate(key, record, Some(slot), scope.group, holders, cx);
                 self.all[at].waiting.set(key.name, candidate, now, is_swept);
             }
         }
@@ -551,7 +554,7 @@ impl Pools {
             let slot = cx.state.table.peek(key);
             let bytes = &*slot.map_or(stored.into(), |slot| cx.state.table.encoded(slot));
             let record = cx.state.summary.record(key.topic, bytes).ok();
-            let candidate = record.and_then(|record| candidate(key.topic, &record, slot, group, holders, cx));
+            let candidate = record.and_then(|record| candidate(key, &record, slot, group, holders, cx));
             self.all[at].waiting.set(key.name, candidate, now, true);
         }
     }
@@ -559,7 +562,7 @@ impl Pools {
 
 /// What a pool needs to know of a channel, if its group could be lent it.
 fn candidate(
-    topic: TopicId,
+    key: Key,
     record: &Record,
     slot: Option<SlotId>,
     group: GroupId,
@@ -572,7 +575,7 @@ fn candidate(
     }
     let isolation = match cursor.needs_isolation() {
         false => Isolation::Ordinary,
-        true if is_last_attempt(topic, cursor, cx) => Isolation::LastAttempt,
+        true if is_last_attempt(key.topic, cursor, cx) => Isolation::LastAttempt,
         true => Isolation::Isolated,
     };
     let (patience, age) = (cursor.patience(), Age { since: record.waits_since(cursor), life: record.life });
@@ -590,7 +593,15 @@ fn candidate(
     }
     // A token without a hold is one whose attach has yet to be answered, or whose holder may be back.
     let left = cx.view.config.absence.saturating_sub(holders.bindings.away_for(cursor.session(), cx.now));
-    let absent_until = if cursor.owner.is_none() { Instant::ZERO } else { cx.now + left };
+    let absent_until = match cursor.owner {
+        Some(_) => cx.now + left,
+        None if cursor.worker_deaths == 0 => Instant::ZERO,
+        None => holders.holds.loans().stragglers.awaited_until(&Job::new(
+            key,
+            group,
+            record.position(cursor.committed + 1),
+        )),
+    };
     let session = cursor.is_held_by_session().then_some(cursor.session());
     Some(Candidate {
         token: cursor.token(),
