@@ -759,3 +759,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2752](2752-deaths-after-the-deadline.md) Deaths after a loan's deadline were not counted.
 - [2753](2753-a-head-start-ignored-distance.md) A new member's head start ignored distance.
 - [2754](2754-a-dead-worker-s-loans-lost-their-places.md) A dead worker's loans lost their places.
+- [2755](2755-an-outage-was-charged-to-a-job.md) An outage was charged to a job.
+- [2756](2756-a-handover-hid-an-overrun.md) A handover hid an overrun.

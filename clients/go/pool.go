@@ -81,6 +81,7 @@ func (p *Pool) Next(ctx context.Context) (*Loan, error) {
 
 // Run calls handle with each loan in a goroutine of its own, and closes the loan when it returns. If it returns an
 // error, that is logged and the loan is failed, so its first uncommitted message comes again after a back-off.
+// An error that comes from an outage of the cluster counts as no attempt.
 //
 // A handler's context ends if its loan is overrun or taken away, or if ctx ends. In that case its error counts as no attempt.
 // To stop without interrupting handlers, close the pool, and Run returns nil. It always waits for the handlers.
@@ -155,11 +156,32 @@ func (l *Loan) run(ctx context.Context, handle func(context.Context, *Loan) erro
 		l.onLost(l.lost)
 	}
 	l.engine.mu.Unlock()
-	if err := handle(ctx, l); err != nil && ctx.Err() == nil {
+	// Whatever becomes of these calls, the uncommitted messages come again.
+	switch err := handle(ctx, l); {
+	case err == nil || ctx.Err() != nil:
+	case isOutage(err):
+		l.engine.config.Logger.Warn("runnel: the cluster failed a handler", "channel", l.channel, "error", err)
+		l.Suspend(context.WithoutCancel(ctx), outagePause)
+	default:
 		l.engine.config.Logger.Error("runnel: a handler failed", "channel", l.channel, "error", err)
-		// Whatever becomes of this call, the uncommitted messages come again.
 		l.Fail(context.WithoutCancel(ctx), err.Error())
 	}
+}
+
+// outagePause is how long a channel waits if the cluster has failed its handler.
+const outagePause = time.Second
+
+// isOutage reports whether the cluster is to blame for an error. A quota or an ended context may be the job's own doing.
+func isOutage(err error) bool {
+	var failure *Error
+	if !errors.As(err, &failure) || failure.cause != nil {
+		return false
+	}
+	switch failure.Code {
+	case "OVERLOADED", "DISK_FULL", "UNAVAILABLE", "DEADLINE", "SESSION_FORGOTTEN", "UNAUTHENTICATED", "TOKEN_EXPIRED":
+		return true
+	}
+	return false
 }
 
 func loanMillis(deadline time.Duration) uint32 { return uint32(min(millis(deadline), math.MaxUint32)) }

@@ -476,3 +476,21 @@ async def test_sigterm_ends_a_worker_and_costs_no_attempt(
     assert await asyncio.wait_for(worker.wait(), PATIENCE) == -signal.SIGTERM
     async with client.join(topic=topic) as pool, await asyncio.wait_for(anext(pool), PATIENCE) as loan:
         assert loan.attempt == 1
+
+
+async def test_an_outage_that_a_handler_passes_on_is_no_attempt(client: runnel.Client, topic: str) -> None:
+    errors = [runnel.Unknown(runnel.Code.DEADLINE), runnel.Refused(runnel.Code.QUOTA_EXCEEDED)]
+    attempts: list[int] = []
+
+    async def handle(loan: runnel.Loan) -> None:
+        attempts.append(loan.attempt)
+        if errors:
+            raise errors.pop(0)
+        await loan.commit(await loan.next())
+
+    await client.send("c", "hello", topic=topic)
+    async with client.join(topic=topic) as pool:
+        running = asyncio.create_task(pool.run(handle))
+        await until(lambda: len(attempts) == 3)
+    await running
+    assert attempts == [1, 1, 2]

@@ -9,11 +9,14 @@ import { RunnelError, ignore } from "./errors.js";
 import { Hold, type WaitOptions } from "./hold.js";
 import { CALL_OPTIONS, DEFAULT, attemptWith, checkOptions, loanDeadline, position } from "./limits.js";
 import type { Member } from "./member.js";
+import { isTransient } from "./transient.js";
 import { textFrom } from "./values.js";
 import type { Code } from "./wire/runnel.js";
 
 /** If a worker dies while it counts an attempt through a lease, the channel waits this long. */
 const LEASE_MS = 5_000;
+/** A channel waits this long if the cluster has failed its handler. */
+const OUTAGE_PAUSE_MS = 1_000;
 /** A refusal with one of these says that the shard no longer has the hold. */
 const ENDINGS = new Set<Code>(["DISPLACED", "HOLD_LOST", "LOAN_ENDED", "LOAN_OVERRUN"]);
 
@@ -89,6 +92,14 @@ function describe(error: unknown): string {
   return error instanceof Error ? `${error.name}: ${error.message}` : inspect(error);
 }
 
+/** Whether the cluster is to blame for an error. A quota or a pace may be the job's own doing. */
+function isOutage(error: unknown): boolean {
+  return [error, error instanceof Error && error.cause].some(
+    (it) =>
+      it instanceof RunnelError && isTransient(it) && !["QUOTA_EXCEEDED", "LIMIT_REACHED"].includes(it.code),
+  );
+}
+
 function report(error: unknown, loan: Loan): void {
   console.error("runnel: the handler of %j failed:", loan.channel, error);
 }
@@ -121,7 +132,8 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
   /**
    * Calls the handler with each loan, up to the pool's `concurrency` at once, and lets go of the loan when
    * it returns. If it throws, the loan is failed, so its first uncommitted message comes again after a
-   * back-off. Once the pool is closed this waits for the handlers and returns.
+   * back-off. An error that comes from an outage of the cluster counts as no attempt.
+   * Once the pool is closed this waits for the handlers and returns.
    */
   async run(handler: (loan: Loan) => unknown, options: RunOptions = {}): Promise<void> {
     checkOptions(options, ["signal", "onError"]);
@@ -137,7 +149,8 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
         if (loan.lost?.code === "LOAN_ENDED" && error instanceof RunnelError && ENDINGS.has(error.code))
           return;
         // Whatever becomes of this, the uncommitted messages come again.
-        await loan.countAttempt(this.#client, describe(error)).catch(ignore);
+        if (isOutage(error)) await loan.suspend(OUTAGE_PAUSE_MS).catch(ignore);
+        else await loan.countAttempt(this.#client, describe(error)).catch(ignore);
         await onError(error, loan);
       } finally {
         loan.hasHandler = false;

@@ -135,10 +135,12 @@ pub(crate) struct Terms {
     renewals: u32,
     /// If its member keeps loans alive: when it was granted, or its last commit or extend was made.
     tended: Option<Instant>,
+    /// When it was asked for or last extended, until a call is made that may end it.
+    running_since: Option<Instant>,
 }
 
 impl Terms {
-    pub fn new(now: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
+    pub fn new(now: Instant, asked: Instant, member: MemberId, pool: &Pool, isolation: Isolation) -> Terms {
         let (deadline, tended) = (pool.deadline, pool.keeps_alive.then_some(now));
         Terms {
             member,
@@ -149,7 +151,17 @@ impl Terms {
             renewed: now,
             renewals: 0,
             tended,
+            running_since: Some(asked),
         }
+    }
+
+    pub fn note_call(&mut self, now: Instant, is_extend: bool) {
+        self.running_since = self.running_since.and(is_extend.then_some(now));
+    }
+
+    /// Whether its deadline may have passed, and none of its calls can have ended it.
+    pub fn seems_overrun(&self, now: Instant) -> bool {
+        self.running_since.is_some_and(|at| at + Duration::from_millis(self.deadline.into()) <= now)
     }
 
     pub fn begin_renewal(&mut self, now: Instant) {

@@ -10,13 +10,14 @@ from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
 from ._calls import as_done
-from ._errors import Error, Refused
+from ._errors import Error, Refused, Unknown
 from ._hold import Hold
 from ._holding import Holding
 from ._limits import DEFAULT, MAX_UINT32, Duration, millis, put_position
 from ._member import Member
 from ._refusals import refuses_through_future
 from ._threads import callable_from_any_thread
+from ._transient import is_transient
 from ._values import Finished, Held, Message
 from .wire import runnel_pb2 as pb
 from .wire.codes import Code
@@ -30,6 +31,8 @@ log = logging.getLogger("runnel")
 RELEASE_DELAY = 0.5
 # If a worker dies while it counts an attempt through a lease, the channel waits this long.
 LEASE_SECONDS = 5.0
+# A channel waits this long if the cluster has failed its handler.
+OUTAGE_PAUSE = 1.0
 
 
 def loan_deadline(deadline: Duration) -> int:
@@ -102,8 +105,9 @@ class Pool:
         """Calls the handler with each loan, in a task of its own, and lets go of the loan when it returns.
 
         If it raises, that is logged and the loan is failed with the exception as the reason, so its first
-        uncommitted message comes again after a back-off. Once the pool is closed this waits for the handlers
-        and returns. Cancelling it cancels them, and closes the pool.
+        uncommitted message comes again after a back-off. An error that comes from an outage of the cluster
+        counts as no attempt. Once the pool is closed this waits for the handlers and returns.
+        Cancelling it cancels them, and closes the pool.
         """
         tasks: set[asyncio.Task[None]] = set()
         stopping = asyncio.Event()
@@ -177,6 +181,11 @@ async def _handle(
         if isinstance(error, Error) and loan.lost is not None and loan._holding.given_up_after is None:
             log.warning("the loan of %r ended before its handler did: %s", loan.channel, loan.lost)
             return
+        if _is_outage(error):
+            log.warning("putting off %r, since the cluster has failed its handler: %s", loan.channel, error)
+            with contextlib.suppress(Error):
+                await loan.suspend(OUTAGE_PAUSE)
+            return
         log.exception("the handler of %r failed", loan.channel)
         reason = type(error).__name__
         with contextlib.suppress(Exception):
@@ -184,6 +193,16 @@ async def _handle(
         # Whatever becomes of this, the uncommitted messages come again.
         with contextlib.suppress(Error):
             await _fail(client, loan, reason)
+
+
+def _is_outage(error: BaseException) -> bool:
+    """Whether the cluster is to blame for an exception. A quota or a pace may be the job's own doing."""
+    return any(
+        isinstance(it, (Refused, Unknown))
+        and is_transient(it)
+        and it.code not in (Code.QUOTA_EXCEEDED, Code.LIMIT_REACHED)
+        for it in (error, error.__cause__)
+    )
 
 
 async def _fail(client: Client, loan: Loan, reason: str) -> None:

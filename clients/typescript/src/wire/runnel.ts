@@ -466,6 +466,7 @@ export interface Open {
   holds: number;
   frozenUpTo: bigint;
   makesRoom: boolean;
+  detachesOverruns: boolean;
 }
 
 export interface Opened {
@@ -2541,7 +2542,7 @@ export const Placed: MessageFns<Placed> = {
 };
 
 function createBaseOpen(): Open {
-  return { shard: 0, term: 0n, attempt: 0n, holds: 0, frozenUpTo: 0n, makesRoom: false };
+  return { shard: 0, term: 0n, attempt: 0n, holds: 0, frozenUpTo: 0n, makesRoom: false, detachesOverruns: false };
 }
 
 export const Open: MessageFns<Open> = {
@@ -2572,6 +2573,9 @@ export const Open: MessageFns<Open> = {
     }
     if (message.makesRoom !== false) {
       writer.uint32(1520).bool(message.makesRoom);
+    }
+    if (message.detachesOverruns !== false) {
+      writer.uint32(1448).bool(message.detachesOverruns);
     }
     return writer;
   },
@@ -2635,6 +2639,14 @@ export const Open: MessageFns<Open> = {
             }
 
             message.makesRoom = reader.bool();
+            continue;
+          }
+          case 181: {
+            if (tag !== 1448) {
+              break;
+            }
+
+            message.detachesOverruns = reader.bool();
             continue;
           }
         }

@@ -139,7 +139,7 @@ impl Machine {
                 self.announce(id);
             }
             Some(answer::Kind::Refused(error)) => match error.code() {
-                Code::Displaced | Code::HoldLost => self.fenced(id, error),
+                Code::Displaced | Code::HoldLost => self.fenced(now, id, error),
                 Code::Overloaded => {
                     self.agenda.set(now + OVERLOAD_PAUSE, Timer::Restart(shard, call.token()))
                 }
@@ -173,7 +173,7 @@ impl Machine {
                 self.announce(id);
             }
             (_, Err(Failure::Refused(error))) if matches!(error.code(), Code::Displaced | Code::HoldLost) => {
-                self.fenced(id, error.clone());
+                self.fenced(now, id, error.clone());
             }
             // The recall is on its way through the log, but a failover could still undo it.
             (_, Err(Failure::Refused(error))) if error.code() == Code::LoanOverrun => {
@@ -264,8 +264,13 @@ impl Machine {
 
     /// A refusal is the first news of a hold's end only if a failover has swallowed the `Interrupt`. Of a
     /// loan that most likely told of its ordinary end, and any call that came too late says so itself.
-    fn fenced(&mut self, id: HoldId, refusal: Error) {
-        self.lose(id, if self.loans.contains_key(&id) { Code::LoanEnded.into() } else { refusal });
+    fn fenced(&mut self, now: Instant, id: HoldId, refusal: Error) {
+        let reason = match self.loans.get(&id) {
+            Some(terms) if terms.seems_overrun(now) => Code::LoanOverrun.into(),
+            Some(_) => Code::LoanEnded.into(),
+            None => refusal,
+        };
+        self.lose(id, reason);
     }
 
     /// Ends a hold that the shard may still have.
@@ -282,8 +287,11 @@ impl Machine {
         let wire = hold.lost().cloned().map_or_else(|| Ok(wire::Call { elapsed, ..hold.call(kind) }), Err);
         match wire.and_then(|wire| self.admit(Call::new(wire, Some(caller)))) {
             Ok(call) => {
-                if let Some(terms) = self.loans.get_mut(&id).filter(|_| call.is_renewal()) {
-                    terms.begin_renewal(now);
+                if let Some(terms) = self.loans.get_mut(&id) {
+                    terms.note_call(now, matches!(call.wire.kind, Some(Kind::Extend(_))));
+                    if call.is_renewal() {
+                        terms.begin_renewal(now);
+                    }
                 }
                 self.enqueue(now, shard, call);
                 true

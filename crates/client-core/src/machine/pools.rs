@@ -297,7 +297,7 @@ impl Machine {
             let member = self.member(id);
             let (channel, terms) = (
                 member.pool.channel(borrow.wire.channel.clone()),
-                Terms::new(now, id, &member.pool, isolation),
+                Terms::new(now, asked, id, &member.pool, isolation),
             );
             member.loans += 1;
             member.waiting.push_back((hold, Lent { channel, held, asked }));

@@ -134,6 +134,17 @@ fn a_reattach_says_how_long_ago_the_loan_was_certainly_last_renewed() {
 }
 
 #[test]
+fn an_idle_loan_that_is_found_gone_after_its_deadline_has_overrun() {
+    let (mut stage, _, hold) = lent();
+    stage.call_hold(hold, HoldOperation::Extend(Duration::from_millis(100)));
+    stage.answer(1, 4, done());
+    stage.wait(100);
+    stage.interrupt(1, None);
+    stage.answer(1, 5, refused(Code::HoldLost));
+    assert_eq!(stage.take_all(hold), ["lost LOAN_OVERRUN"]);
+}
+
+#[test]
 fn an_extend_that_is_too_late_ends_the_loan() {
     let (mut stage, _, hold) = lent();
     stage.call_hold(hold, HoldOperation::Extend(Duration::from_secs(7)));

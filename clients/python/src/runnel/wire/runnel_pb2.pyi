@@ -270,20 +270,22 @@ class Placed(_message.Message):
     def __init__(self, shard: _Optional[int] = ..., nodes: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Open(_message.Message):
-    __slots__ = ("shard", "term", "attempt", "holds", "frozen_up_to", "makes_room")
+    __slots__ = ("shard", "term", "attempt", "holds", "frozen_up_to", "makes_room", "detaches_overruns")
     SHARD_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     HOLDS_FIELD_NUMBER: _ClassVar[int]
     FROZEN_UP_TO_FIELD_NUMBER: _ClassVar[int]
     MAKES_ROOM_FIELD_NUMBER: _ClassVar[int]
+    DETACHES_OVERRUNS_FIELD_NUMBER: _ClassVar[int]
     shard: int
     term: int
     attempt: int
     holds: int
     frozen_up_to: int
     makes_room: bool
-    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ..., holds: _Optional[int] = ..., frozen_up_to: _Optional[int] = ..., makes_room: bool = ...) -> None: ...
+    detaches_overruns: bool
+    def __init__(self, shard: _Optional[int] = ..., term: _Optional[int] = ..., attempt: _Optional[int] = ..., holds: _Optional[int] = ..., frozen_up_to: _Optional[int] = ..., makes_room: bool = ..., detaches_overruns: bool = ...) -> None: ...
 
 class Opened(_message.Message):
     __slots__ = ("shard", "term", "session", "attempt", "last_call", "invites", "end_hash")
