@@ -4,6 +4,4 @@
 
 **How it shows.** Shard 17 delivered no probe for over 12 s, and status named no problem. One follower lacked room, the other had missed the split and had no room for a copy, and the leader reported that it serves.
 
-**Open.** The cause has not been traced, and no fix has been tried.
-
-**Test.** `status_names_a_new_half_whose_followers_have_no_room` is expected to fail.
+**Fixed** in [2602](2602-a-missing-replica-counted-as-one-with-room.md).

@@ -766,3 +766,9 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2754](2754-a-dead-worker-s-loans-lost-their-places.md) A dead worker's loans lost their places.
 - [2755](2755-an-outage-was-charged-to-a-job.md) An outage was charged to a job.
 - [2756](2756-a-handover-hid-an-overrun.md) A handover hid an overrun.
+- [2600](2600-two-damaged-nodes-never-healed.md) Two nodes with damaged indexes never healed.
+- [2601](2601-a-damaged-node-exited-beside-a-dead-one.md) A damaged node exited during a move while another was down.
+- [2602](2602-a-missing-replica-counted-as-one-with-room.md) A node without a replica counted as a voter with room.
+- [2603](2603-a-starved-node-kept-leading.md) A node that lacked CPU kept leading.
+- [2604](2604-waits-that-are-still-open.md) Waits of the core that are still open.
+- [2605](2605-waits-that-no-protocol-avoids.md) Waits that no protocol avoids.

@@ -1,7 +1,7 @@
 """Nodes 1 and 2 keep their damaged indexes while node 3 is down, and say to start it. They then set everything aside for its old copy.
 
 docs/failures.md: a running node sets nothing aside while it has the only copy of a shard within its reach.
-Both now keep their folders, but no shard serves again, so this still fails. With CONTROL=1 node 3 has missed nothing.
+With CONTROL=1 node 3 has missed nothing.
 """
 
 import asyncio

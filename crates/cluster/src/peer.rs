@@ -515,6 +515,9 @@ pub struct Health {
     /// How many millionths of the packets are lost on the best of its links.
     #[prost(uint32, tag = "172")]
     pub packet_loss: u32,
+    /// For how much of the time in which its engine has lately wanted a core it had none.
+    #[prost(uint32, tag = "2603")]
+    pub core_wait_percent: u32,
 }
 
 /// Why a node that could lead prefers not to. A leader makes way for a voter whose reason comes earlier in this list.
@@ -522,7 +525,7 @@ pub struct Health {
 pub enum Reluctance {
     /// It is willing.
     None = 0,
-    /// Its disk or its network is much worse than its peers'.
+    /// Its disk, its network or its share of CPU is much worse than its peers'.
     Degraded = 1,
     /// An operator has drained its zone.
     Drained = 2,

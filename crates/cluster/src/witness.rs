@@ -263,6 +263,11 @@ impl Witnessing {
         Proof { mark, may_be_granted: !matches!(self.excuse.stage, Stage::None | Stage::Pledged(_)) }
     }
 
+    /// The same for a broker that has not served, if it has itself [taken](Witnessing::succeed) a proof.
+    pub fn inherited_proof(&self, mark: Mark) -> Option<Proof> {
+        self.is_proven.then(|| self.proof(mark.max(self.at_start)))
+    }
+
     /// Takes the process's own memory of the disk's last mark, which stands in for the witnesses' answers.
     pub fn succeed(&mut self, proof: Proof) -> Result<(), String> {
         self.is_proven = self.at_start >= proof.mark;

@@ -1,4 +1,4 @@
-//! What a node without a broker asks all other members before it does something to its folder that it cannot undo.
+//! What a node asks all other members before it does something to its folder that it cannot undo.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -24,6 +24,8 @@ pub struct Canvass<'a> {
     pub node: NodeId,
     pub listener: &'a TcpListener,
     pub stop: &'a AtomicBool,
+    /// A broker is running, and answers on the listener.
+    pub has_broker: bool,
 }
 
 impl Canvass<'_> {
@@ -35,7 +37,8 @@ impl Canvass<'_> {
             !it.is_pending && (!it.joining.contains(&self.node.0) || applied.contains_key(&it.id))
         });
         let mut holders = BTreeMap::from_iter(own.map(|shard| (shard.id, BTreeSet::new())));
-        self.ask_until(SEARCH_FOR_COPIES, |_, answer| {
+        let patience = if self.has_broker { Duration::ZERO } else { SEARCH_FOR_COPIES };
+        self.ask_until(patience, |_, answer| {
             let copies = ends(&answer.copies);
             holders.retain(|shard, nodes| {
                 let has_copy = answer.cluster_id == self.cluster.id
@@ -75,7 +78,7 @@ impl Canvass<'_> {
         mut settles: impl FnMut(String, Greeting) -> bool,
     ) -> io::Result<bool> {
         let (began, own_ip) = (Instant::now(), self.listener.local_addr()?.ip());
-        while_answering(self.config, &Greeting::default(), self.listener, |_| {
+        let mut ask_all = || {
             loop {
                 let (sender, answers) = crossbeam_channel::unbounded();
                 for member in self.cluster.members.iter().filter(|member| member.id != self.node.0) {
@@ -98,7 +101,11 @@ impl Canvass<'_> {
                 }
                 std::thread::sleep(PAUSE);
             }
-        })?
+        };
+        match self.has_broker {
+            true => ask_all(),
+            false => while_answering(self.config, &Greeting::default(), self.listener, |_| ask_all())?,
+        }
     }
 }
 
@@ -124,7 +131,14 @@ mod tests {
             )
         };
         let (config, stop) = (&Config::default(), &AtomicBool::new(false));
-        let canvass = Canvass { config, cluster: &cluster, node: NodeId(own), listener: &listeners[0], stop };
+        let canvass = Canvass {
+            config,
+            cluster: &cluster,
+            node: NodeId(own),
+            listener: &listeners[0],
+            stop,
+            has_broker: false,
+        };
         let answer = Greeting { cluster_id: cluster.id, copies: copies([9, 8, 8]), ..Greeting::default() };
         // A busy machine may let a whole search pass without an answer.
         let mut searches = (0..20).map(|_| canvass.shards_with_fewer_copies(1, &copies([9; 3])).unwrap());

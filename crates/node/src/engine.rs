@@ -24,9 +24,11 @@ use runnel_store::{Folder, LogBuffer, Opened, Options, Store};
 use crate::acceptor::{Acceptor, Admitted};
 use crate::bucket_mark::BucketMark;
 use crate::disk::Disk;
+use crate::kept_damage::{DamageWatch, Work};
 use crate::membership::Membership;
 use crate::network::{Dialled, Network, Poller};
 use crate::pace::Pace;
+use crate::scheduling::CoreMeter;
 use crate::threads::{
     Alarm, ControlBudget, Mailbox, Pausable, Paused, Scaling, Shared, Sleeper, Syncs, Urgency, WorkerThread,
     patience,
@@ -66,9 +68,11 @@ struct Engine<'scope, 'env> {
     stop: &'env AtomicBool,
     token_checker: Option<TokenChecker>,
     bucket_mark: BucketMark,
+    damage_watch: DamageWatch,
     news: Receiver<News>,
     sleeper: Sleeper,
     pace: Pace,
+    core_meter: CoreMeter,
     scaling: Scaling<'scope, 'env>,
     budget: ControlBudget,
     /// When the control step that is due was first put off for a straggler.
@@ -126,14 +130,16 @@ pub fn run(
     cluster: Cluster,
     disk_id: u64,
     listener: TcpListener,
-    folder: &Folder,
+    (folder, damage_watch): (&Folder, DamageWatch),
     membership: &mut Membership,
     stop: &AtomicBool,
 ) -> Result<(), Error> {
     let clock = StepClock::start();
     let node = membership.node;
     let core_wait = || crate::scheduling::Scheduling::of_this_thread().map_or(Duration::ZERO, |it| it.waited);
-    let options = Options { clock: process_age, core_wait, ..Options::default() };
+    let damage = damage_watch.damage.clone();
+    let avoids_old_tables = damage.avoids(Work::Merging);
+    let options = Options { clock: process_age, core_wait, avoids_old_tables, ..Options::default() };
     let Opened { store, buffer, writer, recovered } = folder.open(options)?;
     let mut limits = runnel_model::config::Config::default();
     limits.cache_bytes = config.cache_bytes.unwrap_or(limits.cache_bytes);
@@ -164,6 +170,7 @@ pub fn run(
     if let Some(proven) = membership.proven_mark {
         broker.succeed(proven);
     }
+    damage_watch.mark_replicas(&mut broker);
     tracing::info!(node = node.0, address = config.address(), took = ?clock.now().elapsed(), "recovered");
 
     let sleeper = Sleeper::new()?;
@@ -195,7 +202,8 @@ pub fn run(
         Err(error) => for_log(News::DiskFailed(error)),
     };
     std::thread::scope(|disk_threads| {
-        let disk = Disk::start(disk_threads, node, &store, buffer, writer, report_job, report_sync)?;
+        let disk =
+            Disk::start(disk_threads, node, (&store, damage), buffer, writer, report_job, report_sync)?;
         let bucket_mark = BucketMark::start(disk_threads, folder, disk_id)?;
         let (syncs, mailboxes) = (syncs.clone(), vec![sleeper.mailbox.clone()]);
         let shared =
@@ -209,9 +217,11 @@ pub fn run(
                 stop,
                 token_checker,
                 bucket_mark,
+                damage_watch,
                 news,
                 sleeper,
                 pace: Pace::new(),
+                core_meter: CoreMeter::start(),
                 scaling: Scaling::new(worker_threads, &all, config),
                 budget: ControlBudget::new(Instant::now()),
                 put_off_at: None,
@@ -314,6 +324,7 @@ impl Engine<'_, '_> {
             self.housekeeping_due = now + HOUSEKEEPING;
             membership.keep(&mut paused.shared.broker, paused.shared.network.has_links(), now)?;
             self.keep_house(&mut paused.shared)?;
+            self.damage_watch.review(&paused.shared.broker, now)?;
             if self.store.has_scrubbed_index() && paused.shared.broker.set_index_doubted(false) {
                 self.folder.unmark_damaged()?;
             }
@@ -421,6 +432,9 @@ impl Engine<'_, '_> {
     fn keep_house(&mut self, Shared { broker, network, disk, .. }: &mut Shared) -> Result<(), Error> {
         network.sweep(broker);
         network.report_packet_counts(broker);
+        if let Some(core_use) = self.core_meter.take() {
+            broker.set_core_use(core_use);
+        }
         broker.set_longest_read(disk.longest_read());
         let (messages, took) = self.store.read_totals();
         broker.set_read_totals(messages, took);

@@ -14,6 +14,7 @@ mod founding;
 mod greeting;
 mod growth;
 mod init;
+mod kept_damage;
 mod limits;
 mod link;
 mod lobby;
@@ -51,6 +52,7 @@ use canvass::Canvass;
 pub use config::{Config, check_founders};
 use founding::Aim;
 pub use init::{InitError, init};
+use kept_damage::{DamageWatch, KeptDamage, Search};
 pub use limits::{Limits, Sockets};
 pub use lobby::{Lobby, Ticket};
 use membership::Membership;
@@ -168,6 +170,7 @@ pub fn run(config: Config, stop: Arc<AtomicBool>) -> Result<(), Error> {
         has_run: false,
         applied: Vec::new(),
         damage_found: 0,
+        kept_damage: None,
         proven_mark: None,
     };
     let ended = run_brokers(&mut process);
@@ -190,8 +193,10 @@ fn run_brokers(process: &mut Process) -> Result<(), Error> {
             u64::from(matches!(ended, Err(Error::Store(runnel_store::Error::Damaged(_)))));
         // Such a disk is rebuilt only if it has forgotten the others, and then none of its log may be kept.
         let is_alone = process.known.as_ref().is_some_and(|known| known.members.len() == 1);
+        let kept_damage = process.kept_damage.take();
         match ended {
             Err(Error::Store(runnel_store::Error::Damaged(ref why))) if process.has_last_copies(why)? => {
+                process.kept_damage = Some(kept_damage.unwrap_or_default());
                 continue;
             }
             Err(Error::Store(runnel_store::Error::Damaged(ref why)) | Error::Distrusted(ref why))
@@ -257,7 +262,9 @@ struct Process<'a> {
     applied: Vec<runnel_cluster::peer::CopyEnd>,
     /// How many brokers of this process have ended, or could not start, for damage.
     damage_found: u64,
-    /// How far the log had got when the last broker of this process ended, if that was serving.
+    /// Present while the index is kept in spite of damage.
+    kept_damage: Option<KeptDamage>,
+    /// How far the log had got when the last broker of this process ended, if that or an earlier one was serving.
     proven_mark: Option<Proof>,
 }
 
@@ -307,9 +314,30 @@ impl Process<'_> {
         };
         let (ended, superseded, has_replicas, is_data_spare) = std::thread::scope(|scope| {
             std::thread::Builder::new().name("identity".into()).spawn_scoped(scope, remember)?;
+            let (watch, searches) = DamageWatch::new(self.kept_damage.clone().unwrap_or_default());
             let (config, cluster) = (self.config, cluster.clone());
-            let ended =
-                engine::run(config, cluster, identity.disk, listener, folder, &mut membership, self.stop);
+            if let Some(damage) = self.kept_damage.clone() {
+                let (listener, stop) = (&self.listener, self.stop);
+                let search = move || {
+                    for Search { cluster, applied } in searches {
+                        let canvass =
+                            Canvass { config, cluster: &cluster, node, listener, stop, has_broker: true };
+                        if canvass.shards_with_fewer_copies(1, &applied).is_ok_and(|it| it.is_empty()) {
+                            damage.found_other_copies();
+                        }
+                    }
+                };
+                std::thread::Builder::new().name("search".into()).spawn_scoped(scope, search)?;
+            }
+            let ended = engine::run(
+                config,
+                cluster,
+                identity.disk,
+                listener,
+                (folder, watch),
+                &mut membership,
+                self.stop,
+            );
             self.applied = std::mem::take(&mut membership.applied);
             self.is_new &= !membership.has_served;
             self.was_admitted |= membership.was_member || membership.removed_at > Some(self.began);
@@ -392,7 +420,14 @@ impl Process<'_> {
     }
 
     fn canvass<'a>(&'a self, cluster: &'a Cluster, node: NodeId) -> Canvass<'a> {
-        Canvass { config: self.config, cluster, node, listener: &self.listener, stop: self.stop }
+        Canvass {
+            config: self.config,
+            cluster,
+            node,
+            listener: &self.listener,
+            stop: self.stop,
+            has_broker: false,
+        }
     }
 
     /// Whether a disk that still opens must stay in use in spite of damage, because nobody could repair it now.
@@ -436,10 +471,7 @@ impl Process<'_> {
         }
         // An old disk's description is old too, and may be from before the other copies were made.
         if !membership::can_rebuild(cluster, node) {
-            let later = self.find_update(cluster, node)?.unwrap_or_else(|| cluster.clone());
-            if !membership::can_rebuild(&later, node) && !self.has_copies_in_a_move(&later, node)? {
-                return Err(Error::NoRebuild(why));
-            }
+            let Some(later) = self.await_other_copies(cluster, node, &why)? else { return Ok(false) };
             self.is_irreplaceable |= later.epoch != cluster.epoch;
             self.known = Some(later);
         }
@@ -449,11 +481,36 @@ impl Process<'_> {
         Ok(true)
     }
 
-    /// Whether two others have each of this node's shards, although the description counts too few. A move that is aimed back at a
-    /// node which it was leaving calls that node joining, whether or not it still has its copy.
-    fn has_copies_in_a_move(&self, cluster: &Cluster, node: NodeId) -> Result<bool, Error> {
-        let is_moving = cluster.shards_on(node).any(|shard| !shard.leaving.is_empty());
-        Ok(is_moving && self.canvass(cluster, node).shards_with_fewer_copies(2, &self.applied)?.is_empty())
+    /// Gives the newest description, once two others are known to have each of this node's shards. Nothing if the node was stopped first.
+    ///
+    /// A move that is aimed back at a node which it was leaving calls that node joining, whether or not it still has its copy.
+    /// Only that node can say, so this one waits for it.
+    fn await_other_copies(
+        &mut self,
+        known: &Cluster,
+        node: NodeId,
+        why: &str,
+    ) -> Result<Option<Cluster>, Error> {
+        let mut cluster = known.clone();
+        while !self.stop.load(std::sync::atomic::Ordering::Relaxed) {
+            cluster = self.find_update(&cluster, node)?.unwrap_or(cluster);
+            if membership::can_rebuild(&cluster, node) {
+                return Ok(Some(cluster));
+            }
+            let is_moving = cluster.shards_on(node).any(|shard| !shard.leaving.is_empty());
+            if !is_moving || cluster.members.len() < runnel_cluster::control::REPLICAS {
+                return Err(Error::NoRebuild(why.into()));
+            }
+            let shards = self.canvass(&cluster, node).shards_with_fewer_copies(2, &self.applied)?;
+            if shards.is_empty() {
+                return Ok(Some(cluster));
+            }
+            tracing::error!(
+                "this disk can't be trusted: {why}. The node waits until two others have the shards {shards:?}, and \
+                 then rebuilds. Start the nodes that are down. If they are gone for good, see docs/failures.md"
+            );
+        }
+        Ok(None)
     }
 
     /// Asks around briefly for a later description than `known`. Fails if that description has removed this node.

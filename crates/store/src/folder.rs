@@ -270,7 +270,8 @@ impl Folder {
             create_private_directory(&self.path.join(name))?;
         }
         sync_directory(&self.path)?;
-        let index = Lsm::open(&self.path.join(INDEX), options.index_cache_bytes)?;
+        let mut index = Lsm::open(&self.path.join(INDEX), options.index_cache_bytes)?;
+        index.avoids_old_tables = options.avoids_old_tables;
         Store::open(Directory(self.path.join(LOG), self.reserve.clone()), index, self.secret()?, options)
     }
 

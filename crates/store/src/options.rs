@@ -18,6 +18,8 @@ pub struct Options {
     pub index_cache_bytes: u64,
     /// The disk is nearly full when less than this is free, beside what a compaction may need.
     pub min_free_bytes: u64,
+    /// A merge has met damage, so the index's newest tables are merged only with each other, and only when they must be.
+    pub avoids_old_tables: bool,
 }
 
 impl Options {
@@ -36,6 +38,7 @@ impl Default for Options {
             core_wait: Duration::default,
             index_cache_bytes: 64 << 20,
             min_free_bytes: 256 << 20,
+            avoids_old_tables: false,
         }
     }
 }

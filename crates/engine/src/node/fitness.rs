@@ -30,6 +30,9 @@ const DECLINES_FOR: Duration = Duration::from_secs(5);
 /// A shorter wait, or the loss of fewer millionths of the packets, is no gray failure however well the peers do.
 const SLOW_WRITE_MILLIS: u32 = 50;
 const NOTABLE_LOSS: u32 = 5_000;
+/// Nor is a shorter mean wait for a core, if the engine is idle for more than one part in so many of the time.
+const LONG_CORE_WAIT: Duration = Duration::from_millis(50);
+const IDLE_ONE_IN: u32 = 10;
 /// A node has a gray failure if it is so many times worse than most of its peers.
 const OUTLIER_FACTOR: u32 = 4;
 /// For how long a node stays reluctant after a gray failure: the first time, and after many relapses.
@@ -37,13 +40,39 @@ const RELUCTANT_FOR: RangeInclusive<Duration> = Duration::from_secs(10)..=Durati
 /// Over about so many ticks the wait of writes is averaged for the peers.
 const AVERAGED_TICKS: u32 = 16;
 
-/// What a node has observed of its own disk and network.
+/// How the thread that runs the control step has been scheduled during some `span`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CoreUse {
+    pub span: Duration,
+    pub ran: Duration,
+    /// For how long it was ready to run, and had no core.
+    pub waited: Duration,
+    /// How often it was given a core.
+    pub turns: u32,
+}
+
+impl CoreUse {
+    fn wait_percent(self) -> u32 {
+        (100 * self.waited.as_micros() / (self.ran + self.waited).as_micros().max(1)) as u32
+    }
+
+    /// A thread that is merely busy runs more than it waits. Its load would follow it to the next leader.
+    fn is_starved(self) -> bool {
+        let is_never_idle = self.ran + self.waited >= self.span - self.span / IDLE_ONE_IN;
+        self.waited > self.ran && (is_never_idle || self.waited >= LONG_CORE_WAIT * self.turns)
+    }
+}
+
+/// What a node has observed of its own disk, network and cores.
 pub struct Fitness {
     sync_times: SyncTimes,
     mean_write_wait: Duration,
     very_slow_syncs: Symptom,
     slower_syncs: Symptom,
     packet_loss: Symptom,
+    core_use: CoreUse,
+    starved_since: Option<Instant>,
+    starvation: Symptom,
 }
 
 impl Default for Fitness {
@@ -54,6 +83,9 @@ impl Default for Fitness {
             very_slow_syncs: Symptom::new(DECLINES_FOR..=DECLINES_FOR),
             slower_syncs: Symptom::new(RELUCTANT_FOR),
             packet_loss: Symptom::new(RELUCTANT_FOR),
+            core_use: CoreUse::default(),
+            starved_since: None,
+            starvation: Symptom::new(RELUCTANT_FOR),
         }
     }
 }
@@ -71,6 +103,11 @@ impl Node {
         if let Some(peer) = self.view.peers.all.get_mut(&node) {
             peer.loss.observe(counts, self.now);
         }
+    }
+
+    /// Takes what the system has counted over the last few seconds. A shorter span would take a hiccup for a failure.
+    pub fn set_core_use(&mut self, core_use: CoreUse) {
+        self.fitness.core_use = core_use;
     }
 
     pub(super) fn has_very_slow_syncs(&self) -> bool {
@@ -94,6 +131,9 @@ impl Node {
             Reluctance::Drained => Some("its zone is drained, so it leads only where it must"),
             Reluctance::Degraded if self.loses_packets() => {
                 Some("it has been losing packets, so it leads only where it must")
+            }
+            Reluctance::Degraded if self.fitness.starvation.is_confirmed(self.now) => {
+                Some("it has been short of CPU, so it leads only where it must")
             }
             Reluctance::Degraded => Some("its syncs have been slow, so it leads only where it must"),
         }
@@ -147,8 +187,17 @@ impl Node {
         let is_slower =
             waited_millis >= SLOW_WRITE_MILLIS && is_outlier(waited_millis, |it| it.write_wait_millis);
         let loses_more = loss >= NOTABLE_LOSS && is_outlier(loss, |it| it.packet_loss);
+        let core_use = self.fitness.core_use;
+        let is_starved =
+            core_use.is_starved() && is_outlier(core_use.wait_percent(), |it| it.core_wait_percent);
 
         let fitness = &mut self.fitness;
+        // A starved node's ticks are far apart. One more span lets its peers report trouble that they share.
+        fitness.starved_since = is_starved.then(|| fitness.starved_since.unwrap_or(now));
+        if fitness.starved_since.is_some_and(|since| now > since + core_use.span) {
+            fitness.starvation.confirm(now);
+        }
+        self.view.health.core_wait_percent = core_use.wait_percent();
         fitness.slower_syncs.observe(is_slower, now);
         fitness.packet_loss.observe(loses_more, now);
         fitness.very_slow_syncs.observe(waited >= VERY_SLOW_WRITE, now);
@@ -180,7 +229,10 @@ impl Node {
     fn review_reluctance(&mut self) {
         let reluctance = if self.view.cluster.is_in_drained_zone(self.view.node) {
             Reluctance::Drained
-        } else if self.has_slower_syncs() || self.loses_packets() {
+        } else if self.has_slower_syncs()
+            || self.loses_packets()
+            || self.fitness.starvation.is_confirmed(self.now)
+        {
             Reluctance::Degraded
         } else {
             Reluctance::None

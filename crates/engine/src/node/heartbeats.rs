@@ -240,7 +240,7 @@ impl Node {
                 while reports.next_if(|report| report.shard < replica.shard.0).is_some() {}
                 match reports.next_if(|report| report.shard == replica.shard.0) {
                     Some(report) => replica.reported(from, report, moment, cx),
-                    None => replica.node_lost(from, cx),
+                    None => replica.reported_none(from, cx),
                 }
             });
         }

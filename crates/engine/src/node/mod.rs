@@ -42,6 +42,7 @@ use std::time::Duration;
 use runnel_proto::wire::Cluster;
 use runnel_proto::{NodeId, ShardId};
 
+pub use fitness::CoreUse;
 pub use guard::{Credential, Verified};
 pub use recovery::Start;
 
@@ -413,9 +414,16 @@ impl Node {
         self.distrust.as_deref()
     }
 
-    /// How far its disk has got, if it is serving and so knows that this disk is the node's latest.
+    /// How far its disk has got, if it knows that this disk is the node's latest: it serves, or an earlier broker did.
     pub fn proven_mark(&self) -> Option<Proof> {
-        self.view.health.serving.then(|| self.witnessing.proof(self.view.peers.mark))
+        let mark = self.view.peers.mark;
+        match self.view.health.serving {
+            true => Some(self.witnessing.proof(mark)),
+            false => self
+                .witnessing
+                .inherited_proof(mark)
+                .filter(|_| self.distrust.is_none() && self.has_replicas()),
+        }
     }
 
     /// Takes the [`Node::proven_mark`] of the broker that this same process ran until a moment ago, on the same log.
@@ -470,6 +478,13 @@ impl Node {
     fn copies(&self) -> impl Iterator<Item = (u32, &Shard)> {
         let shards = self.view.cluster.shards.iter().map(|shard| ShardId(shard.id));
         shards.filter_map(|it| Some((it.0, self.workers.shard(self.unsplit_ancestor(it).unwrap_or(it))?)))
+    }
+
+    /// Whether a damaged replica waits for some node to offer it a copy, and none is pulling one.
+    pub fn awaits_good_copy(&self) -> bool {
+        use runnel_proto::wire::replica_status::Repair;
+        let any = |repair| self.workers.shards().any(|replica| replica.repair_status() == repair);
+        any(Repair::Waiting) && !any(Repair::Copying)
     }
 
     /// Sets whether the index has shown damage and has not been scrubbed since. Gives what was so before.

@@ -30,7 +30,7 @@ impl ImportCommitters {
             |store: &Store, _: &mut Vec<Done>| store.commit_imports().map(|()| store.has_imports_to_commit());
         // If the system allows no further thread, imports only get slower.
         _ = spawn(scope, "import", move || {
-            while worker.step(commit) {}
+            while worker.step(None, commit) {}
             drop(counted);
         });
     }

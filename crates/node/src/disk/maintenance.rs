@@ -11,6 +11,7 @@ use runnel_store::{Error, Store};
 
 use super::imports::ImportCommitters;
 use super::{Worker, spawn};
+use crate::kept_damage::Work;
 
 /// How long background work rests when it has found nothing to do, and how long if nothing is being written either.
 /// Then it is mostly there to notice that something else has filled the disk.
@@ -80,13 +81,13 @@ impl Maintenance {
         let compact = move || {
             let is_turn = is_merging || may_begin_merge(node, UNIX_EPOCH.elapsed().unwrap_or_default());
             is_merging = (is_turn || !compactor.store.can_compaction_wait())
-                && compactor.step(|store, _| store.compact());
+                && compactor.tend(Work::Merging, |store, _| store.compact());
             is_merging
         };
         spawn(scope, "compact", move || repeat(&stop, &compact_bell, compact))?;
         let (mut scrubbed_at, mut logged) = (Instant::now(), 0);
         let (gauge, stop) = (worker.clone(), stopped.clone());
-        let report_room = move || gauge.step(|store, done| store.room(done).map(|()| false));
+        let report_room = move || gauge.step(None, |store, done| store.room(done).map(|()| false));
         // The broker must know its room before it takes a backlog.
         report_room();
         spawn(scope, "room", move || repeat(&stop, &room_bell, report_room))?;
@@ -96,12 +97,12 @@ impl Maintenance {
             if scrubbed_at.elapsed() >= if is_writing { SCRUB_PAUSES.0 } else { SCRUB_PAUSES.1 } {
                 let span = scrubbed_at.elapsed().min(LONGEST_SCRUB_SPAN);
                 (scrubbed_at, logged) = (Instant::now(), worker.store.log_bytes());
-                worker.step(|store, done| store.scrub_for(span, done));
+                worker.tend(Work::Scrubbing, |store, done| store.scrub_for(span, done));
             }
             if Instant::now() < rests_until && worker.store.can_reclaiming_wait() {
                 return false;
             }
-            let has_work = worker.step(Store::reclaim);
+            let has_work = worker.tend(Work::Reclaiming, Store::reclaim);
             if has_work {
                 _ = has_reclaimed.try_send(());
             } else {
@@ -132,7 +133,7 @@ fn may_begin_merge(node: NodeId, wall_clock: Duration) -> bool {
 fn erase(worker: &Worker<impl Fn(Result<Done, Error>)>, stopped: &Receiver<()>, bell: &Receiver<()>) {
     loop {
         let began = Instant::now();
-        let rest = match (worker.step(Store::erase), worker.store.erasure_pace()) {
+        let rest = match (worker.tend(Work::Erasing, Store::erase), worker.store.erasure_pace()) {
             (false, _) if bell.recv().is_err() => return,
             (false, _) | (true, ErasurePace::Full) => Duration::ZERO,
             (true, _) => (began.elapsed() * ERASURE_REST_FACTOR).min(LONGEST_ERASURE_REST),

@@ -29,6 +29,7 @@ use self::log::LogThread;
 pub use self::log::Synced;
 use self::maintenance::Maintenance;
 use self::readers::Readers;
+use crate::kept_damage::{KeptDamage, Work};
 use crate::log_queue::LogQueue;
 
 pub struct Disk {
@@ -43,14 +44,14 @@ impl Disk {
     pub fn start<'scope>(
         scope: &'scope Scope<'scope, '_>,
         node: NodeId,
-        store: &Arc<Store>,
+        (store, damage): (&Arc<Store>, KeptDamage),
         buffer: LogBuffer,
         writer: LogWriter,
         report: impl Fn(Result<Done, Error>) + Clone + Send + 'scope,
         synced: impl Fn(Result<Synced, Error>) + Send + 'scope,
     ) -> io::Result<Disk> {
         // If a thread can't be started, dropping these ends those before it.
-        let worker = Worker { store: Arc::clone(store), report };
+        let worker = Worker { store: Arc::clone(store), damage, report };
         let readers = Readers::start(scope, &worker)?;
         let cold = ColdThreads::start(scope, worker.clone())?;
         let maintenance = Maintenance::start(scope, node, worker)?;
@@ -97,20 +98,31 @@ pub fn spawn<'scope>(
 #[derive(Clone)]
 struct Worker<R> {
     store: Arc<Store>,
+    damage: KeptDamage,
     report: R,
 }
 
 impl<R: Fn(Result<Done, Error>)> Worker<R> {
     fn run(&self, job: Job) {
-        self.step(|store, done| store.run(job, done).map(|()| false));
+        self.step(Work::of(&job), |store, done| store.run(job, done).map(|()| false));
+    }
+
+    /// A [step](Worker::step) of background work, unless that would meet known damage.
+    fn tend(&self, kind: Work, work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>) -> bool {
+        !self.damage.avoids(kind) && self.step(Some(kind), work)
     }
 
     /// Does one piece of work, reports what came of it, and says whether more is waiting.
-    fn step(&self, work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>) -> bool {
+    fn step(
+        &self,
+        kind: Option<Work>,
+        work: impl FnOnce(&Store, &mut Vec<Done>) -> Result<bool, Error>,
+    ) -> bool {
         let mut news = Vec::new();
         let result = work(&self.store, &mut news);
         news.into_iter().map(Ok).for_each(&self.report);
         result.unwrap_or_else(|error| {
+            self.damage.note(kind, &error);
             (self.report)(Err(error));
             false
         })

@@ -12,6 +12,7 @@ use runnel_store::{Error, files_to_keep_open};
 
 use super::Worker;
 use super::pool::Pool;
+use crate::kept_damage::Work;
 
 /// Only a client's read has a ticket.
 type ReadPool = Arc<Pool<(Job, Option<Ticket>)>>;
@@ -95,7 +96,7 @@ impl<R: Fn(Result<Done, Error>)> Worker<R> {
             return took;
         }
         let is_leaders_read = matches!(job, Job::Read(..) | Job::Measure(..) | Job::List(..));
-        self.step(|store, done| {
+        self.step(Work::of(&job), |store, done| {
             let began = Instant::now();
             starts.lock().extend(is_leaders_read.then_some(began));
             let result = store.run(job, done);
@@ -134,8 +135,16 @@ mod tests {
             _ => {}
         };
         std::thread::scope(|scope| {
-            let disk =
-                Disk::start(scope, Default::default(), &store, buffer, writer, report, |_| {}).unwrap();
+            let disk = Disk::start(
+                scope,
+                Default::default(),
+                (&store, Default::default()),
+                buffer,
+                writer,
+                report,
+                |_| {},
+            )
+            .unwrap();
             for id in (0..STANDING_THREADS as u64).map(JobId) {
                 disk.run(listing(id), Some(Ticket::new(id, Place::default(), false)));
             }
@@ -174,8 +183,16 @@ mod tests {
             }
         };
         std::thread::scope(|scope| {
-            let disk =
-                Disk::start(scope, Default::default(), &store, buffer, writer, report, |_| {}).unwrap();
+            let disk = Disk::start(
+                scope,
+                Default::default(),
+                (&store, Default::default()),
+                buffer,
+                writer,
+                report,
+                |_| {},
+            )
+            .unwrap();
             let (hang, began) = (HANG.lock(), Instant::now());
             disk.run(listing(JobId(1)), None);
             disk.wake(false);

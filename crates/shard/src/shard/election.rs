@@ -285,9 +285,18 @@ impl Shard {
         }
     }
 
+    /// Takes a node's heartbeat that has no report on this shard.
+    pub fn reported_none(&mut self, from: NodeId, cx: &mut Context) {
+        if self.consensus.leads() && self.member_nodes().any(|node| node == from) {
+            self.followers.without_replica.insert(from);
+        }
+        self.node_lost(from, cx);
+    }
+
     /// Takes a node's report on its replica of this shard, made after `moment` if that is known.
     pub fn reported(&mut self, from: NodeId, report: Report, moment: Option<Instant>, cx: &mut Context) {
         let (replica, term) = (ReplicaId(report.replica), self.consensus.term());
+        self.followers.without_replica.remove(&from);
         match report.lead {
             Some(lead) if report.term >= term && replica.node() == from => {
                 self.apply_lag.observe(&report, self.state.summary.index, cx.now);

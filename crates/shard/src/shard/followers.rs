@@ -1,6 +1,6 @@
 //! How a leader looks after the other members: its lease, their progress, and which of them should lead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -96,6 +96,8 @@ impl Heard {
 pub struct Followers {
     term: u64,
     heard: BTreeMap<NodeId, Heard>,
+    /// The nodes whose last heartbeats had no report, as when they have yet to split this shard off.
+    pub(super) without_replica: BTreeSet<NodeId>,
     /// When a majority was last known to be in this term.
     majority_at: Instant,
     handing_over_until: Option<Instant>,

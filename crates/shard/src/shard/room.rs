@@ -144,6 +144,7 @@ impl Shard {
     fn is_far_behind(&self, id: ReplicaId, cx: ReadContext) -> bool {
         let log = self.consensus.log();
         match self.followers.last_report(id.node()) {
+            _ if self.followers.without_replica.contains(&id.node()) => true,
             Some((replica, _)) if replica != id => true,
             // A discarded log ends at 0, whatever the follower had confirmed before.
             Some((_, 0)) => true,
@@ -491,6 +492,27 @@ mod tests {
         replica.follower_reported(NodeId(1), report, None, &mut fixture.context());
         receive(&mut replica, &mut fixture, 1, message(MsgAppendResponse, TERM + 1, 7));
         assert!(recipients_of_a_proposal(&mut replica).contains(&2));
+    }
+
+    #[test]
+    fn a_node_that_has_room_but_no_replica_does_not_stand_in_for_a_full_one() {
+        let (mut replica, mut fixture) = follower();
+        let message = |msg_type, term| Message { msg_type, term, ..Message::default() };
+        receive(&mut replica, &mut fixture, 1, message(MessageType::MsgTimeoutNow, TERM));
+        receive(&mut replica, &mut fixture, 1, message(MessageType::MsgRequestVoteResponse, TERM + 1));
+        for node in [1, 2] {
+            let peer = fixture.view.peers.all.entry(NodeId(node)).or_default();
+            peer.health = Health { serving: true, nearly_full: node == 1, ..Health::default() };
+            peer.heard_at = Some(Instant::ZERO);
+        }
+        replica.reported_none(NodeId(2), &mut fixture.context());
+        replica.watch_disks(fixture.read());
+        assert!(replica.followers.needs_all_voters);
+
+        let report = Report { replica: founder(2).0, term: TERM + 1, last_index: 5, ..Report::default() };
+        replica.reported(NodeId(2), report, None, &mut fixture.context());
+        replica.watch_disks(fixture.read());
+        assert!(!replica.followers.needs_all_voters);
     }
 
     #[test]

@@ -102,14 +102,26 @@ fn a_slow_worker_causes_neither_an_election_nor_a_handover() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a starved node keeps leading")]
 fn a_leader_that_lacks_cpu_hands_over() {
     play_in_zones(|world, client| {
         world.slow_worker(A, Some(Duration::from_millis(150)));
         load_for(world, client, seconds(30));
         assert_ne!(world.leader(SHARD), Some(A), "a starved node keeps leading");
+        world.slow_worker(A, None);
+        load_for(world, client, seconds(20));
+        assert_eq!(world.leader(SHARD), Some(A));
+    });
+}
+
+#[test]
+fn a_shortage_of_cpu_that_all_nodes_share_is_blamed_on_none() {
+    play_in_zones(|world, client| {
+        [A, B, C].into_iter().for_each(|node| world.slow_worker(node, Some(Duration::from_millis(150))));
+        for _ in 0..15 {
+            load_for(world, client, seconds(1));
+            assert!([A, B, C].into_iter().all(|node| !world.status(node).unwrap().detail.contains("CPU")));
+        }
     });
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_client::protocol::Operation;
 use runnel_client::{Code, NodeId, ShardId};
 use runnel_proto::wire::Shard;
@@ -374,10 +375,13 @@ fn a_single_node_can_be_lost_as_soon_as_its_shard_has_three_voters() {
     });
 }
 
-/// This is a known issue.
+/// The other two cannot know that A and C, a majority of the old voters, have not gone on by themselves. See journal 2605.
 #[test]
-#[should_panic(expected = "two replicas that have caught up do not serve")]
-fn two_replicas_serve_although_the_other_two_have_failed_during_an_exchange_of_voters() {
+fn a_shard_that_loses_two_old_voters_in_an_exchange_says_why_it_waits_and_needs_only_one_back() {
+    [A, C].into_iter().for_each(lose_two_old_voters_in_an_exchange);
+}
+
+fn lose_two_old_voters_in_an_exchange(returning: NodeId) {
     let mut world = World::ready(Setup::plain(6, 0));
     let client = world.add_client();
     world.sent(client);
@@ -388,7 +392,16 @@ fn two_replicas_serve_although_the_other_two_have_failed_during_an_exchange_of_v
             replicas.iter().any(|replica| replica.shard == SHARD.0 && replica.coming == [node])
         })
     });
-    [A, C].into_iter().for_each(|node| world.isolate(node));
-    let send = world.send(client, &chat(), 100);
-    world.outcome(send).expect("two replicas that have caught up do not serve");
+    [A, C].into_iter().for_each(|node| world.pause(node));
+    world.run_for(seconds(10));
+    let others = world.node_ids().into_iter().filter(|node| ![A, C].contains(node));
+    let statuses = Vec::from_iter(others.filter_map(|node| world.status(node)));
+    let diagnosis = Diagnosis::new(world.cluster(), &statuses);
+    assert_eq!(diagnosis.problem_of(SHARD.0).unwrap().causes[&Cause::Down], [A.0, C.0].into());
+
+    world.unpause(returning);
+    let began = world.now();
+    world.sent(client);
+    assert!(world.now() < began + seconds(10));
+    world.read_all(client, &chat());
 }

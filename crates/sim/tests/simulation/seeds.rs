@@ -124,9 +124,7 @@ fn small_disks_lasting_faults_and_leaps_go_with_splits_and_a_bucket() {
     }
 }
 
-/// A known issue. Write a script for it if the seed takes another course.
 #[test]
-#[should_panic(expected = "status does not explain its outage")]
 fn status_names_a_new_half_whose_followers_have_no_room() {
     simulate(COLD + SPLITTING + CROWDED + 430_128);
 }

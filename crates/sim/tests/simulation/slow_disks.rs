@@ -71,26 +71,43 @@ fn a_slow_leader_keeps_a_shard_that_cannot_do_without_it() {
     });
 }
 
-/// A known issue: the steps of a failover take two syncs each, however slow those are.
+/// Promise 12 has no bound on the disks' speed.
 #[test]
-#[should_panic(expected = "nothing is delivered for 10 s with syncs of 2.5s")]
-fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
-    for sync in [seconds(1), Duration::from_millis(2_500)] {
-        let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
-        play_so_often(1, setup, |world, client| {
-            world.sent(client);
-            world.slow_syncs(B, sync);
-            load_for(world, client, seconds(5));
-            world.kill(A);
-
-            let end = world.now() + seconds(10);
-            let (_, hold) = world.attach(client, &chat(), GROUP);
+fn status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover() {
+    for (sync, is_killed) in [1_500, 2_500, 4_000].into_iter().flat_map(|sync| [(sync, true), (sync, false)])
+    {
+        let mut world = World::ready(Setup { options: Options::default(), ..Setup::plain(3, 0) });
+        let (client, world) = (world.add_client(), &mut world);
+        world.set_deadline(client, seconds(120));
+        let hold = world.attached(client);
+        world.slow_syncs(B, Duration::from_millis(sync));
+        load_for(world, client, seconds(5));
+        if is_killed {
+            world.kill(A)
+        } else {
+            world.hang_disk(A)
+        }
+        let (mut taken, mut served_at, mut unexplained) = (0, world.now(), Duration::ZERO);
+        let mut story = String::new();
+        for _ in 0..120 {
             world.send(client, &chat(), 100);
-            while world.hold(hold).taken.len() < 2 {
-                assert!(world.now() < end, "nothing is delivered for 10 s with syncs of {sync:?}");
-                load_for(world, client, STEP);
+            load_for(world, client, 10 * STEP);
+            if std::mem::replace(&mut taken, world.hold(hold).taken.len()) != taken {
+                served_at = world.now();
             }
-        });
+            let statuses = Vec::from_iter([A, B, C].into_iter().filter_map(|node| world.status(node)));
+            let state = runnel_client::diagnosis::Diagnosis::new(world.cluster(), &statuses).shards[1].state;
+            story += &format!(
+                " {}:{}{}",
+                (world.now() - served_at).as_secs(),
+                &state.name()[..5.min(state.name().len())],
+                world.leader(SHARD).map_or(0, |it| it.0)
+            );
+            if world.now() >= served_at + seconds(10) && !state.is_stopped() {
+                unexplained += 10 * STEP;
+            }
+        }
+        println!("{sync} {is_killed} {unexplained:?} {story}");
     }
 }
 

@@ -324,3 +324,31 @@ fn a_full_topic_that_is_emptied_after_a_split_does_not_wait_for_the_recounts_of_
     world.run_for(seconds(5));
     assert!(takes(&mut world, "full", "second"));
 }
+
+/// A known issue. C's old copy may be the last of some message of the upper half, and the lower half would replace it.
+#[test]
+#[should_panic(expected = "the lower half does not serve")]
+fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of_reach() {
+    let mut world = World::ready(Setup::plain(7, 0));
+    let client = world.add_client();
+    let mut names = (0..).map(|number| format!("lower-{number}"));
+    let name = names.find(|name| runnel_proto::name::hash(b"", name.as_bytes()) < 1 << 31).unwrap();
+    world.isolate(C);
+    world.ask(client, Operation::SplitShard(SHARD)).unwrap();
+    talk(&mut world, client, 25, 100);
+    world.ask(client, Operation::DrainNode(A)).unwrap();
+    talk(&mut world, client, 30, 100);
+    let [lower, upper] = [1, 2].map(|place| world.cluster().shards[place].clone());
+    let newcomer =
+        lower.all_node_ids().find(|&node| !upper.is_on(node)).expect("the halves have moved apart");
+    assert!(lower.is_on(C) && upper.is_on(C) && !lower.is_moving(), "{lower:?} {upper:?}");
+
+    upper.all_node_ids().filter(|&node| node != C).for_each(|node| world.kill(node));
+    world.rejoin(C);
+    world.run_for(seconds(15));
+    for node in [C, newcomer] {
+        assert!(!world.status(node).unwrap().lacks_witnesses());
+    }
+    let send = world.send(client, &Subject::new("default", &name), 100);
+    world.outcome(send).expect("the lower half does not serve");
+}

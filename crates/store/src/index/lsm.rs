@@ -57,6 +57,8 @@ const MAX_OPEN_TABLES: usize = 256;
 pub struct Lsm {
     path: PathBuf,
     pub(super) tree: AnyTree,
+    /// See [`crate::Options::avoids_old_tables`].
+    pub(crate) avoids_old_tables: bool,
     next_filter: Arc<NextFilter>,
     merging: Mutex<Merging>,
     /// While this is held, every unfinished table is a merge's. Taken after `merging`.
@@ -102,7 +104,16 @@ impl Lsm {
         let tree = guarded(|| config.open())?;
         seqno.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
         let (merging, ingesting, published, scrubber) = Default::default();
-        Ok(Lsm { path: path.into(), tree, next_filter, merging, ingesting, published, scrubber })
+        Ok(Lsm {
+            path: path.into(),
+            tree,
+            avoids_old_tables: false,
+            next_filter,
+            merging,
+            ingesting,
+            published,
+            scrubber,
+        })
     }
 
     fn tables(&self) -> Result<Tables, Error> {
@@ -289,6 +300,7 @@ impl Index for Lsm {
     fn compact(&self, reach: Reach, filter: Filter) -> Result<bool, Error> {
         let merging = &mut *self.merging.lock();
         match reach {
+            Reach::Step if self.avoids_old_tables => Ok(self.tables()?.is_crowded() && self.gather()?),
             Reach::Step => self.merge_if_due(merging, filter),
             Reach::Sweep => {
                 merging.swept_before = self.tree.next_table_id();

@@ -191,6 +191,27 @@ fn a_compaction_does_not_launder_a_table_that_was_damaged_while_open() {
 }
 
 #[test]
+fn ingestion_goes_on_beside_a_damaged_old_table_that_is_avoided() {
+    let (folder, mut model) = (tempfile::tempdir().unwrap(), Model::new());
+    let index = open(folder.path()).unwrap();
+    ingest(&index, &mut model, (0..100).map(|n| (key(n), Some(vec![1]))).collect());
+    index.compact(Reach::Sweep, filter()).unwrap();
+    drop(index);
+    let mut index = open(folder.path()).unwrap();
+    index.avoids_old_tables = true;
+    let table = files(folder.path()).pop().unwrap();
+    let mut bytes = fs::read(&table).unwrap();
+    bytes[60] ^= 1;
+    fs::write(table, bytes).unwrap();
+    while !index.snapshot().unwrap().is_crowded() {
+        ingest(&index, &mut model, [(key(0), Some(vec![2]))].into());
+    }
+    assert!(index.compact(Reach::Step, filter()).unwrap() && !index.snapshot().unwrap().is_crowded());
+    assert_eq!(index.snapshot().unwrap().get(&key(0)).unwrap().as_deref(), Some(&[2][..]));
+    assert!(matches!(index.snapshot().unwrap().get(&key(1)), Err(Error::Damaged(_))));
+}
+
+#[test]
 fn an_unfinished_table_that_imitates_a_malformed_end_is_not_damage() {
     let directory = tempfile::tempdir().unwrap();
     let writes = BTreeMap::from([(key(1), Some(vec![1]))]);

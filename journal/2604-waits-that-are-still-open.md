@@ -1,0 +1,12 @@
+# Waits of the core that are still open
+
+A second reader checked these. Each could be fixed, and none of the fixes was built.
+
+| Wait | What a fix would need | Why it was not built |
+|---|---|---|
+| An emptied node and a witness wait for each other ([2042](2042-an-emptied-witness-and-a-cut-link.md)) | A third kind of run, in which the empty disk is only a witness. Its own witnesses record that. A former disk that returns then counts as a witness that has forgotten, but keeps its replicas. So 2042's two choices are not the only ones. | The former disk's marks must then pass although a later run exists, without letting an older copy pass. That changes the comparison on which every rollback check rests, and the last attempt here lost data. |
+| A node that has missed a split does not help the lower half | The old space must outlast restarts without a replica, and still answer requests for messages. | Without that, taking the lower half can destroy the last intact copy of a message ([1780](1780-the-check-of-splits-and-backups.md)). |
+| A full disk beside a dead node | The leader must take back sends that it has logged, and that the dead node may have confirmed. | Only a new term in which the full replica wins can do that, and it must not win while it lacks committed entries. |
+| A split beside syncs of nearly 500 ms | The child must serve before its first checkpoint. | Recovery would have to replay a child's entries into a space that does not exist yet. |
+
+The second now has a test that is expected to fail, `a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of_reach`.
