@@ -772,3 +772,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2603](2603-a-starved-node-kept-leading.md) A node that lacked CPU kept leading.
 - [2604](2604-waits-that-are-still-open.md) Waits of the core that are still open.
 - [2605](2605-waits-that-no-protocol-avoids.md) Waits that no protocol avoids.
+- [2606](2606-a-due-split-kept-a-hung-leader.md) A leader with a hung disk kept a shard whose split was due.
+- [2607](2607-one-late-entry-ended-a-stall.md) Status took one late entry for the end of a stall.

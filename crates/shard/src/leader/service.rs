@@ -34,6 +34,8 @@ pub struct Progress {
     applied_index: u64,
     applied_at: Option<Instant>,
     awaited: Option<Awaited>,
+    /// The entry that was applied last had stalled. That is no evidence that the next one will not.
+    was_late: bool,
     /// Since when every sample has found a committed entry that is not applied.
     behind_commit_since: Option<Instant>,
 }
@@ -50,6 +52,7 @@ impl Progress {
     pub fn sample(&mut self, applied_index: u64, wanted_index: u64, now: Instant) {
         if std::mem::replace(&mut self.applied_index, applied_index) != applied_index {
             self.applied_at = Some(now);
+            self.was_late = self.awaited.is_some_and(|it| now >= it.since + STALL);
         }
         // A new leader may have cut the awaited entry from the log.
         let awaited = self.awaited.map(|it| Awaited { index: it.index.min(wanted_index), ..it });
@@ -85,7 +88,12 @@ impl Progress {
         let sampled_at = self.awaited.filter(|it| it.index > applied).map(|it| it.since);
         let proposed_at = leader.and_then(|leader| leader.first_proposed_after(applied));
         let is_stalled = sampled_at.into_iter().chain(proposed_at).any(|since| now >= since + STALL);
-        is_stalled.then_some(if committed > applied { Service::NotApplying } else { Service::NotCommitting })
+        let is_still_stalled =
+            self.was_late && sampled_at.is_some() && is_within(self.applied_at, STALL, now);
+        match is_stalled && committed > applied {
+            true => Some(Service::NotApplying),
+            false => (is_stalled || is_still_stalled).then_some(Service::NotCommitting),
+        }
     }
 
     fn has_applied_within(&self, span: Duration, state: &State, now: Instant) -> bool {

@@ -466,10 +466,13 @@ impl Shard {
         if self.is_repairing() {
             return self.hand_over_for_repair(&followers, cx);
         }
-        let Some(leader) = &mut self.leader else { return };
+        if self.followers.handing_over_until.is_some() {
+            return;
+        }
         // Until the fence has passed, a member that is removed might be an earlier leader still at work.
-        // A leader whose disk hangs never applies its first entry or its last change, and must hand over regardless.
-        let is_settled = leader.is_established() && self.consensus.members_are_settled();
+        // A leader whose disk hangs never applies its first entry, its last change or a due split, and must hand over regardless.
+        let is_settled = self.leader.as_ref().is_some_and(|it| it.is_established())
+            && self.consensus.members_are_settled();
         if let Some(change) = self.next_member_change(cx.read()).filter(|_| is_settled) {
             tracing::info!(shard = self.shard.0, ?change, "changing members");
             cx.local.counters.member_changes += 1;

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use runnel_client::NodeId;
-use runnel_client::diagnosis::Cause;
+use runnel_client::diagnosis::{Cause, Diagnosis};
 use runnel_sim::{ClientId, Setup, Subject, World};
 use runnel_store::Options;
 
@@ -88,7 +88,6 @@ fn status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover() 
             world.hang_disk(A)
         }
         let (mut taken, mut served_at, mut unexplained) = (0, world.now(), Duration::ZERO);
-        let mut story = String::new();
         for _ in 0..120 {
             world.send(client, &chat(), 100);
             load_for(world, client, 10 * STEP);
@@ -96,18 +95,12 @@ fn status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover() 
                 served_at = world.now();
             }
             let statuses = Vec::from_iter([A, B, C].into_iter().filter_map(|node| world.status(node)));
-            let state = runnel_client::diagnosis::Diagnosis::new(world.cluster(), &statuses).shards[1].state;
-            story += &format!(
-                " {}:{}{}",
-                (world.now() - served_at).as_secs(),
-                &state.name()[..5.min(state.name().len())],
-                world.leader(SHARD).map_or(0, |it| it.0)
-            );
+            let state = Diagnosis::new(world.cluster(), &statuses).shards[1].state;
             if world.now() >= served_at + seconds(10) && !state.is_stopped() {
                 unexplained += 10 * STEP;
             }
         }
-        println!("{sync} {is_killed} {unexplained:?} {story}");
+        assert_eq!(unexplained, Duration::ZERO, "with syncs of {sync} ms");
     }
 }
 

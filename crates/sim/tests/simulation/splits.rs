@@ -325,6 +325,29 @@ fn a_full_topic_that_is_emptied_after_a_split_does_not_wait_for_the_recounts_of_
     assert!(takes(&mut world, "full", "second"));
 }
 
+#[test]
+fn a_leader_whose_disk_hangs_while_a_split_is_due_hands_over() {
+    play_so_often(
+        4,
+        |seed| Setup { shards: 3, ..Setup::plain(3, seed) },
+        |world, client| {
+            talk(world, client, 1, 100);
+            // A leads the control group.
+            let shard = world.cluster().owners().find(|&shard| world.leader(shard) == Some(B)).unwrap();
+            world.hang_disk(B);
+            // The leader cannot look new names up, so it applies nothing more.
+            for number in 0..32 {
+                world.send(client, &Subject::new("default", &format!("new-{number}")), 100);
+            }
+            world.run_for(seconds(1) / 10);
+            let (operator, began) = (world.add_client(), world.now());
+            world.ask(operator, Operation::SplitShard(shard)).unwrap();
+            talk(world, operator, 1, 100);
+            assert!(world.now() < began + seconds(10));
+        },
+    );
+}
+
 /// A known issue. C's old copy may be the last of some message of the upper half, and the lower half would replace it.
 #[test]
 #[should_panic(expected = "the lower half does not serve")]
@@ -341,7 +364,9 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
     let [lower, upper] = [1, 2].map(|place| world.cluster().shards[place].clone());
     let newcomer =
         lower.all_node_ids().find(|&node| !upper.is_on(node)).expect("the halves have moved apart");
-    assert!(lower.is_on(C) && upper.is_on(C) && !lower.is_moving(), "{lower:?} {upper:?}");
+    assert!(lower.is_on(C) && upper.is_on(C), "{lower:?} {upper:?}");
+    let voters = world.replica(newcomer, SHARD).unwrap().voters;
+    assert!(voters.len() == 3 && voters.contains(&newcomer.0) && voters.contains(&C.0), "{voters:?}");
 
     upper.all_node_ids().filter(|&node| node != C).for_each(|node| world.kill(node));
     world.rejoin(C);
