@@ -6,7 +6,6 @@ from collections.abc import Callable
 from typing import Any
 
 from assumptions import RECOVERY_SECONDS, RecordingClient, conclude, flaws_afterwards
-from cluster import Cluster
 from links import Links, host, one_way
 from operator_steps import founded_by_init
 from probes import connect

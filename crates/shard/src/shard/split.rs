@@ -124,7 +124,9 @@ impl Shard {
             && !self.is_repairing();
         if may_propose && let Some(split) = self.due_split(cx.read()) {
             tracing::info!(shard = self.shard.0, child = split.child.0, "splitting");
-            self.consensus.propose(Bytes::from(Membership::Split(split).encode()), true);
+            // A half that a salvage has emptied has all hashes, and applies no split until it has been narrowed.
+            let change = self.narrowing(&cx.view.cluster).unwrap_or(Membership::Split(split));
+            self.consensus.propose(Bytes::from(change.encode()), true);
         }
     }
 

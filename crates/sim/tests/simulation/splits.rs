@@ -1,5 +1,6 @@
 //! The stories of shards that split by themselves. The seeds that split have the faults.
 
+use runnel_client::NodeId;
 use runnel_client::protocol::Operation;
 use runnel_model::config::Config;
 use runnel_sim::{ClientId, Damage, Setup, Subject, World};
@@ -359,6 +360,8 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
     world.isolate(C);
     world.ask(client, Operation::SplitShard(SHARD)).unwrap();
     talk(&mut world, client, 25, 100);
+    // Only the lower half gets its new replica.
+    [A, B].into_iter().for_each(|node| world.cut(node, NodeId(5)));
     world.ask(client, Operation::DrainNode(A)).unwrap();
     talk(&mut world, client, 30, 100);
     let [lower, upper] = [1, 2].map(|place| world.cluster().shards[place].clone());
@@ -368,7 +371,7 @@ fn a_node_that_has_missed_a_split_helps_the_lower_half_while_the_upper_is_out_of
     let voters = world.replica(newcomer, SHARD).unwrap().voters;
     assert!(voters.len() == 3 && voters.contains(&newcomer.0) && voters.contains(&C.0), "{voters:?}");
 
-    upper.all_node_ids().filter(|&node| node != C).for_each(|node| world.kill(node));
+    [A, B].into_iter().for_each(|node| world.kill(node));
     world.rejoin(C);
     world.run_for(seconds(15));
     for node in [C, newcomer] {
