@@ -775,3 +775,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2606](2606-a-due-split-kept-a-hung-leader.md) A leader with a hung disk kept a shard whose split was due.
 - [2607](2607-one-late-entry-ended-a-stall.md) Status took one late entry for the end of a stall.
 - [2608](2608-an-emptied-half-split-for-ever.md) A half that a salvage had emptied split for ever.
+- [2652](2652-a-bucket-s-own-authority-was-ignored.md) `AWS_CA_BUNDLE` was ignored.

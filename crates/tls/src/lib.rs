@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
+use rustls::pki_types::CertificateDer;
 use rustls::{AlertDescription, CertificateError, InvalidMessage};
 
 pub use credentials::{Credentials, Files};
@@ -39,6 +40,11 @@ impl Error {
     fn new(file: &Path, problem: impl ToString) -> Error {
         Error { file: file.to_owned(), problem: problem.to_string() }
     }
+}
+
+/// The certificates in a PEM file. There is at least one.
+pub fn read_certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    pem::certificates(file, &pem::read(file)?)
 }
 
 fn provider() -> Arc<CryptoProvider> {

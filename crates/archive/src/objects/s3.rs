@@ -4,6 +4,7 @@
 //! empty listing. [`Transport`] does none of that.
 
 use std::io;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
@@ -15,6 +16,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions, RetryConfig};
+use reqwest::Certificate;
 use reqwest::header::{CONTENT_LENGTH, HeaderMap};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -59,6 +61,11 @@ pub fn from_environment(bucket: &str) -> Result<AmazonS3Builder, &'static str> {
     }
 }
 
+/// The authorities that `AWS_CA_BUNDLE` puts in place of the system's.
+fn read_bundle(file: &Path) -> Result<Vec<Certificate>, Box<dyn std::error::Error>> {
+    runnel_tls::read_certificates(file)?.iter().map(|it| Ok(Certificate::from_der(it)?)).collect()
+}
+
 /// Makes no request.
 pub fn client(builder: AmazonS3Builder, stall_time: Duration) -> object_store::Result<AmazonS3> {
     let retries = RetryConfig { retry_timeout: QUICK_RETRY_TIME, ..RetryConfig::default() };
@@ -72,7 +79,13 @@ struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = reqwest::Client::builder()
+        let mut builder = reqwest::Client::builder();
+        if let Some(file) = std::env::var_os("AWS_CA_BUNDLE").filter(|file| !file.is_empty()) {
+            builder = builder.tls_certs_only(read_bundle(file.as_ref()).map_err(|cause| {
+                object_store::Error::Generic { store: "S3", source: format!("AWS_CA_BUNDLE: {cause}").into() }
+            })?);
+        }
+        let client = builder
             .user_agent("runnel")
             .https_only(options.get_config_value(&ClientConfigKey::AllowHttp).is_none_or(|it| it != "true"))
             .http1_only()
