@@ -240,14 +240,14 @@ impl Node {
         let (summary, Usages { limited, limited_version, .. }) = (&replica.state.summary, &self.usages);
         let now = self.time_to_count_at(summary);
         let count = |eras: &Eras| {
-            let (stats, channels) = (&eras.stats, eras.stats.channels(now));
+            let (stats, (channels, unread_bytes)) = (&eras.stats, eras.stats.usage(now));
             let topic = (channels != 0 || stats.recount != 0)
                 .then(|| eras.topic().id)
                 .filter(|id| limited.binary_search(id).is_ok())?;
             Some(Usage {
                 topic,
                 channels,
-                unread_bytes: stats.unread_bytes(),
+                unread_bytes,
                 borrowed_bytes: stats.borrowed_bytes(),
                 recounts: (stats.recount != 0).into(),
             })

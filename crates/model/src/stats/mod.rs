@@ -23,6 +23,8 @@ use timeline::Timeline;
 
 /// However low `max_channels` is, a topic may have so many holds in each shard.
 const MIN_HOLDS: u64 = 2_048;
+/// A split divides so many channels about evenly. Fewer are counted again in a moment, so no guess stands in for them.
+const EVENLY_DIVIDED: u64 = 1_000;
 
 /// One topic in one shard. It is part of the shard's replicated state.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -61,6 +63,11 @@ pub struct Stats {
     /// The groups that have been added since the last recount ended.
     #[prost(uint32, repeated, tag = "11")]
     new_groups: Vec<u32>,
+    /// What a recount has yet to find of the last count.
+    #[prost(uint64, tag = "12")]
+    unfound_channels: u64,
+    #[prost(uint64, tag = "13")]
+    unfound_bytes: u64,
 }
 
 /// The limits of a topic that have been reached, each with the value that it had then, or 0. A limit that has been
@@ -238,20 +245,42 @@ impl Stats {
 
     /// Begins again under new settings. `new_groups` are the groups that [`Stats::lists`] must deny until a recount ends.
     pub fn reset(&mut self, version: u64, new_groups: Vec<u32>) {
+        let usage = self.usage(0);
         let Stats { deaths, full, holds, .. } = std::mem::take(self);
         *self = Stats { recount: version, deaths, full, holds, new_groups, ..Stats::default() };
+        (self.unfound_channels, self.unfound_bytes) = usage;
+    }
+
+    /// Begins again under the same settings.
+    pub fn restart(&mut self, recount: u64) {
+        let new_groups = std::mem::take(&mut self.new_groups);
+        self.reset(recount, new_groups);
     }
 
     /// Forgets the channels that it has counted, for a caller that counts them all again.
     pub fn clear(&mut self) {
-        let new_groups = std::mem::take(&mut self.new_groups);
-        self.reset(self.recount, new_groups);
+        self.restart(self.recount);
+        (self.unfound_channels, self.unfound_bytes) = (0, 0);
+    }
+
+    /// A name that had so many unread bytes is about to be counted again.
+    pub fn find(&mut self, unread_bytes: u64) {
+        self.unfound_channels = self.unfound_channels.saturating_sub(1);
+        self.unfound_bytes = self.unfound_bytes.saturating_sub(unread_bytes);
+    }
+
+    /// The channels and unread bytes that count towards the topic's limits. During a recount, that is the last count with all changes since.
+    pub fn usage(&self, now: LogTime) -> (u64, u64) {
+        (self.channels(now) + self.unfound_channels, self.unread_bytes + self.unfound_bytes)
     }
 
     /// Begins again in one half of a shard that has split. Only the lower half keeps the count of deaths.
     pub fn halve(&mut self, recount: u64, now: LogTime) -> Stats {
-        let (deaths, new_groups) = (self.deaths(now), std::mem::take(&mut self.new_groups));
-        self.reset(recount, new_groups);
+        let deaths = self.deaths(now);
+        self.restart(recount);
+        let is_even = recount != 0 && self.unfound_channels >= EVENLY_DIVIDED;
+        (self.unfound_channels, self.unfound_bytes) =
+            if is_even { (self.unfound_channels / 2, self.unfound_bytes / 2) } else { (0, 0) };
         self.forget_holds();
         self.deaths = deaths;
         Stats { deaths: 0, ..self.clone() }
@@ -261,6 +290,7 @@ impl Stats {
     pub fn end_recount(&mut self, version: u64) {
         if self.recount == version {
             (self.recount, self.new_groups) = (0, Vec::new());
+            (self.unfound_channels, self.unfound_bytes) = (0, 0);
         }
     }
 

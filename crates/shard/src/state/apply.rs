@@ -719,10 +719,14 @@ impl State {
     ) {
         let now = self.summary.time;
         let was_uncounted = std::mem::take(&mut record.is_uncounted);
+        let found_bytes = was_uncounted.then(|| self.record(slot).backlog.bytes());
         record.drop_stale_reasons();
         record.drop_stale_extents();
         debug_assert!(self.summary.eras(topic).is_none() || self.summary.owns(self.table.key(slot)));
         if let Some(eras) = self.summary.eras_mut(topic) {
+            if let Some(bytes) = found_bytes {
+                eras.stats.find(bytes);
+            }
             if was_uncounted && eras.has_times_of_day {
                 self.retimed.push(slot);
             }

@@ -70,8 +70,7 @@ impl State {
         for eras in topics.iter_mut().filter(|eras| eras.has_times_of_day && eras.present().lead != *lead) {
             eras.begin_era_with(eras.topic().clone(), *lead, *time);
             // No description or split has this version, so an earlier recount is never taken for this one.
-            eras.stats.recount = 1 << 63 | u64::from(eras.number());
-            eras.stats.clear();
+            eras.stats.restart(1 << 63 | u64::from(eras.number()));
             self.unsaved_parts.stats_changed(eras);
             self.unsaved_parts.topics_changed(eras.encoded_len());
         }
