@@ -226,6 +226,9 @@ pub struct Heartbeat {
     /// What the sender has last heard of the cluster's wall clocks, while any is outside its node's bounds.
     #[prost(message, repeated, tag = "42")]
     pub wall_errors: Vec<WallError>,
+    /// When the cluster last started after a reboot of all its machines, or 0.
+    #[prost(uint64, tag = "43")]
+    pub powered_on_at: u64,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,

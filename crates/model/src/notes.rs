@@ -87,6 +87,9 @@ pub struct SavedClock {
     /// What it had last heard of the cluster's wall clocks.
     #[prost(message, repeated, tag = "9")]
     pub wall_errors: Vec<WallError>,
+    /// When the cluster last started after a reboot of all its machines, or 0.
+    #[prost(uint64, tag = "10")]
+    pub powered_on_at: u64,
 }
 
 /// A node's word on how far its wall clock is outside its bounds on the time of day.

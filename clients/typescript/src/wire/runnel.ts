@@ -988,6 +988,7 @@ export interface NodeStatus {
   erasure: ErasureStatus | undefined;
   place: bigint;
   firstPlace: bigint;
+  poweredOnAt: bigint;
 }
 
 export const NodeStatus_State = { SERVING: "SERVING", WAITING: "WAITING", CATCHING_UP: "CATCHING_UP" } as const;
@@ -7028,6 +7029,7 @@ function createBaseNodeStatus(): NodeStatus {
     erasure: undefined,
     place: 0n,
     firstPlace: 0n,
+    poweredOnAt: 0n,
   };
 }
 
@@ -7098,6 +7100,12 @@ export const NodeStatus: MessageFns<NodeStatus> = {
         throw new globalThis.Error("value provided for field message.firstPlace of type fixed64 too large");
       }
       writer.uint32(1769).fixed64(message.firstPlace);
+    }
+    if (message.poweredOnAt !== 0n) {
+      if (BigInt.asUintN(64, message.poweredOnAt) !== message.poweredOnAt) {
+        throw new globalThis.Error("value provided for field message.poweredOnAt of type uint64 too large");
+      }
+      writer.uint32(2120).uint64(message.poweredOnAt);
     }
     return writer;
   },
@@ -7260,6 +7268,14 @@ export const NodeStatus: MessageFns<NodeStatus> = {
             }
 
             message.firstPlace = reader.fixed64() as bigint;
+            continue;
+          }
+          case 265: {
+            if (tag !== 2120) {
+              break;
+            }
+
+            message.poweredOnAt = reader.uint64() as bigint;
             continue;
           }
         }

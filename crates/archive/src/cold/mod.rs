@@ -3,6 +3,7 @@
 //! ```text
 //! BUCKET/CLUSTER/SHARD-TERM-NUMBER-CHECKSUM.cold    a pack: blobs, each of an extent, as in a backup's pack
 //! BUCKET/CLUSTER/folders/FIRST_PLACE-PLACE          empty: this copy of a data folder is the one that counts
+//! BUCKET/CLUSTER/folders/powered-on-TIME            empty: so are the machines that started then, after all had been off
 //! BUCKET/CLUSTER/marks/DISK                         which process has last run on a data folder, or on a copy of it
 //! BUCKET/CLUSTER/copied                             two copies of the cluster have run, so neither may prune
 //! ```

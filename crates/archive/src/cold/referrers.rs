@@ -76,6 +76,12 @@ fn claim(node: &NodeStatus) -> String {
     format!("{}{:016x}", claim_prefix(node), node.place)
 }
 
+/// The same for the cluster's last start after a reboot of all its machines.
+fn power_claim(nodes: &[NodeStatus]) -> Option<String> {
+    let time = nodes.iter().map(|node| node.powered_on_at).max().filter(|&time| time != 0)?;
+    Some(format!("{CLAIMS}powered-on-{time}"))
+}
+
 fn claims(files: &BTreeMap<String, u64>) -> Vec<&String> {
     files.keys().filter(|name| name.starts_with(CLAIMS)).collect()
 }
@@ -100,6 +106,9 @@ pub fn refuse_copies(nodes: &[NodeStatus], files: &BTreeMap<String, u64>) -> Res
         None if claims.is_empty() && files.keys().any(is_foreign_mark) => {
             "a disk that is no member's has used the bucket".into()
         }
+        None if power_claim(nodes).is_some_and(|claim| !files.contains_key(&claim)) => {
+            "all machines have been off together, so these may be clones".into()
+        }
         None => return Ok(()),
     };
     Err(Error::Refused(format!(
@@ -114,7 +123,8 @@ pub fn claim_folders(
     files: &BTreeMap<String, u64>,
     objects: &Objects,
 ) -> Result<(), Error> {
-    let own = Vec::from_iter(nodes.iter().filter(|node| node.place != 0).map(claim));
+    let own =
+        Vec::from_iter(nodes.iter().filter(|node| node.place != 0).map(claim).chain(power_claim(nodes)));
     own.iter()
         .filter(|&name| !files.contains_key(name))
         .try_for_each(|name| objects.put(name, Vec::new()))?;

@@ -140,6 +140,11 @@ pub struct Clock {
     pub walls: Walls,
     /// Since when the vote has waited for more clocks. See [`Clock::count_walls`].
     awaits_walls_since: Option<Instant>,
+    /// Whether the last saved bounds are from another boot.
+    has_rebooted: bool,
+    /// When the cluster last had to take the time from wall clocks alone, because all its machines had rebooted, or 0. It only
+    /// rises. Clones of stopped machines begin in just that way.
+    pub powered_on_at: LogTime,
 }
 
 impl Clock {
@@ -149,8 +154,9 @@ impl Clock {
     pub fn restore(saved: Option<SavedClock>, boot: Option<Boot>, now: Instant) -> Clock {
         let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
         let at = saved.uptime_micros as Micros - span_micros(boot.uptime_at_zero);
+        let powered_on_at = saved.powered_on_at;
         if saved.boot != boot.id || at > micros(now) {
-            return Clock::default();
+            return Clock { has_rebooted: true, powered_on_at, ..Clock::default() };
         }
         let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
         let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
@@ -163,7 +169,7 @@ impl Clock {
             .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
         let pace = DriftLine::restore(saved.wall_rate, own.interval.least, at);
         let walls = Walls::restore(&saved.wall_errors);
-        Clock { own, leap, bounds: Some(bounds), reckoning, pace, walls, ..Clock::default() }
+        Clock { own, leap, bounds: Some(bounds), reckoning, pace, walls, powered_on_at, ..Clock::default() }
     }
 
     /// What [`Clock::restore`] needs, if there are bounds to save.
@@ -179,6 +185,7 @@ impl Clock {
             reckoning: self.reckoning_at(updated_at, wall_offset),
             wall_rate: self.pace.rate(),
             wall_errors: self.walls.errors(),
+            powered_on_at: self.powered_on_at,
         })
     }
 
@@ -716,6 +723,9 @@ impl Clock {
     }
 
     fn set_bounds(&mut self, interval: Interval) {
+        if self.bounds.is_none() && self.has_rebooted {
+            self.powered_on_at = self.wall().max(self.powered_on_at.saturating_add(1));
+        }
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
         self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
         (self.is_set, self.has_stalled) = (true, false);

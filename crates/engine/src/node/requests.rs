@@ -461,6 +461,7 @@ impl Node {
             http_address: self.view.config.http_address.clone(),
             place: self.view.config.place,
             first_place: self.view.config.first_place,
+            powered_on_at: self.view.clock.powered_on_at,
             topics: self.led_topics(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
         }

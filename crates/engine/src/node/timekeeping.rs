@@ -72,6 +72,7 @@ impl Node {
             is_clock_set: self.view.clock.is_checked(self.now),
             reckoning: self.view.clock.reckoning(),
             wall_errors: self.view.clock.walls.to_tell(self.now),
+            powered_on_at: self.view.clock.powered_on_at,
             health: self.view.health,
             ..Heartbeat::default()
         }
@@ -98,6 +99,9 @@ impl Node {
         let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
+        if heartbeat.powered_on_at > self.view.clock.powered_on_at {
+            (self.view.clock.powered_on_at, self.timekeeping.saved_at) = (heartbeat.powered_on_at, None);
+        }
         if heartbeat.earliest != 0 {
             self.view.clock.walls.hear(from, &heartbeat.wall_errors, since, now);
         }
