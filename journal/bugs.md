@@ -776,3 +776,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2607](2607-one-late-entry-ended-a-stall.md) Status took one late entry for the end of a stall.
 - [2608](2608-an-emptied-half-split-for-ever.md) A half that a salvage had emptied split for ever.
 - [2652](2652-a-bucket-s-own-authority-was-ignored.md) `AWS_CA_BUNDLE` was ignored.
+- [2653](2653-clones-of-stopped-machines-pruned.md) Clones of stopped machines pruned their original.
+- [2654](2654-a-recount-forgot-the-last-count.md) A recount forgot the last count.
+- [2655](2655-a-followed-leap-ended-spans.md) A leap ahead that was followed ended spans early.
+- [2656](2656-a-blurred-reading-backed-a-drifted-clock.md) A blurred reading backed a drifted clock.

@@ -1,7 +1,7 @@
 """A running node is cloned. It serves from the bucket for 20 s more, and is then stopped in good order. The clone deletes a channel and prunes.
 
 docs/cold-history.md: a copy's prune is refused once the original has stopped in good order since the copy was made.
-With CONTROL=1 the original runs for 70 s.
+With CONTROL=1 the original runs for 70 s. With KILLS=1 it is killed at once.
 """
 
 import ctypes
@@ -39,15 +39,18 @@ time.sleep(6)
 original.send_signal(signal.SIGSTOP)
 sh(f"cp -a {data} {data}-clone")
 sh(f"ln -f {data}/first-place {data}-clone/", check=False)
-original.send_signal(signal.SIGCONT)
-require("precious" in cluster.cli("read", "c", "--topic", "chat").stdout, "The original can't read.")
-time.sleep(70 if os.environ.get("CONTROL") else 20)
-before, began = dict(bucket.objects), time.time()
-cluster.kill(1, sig=signal.SIGTERM)
-require(
-    bucket.objects != before or time.time() < began + 1,
-    "The machine was too busy for the second that a last mark gets.",
-)
+if os.environ.get("KILLS"):
+    cluster.kill(1)
+else:
+    original.send_signal(signal.SIGCONT)
+    require("precious" in cluster.cli("read", "c", "--topic", "chat").stdout, "The original can't read.")
+    time.sleep(70 if os.environ.get("CONTROL") else 20)
+    before, began = dict(bucket.objects), time.time()
+    cluster.kill(1, sig=signal.SIGTERM)
+    require(
+        bucket.objects != before or time.time() < began + 1,
+        "The machine was too busy for the second that a last mark gets.",
+    )
 require(ctypes.CDLL(None).unshare(CLONE_NEWNS | CLONE_NEWNET) == 0, "The clone got no namespaces.")
 sh(f"ip link set lo up && mount --make-rprivate / && mount --bind {data}-clone {data}")
 Bucket().objects = bucket.objects

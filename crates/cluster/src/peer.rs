@@ -229,6 +229,9 @@ pub struct Heartbeat {
     /// When the cluster last started after a reboot of all its machines, or 0.
     #[prost(uint64, tag = "43")]
     pub powered_on_at: u64,
+    /// The time to which the cluster has last followed a lasting leap ahead, or 0.
+    #[prost(uint64, tag = "44")]
+    pub leapt_to: u64,
     /// The sender's disk, once it has begun a run.
     #[prost(message, required, tag = "5")]
     pub mark: Mark,

@@ -106,6 +106,8 @@ pub enum Command<'a> {
     Lead(Lead),
     /// From here on, a topic's resume times and `expires_at` allow for the lead. In format 6 they did not.
     TimesOfDay(TopicId),
+    /// The log follows clocks that have leapt ahead to this time. No time has passed, so every span keeps what is left of it.
+    LeapTo(u64),
     Call(Origin, Action<'a>),
 }
 
@@ -202,6 +204,7 @@ mod tag {
     pub const CLOCKS_AGREE: u8 = 28;
     pub const LEAD: u8 = 74;
     pub const TIMES_OF_DAY: u8 = 75;
+    pub const LEAP_TO: u8 = 65;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
@@ -381,6 +384,10 @@ impl<'a> Command<'a> {
                 out.number(from);
                 out.number(millis);
             }
+            Command::LeapTo(time) => {
+                out.push(tag::LEAP_TO);
+                out.number(time);
+            }
             Command::ClocksAgree => out.push(tag::CLOCKS_AGREE),
             Command::Lead(Lead { millis, shrinks_from }) => {
                 out.push(tag::LEAD);
@@ -548,6 +555,7 @@ impl<'a> Command<'a> {
             tag::DISK_FULL => return Ok(Command::DiskFull(reader.number::<u8>()? != 0)),
             tag::DATED_EARLY => return Ok(Command::DatedEarly(reader.number()?, reader.number()?)),
             tag::DATED_IN_LEAP => return Ok(Command::DatedInLeap(reader.number()?, reader.number()?)),
+            tag::LEAP_TO => return Ok(Command::LeapTo(reader.number()?)),
             tag::CLOCKS_AGREE => return Ok(Command::ClocksAgree),
             tag::LEAD => {
                 return Ok(Command::Lead(Lead { millis: reader.number()?, shrinks_from: reader.number()? }));
@@ -851,6 +859,7 @@ mod tests {
                 Command::DatedEarly(a, b),
                 Command::DatedInLeap(a, b),
                 Command::ClocksAgree,
+                Command::LeapTo(a),
                 Command::Lead(Lead { millis: a, shrinks_from: b }),
                 Command::TimesOfDay(TopicId(a as u32)),
                 Command::OnBehalfOf(SubjectId(a)),

@@ -90,6 +90,9 @@ pub struct SavedClock {
     /// When the cluster last started after a reboot of all its machines, or 0.
     #[prost(uint64, tag = "10")]
     pub powered_on_at: u64,
+    /// The time to which the cluster has last followed a lasting leap ahead, or 0.
+    #[prost(uint64, tag = "11")]
+    pub leapt_to: u64,
 }
 
 /// A node's word on how far its wall clock is outside its bounds on the time of day.

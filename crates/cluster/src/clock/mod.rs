@@ -145,6 +145,10 @@ pub struct Clock {
     /// When the cluster last had to take the time from wall clocks alone, because all its machines had rebooted, or 0. It only
     /// rises. Clones of stopped machines begin in just that way.
     pub powered_on_at: LogTime,
+    /// The time to which the cluster has last followed a lasting leap ahead, or 0. No span has got shorter in that jump.
+    pub leapt_to: LogTime,
+    /// Whether the present vote includes clocks that have served their quarantine outside the bounds.
+    follows_leap: bool,
 }
 
 impl Clock {
@@ -154,9 +158,9 @@ impl Clock {
     pub fn restore(saved: Option<SavedClock>, boot: Option<Boot>, now: Instant) -> Clock {
         let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
         let at = saved.uptime_micros as Micros - span_micros(boot.uptime_at_zero);
-        let powered_on_at = saved.powered_on_at;
+        let SavedClock { powered_on_at, leapt_to, .. } = saved;
         if saved.boot != boot.id || at > micros(now) {
-            return Clock { has_rebooted: true, powered_on_at, ..Clock::default() };
+            return Clock { has_rebooted: true, powered_on_at, leapt_to, ..Clock::default() };
         }
         let leap = saved.leap_began.map(|began| Leap { began, is_quarantined: true });
         let trust = if leap.is_some() { Trust::Wrong } else { Trust::Unknown };
@@ -169,7 +173,17 @@ impl Clock {
             .map_or(interval, |it| Interval { least: offset(it.earliest, at), most: offset(it.latest, at) });
         let pace = DriftLine::restore(saved.wall_rate, own.interval.least, at);
         let walls = Walls::restore(&saved.wall_errors);
-        Clock { own, leap, bounds: Some(bounds), reckoning, pace, walls, powered_on_at, ..Clock::default() }
+        Clock {
+            own,
+            leap,
+            bounds: Some(bounds),
+            reckoning,
+            pace,
+            walls,
+            powered_on_at,
+            leapt_to,
+            ..Clock::default()
+        }
     }
 
     /// What [`Clock::restore`] needs, if there are bounds to save.
@@ -186,6 +200,7 @@ impl Clock {
             wall_rate: self.pace.rate(),
             wall_errors: self.walls.errors(),
             powered_on_at: self.powered_on_at,
+            leapt_to: self.leapt_to,
         })
     }
 
@@ -448,13 +463,17 @@ impl Clock {
 
     /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
     pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
+        let now = Instant::from_micros(self.own.at.max(0) as u64);
+        let before = self.earliest(now);
         self.vote(peers, members);
+        if std::mem::take(&mut self.follows_leap) && self.earliest(now) > before + NEAR as u64 / 1_000 {
+            self.leapt_to = self.leapt_to.max(self.earliest(now));
+        }
         if self.trust() == Trust::Right || self.trust() == Trust::Unknown {
             self.reckoning = self.own.interval;
         } else if let Some(bounds) = self.bounds.filter(|_| !self.reckons()) {
             self.reckoning = bounds.at(self.own.at);
         }
-        let now = Instant::from_micros(self.own.at.max(0) as u64);
         if self.is_settled(now) {
             self.settled_latest = self.latest(now);
         }
@@ -516,7 +535,8 @@ impl Clock {
         // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
         // quarantine, or the clock has never jumped, so that this node's monotonic clock may be at fault.
         let dissenters = voters.iter().filter(|it| it.trust == Trust::Wrong && !fits(it)).count();
-        if self.has_bounds() && 2 * dissenters <= heard {
+        self.follows_leap = self.has_bounds() && 2 * dissenters > heard;
+        if self.has_bounds() && !self.follows_leap {
             voters.retain(|reading| reading.trust == Trust::Right || is_sound(reading) || fits(reading));
         }
 
@@ -670,7 +690,10 @@ impl Clock {
         }
         self.has_drifted |= self.reckons() && !self.reckoning.agrees_with(Interval { least, most });
         // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
-        let fitting = self.sound_vote().map(|own| own.most.max(least) + NEAR);
+        // One that has drifted goes by the peer's that fits best, or it would take a blurred reading for support.
+        let right = voters.iter().filter(|it| self.has_drifted && it.trust == Trust::Right);
+        let sound = self.sound_vote().map(|own| own.most).or_else(|| right.map(|it| it.interval.most).min());
+        let fitting = sound.map(|most| most.max(least) + NEAR);
         // But this node's clock may have lost as much as a link's delay, unseen. So over very slow links they are lengthened.
         let floor = latest - HIDDEN_LOSS;
         self.narrow_with_own(least, most, fitting.map_or(latest, |it| it.min(latest)), floor);

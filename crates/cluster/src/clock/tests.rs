@@ -389,3 +389,19 @@ fn a_clock_that_loses_behind_links_that_are_slow_one_way_shortens_no_span() {
     node.run(1_000, -640, &[(0, Trust::Right); 2]);
     assert!(node.is_within(400), "{:?}", node.errors());
 }
+
+#[test]
+fn a_blurred_reading_does_not_let_a_drifted_clock_lengthen_spans() {
+    let mut node = Node::new(108);
+    let gain = |node: &Node| (node.elapsed + STEP) as i64 * 8 / 100;
+    for peers in [&[(0, Trust::Right); 2][..], &[]] {
+        for _ in 0..200 {
+            node.run(STEP, gain(&node), peers);
+        }
+    }
+    assert!(node.clock.has_drifted);
+    let (now, time) = (node.now(), DAY + node.elapsed);
+    let reading = |delay| Reading::new(time, Trust::Right, now - Duration::from_millis(delay), now);
+    node.clock.check([reading(1_200), reading(5)].into_iter(), 3);
+    assert!(node.is_within(400), "{:?}", node.errors());
+}

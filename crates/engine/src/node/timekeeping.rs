@@ -1,8 +1,8 @@
-//! Connects the node's [`Clock`](runnel_cluster::clock::Clock) to its peers, its log and its operator.
+//! Connects the node's [`Clock`] to its peers, its log and its operator.
 
 use std::time::Duration;
 
-use runnel_cluster::clock::{Leap, Reading};
+use runnel_cluster::clock::{Clock, Leap, Reading};
 use runnel_cluster::peer::{Heartbeat, Moment, Trust};
 use runnel_model::config::{Boot, TICK};
 use runnel_model::notes::{Note, SavedClock};
@@ -73,6 +73,7 @@ impl Node {
             reckoning: self.view.clock.reckoning(),
             wall_errors: self.view.clock.walls.to_tell(self.now),
             powered_on_at: self.view.clock.powered_on_at,
+            leapt_to: self.view.clock.leapt_to,
             health: self.view.health,
             ..Heartbeat::default()
         }
@@ -99,8 +100,11 @@ impl Node {
         let (now, is_quarantined) = (self.now, heartbeat.trust() == Trust::Quarantined);
         let peer = self.view.peers.all.entry(from).or_default();
         peer.claimed_time = heartbeat.wall;
-        if heartbeat.powered_on_at > self.view.clock.powered_on_at {
-            (self.view.clock.powered_on_at, self.timekeeping.saved_at) = (heartbeat.powered_on_at, None);
+        let Clock { powered_on_at, leapt_to, .. } = &mut self.view.clock;
+        for (known, told) in [(powered_on_at, heartbeat.powered_on_at), (leapt_to, heartbeat.leapt_to)] {
+            if told > *known {
+                (*known, self.timekeeping.saved_at) = (told, None);
+            }
         }
         if heartbeat.earliest != 0 {
             self.view.clock.walls.hear(from, &heartbeat.wall_errors, since, now);

@@ -32,6 +32,9 @@ pub struct Era {
     /// By how much the topic's times of day are put off.
     #[prost(message, optional, tag = "4")]
     pub lead: Option<Lead>,
+    /// By how many milliseconds the log's time leapt ahead as the era began.
+    #[prost(uint64, tag = "5")]
+    pub leap: u64,
 }
 
 /// A list that its copies share until one of them changes. Each checkpoint copies and compares every topic's eras.
@@ -94,7 +97,7 @@ impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
         Eras {
-            all: SharedEras(vec![Era { from: now, topic, forgotten: 0, lead: None }].into()),
+            all: SharedEras(vec![Era { from: now, topic, forgotten: 0, lead: None, leap: 0 }].into()),
             ..Eras::default()
         }
     }
@@ -165,11 +168,20 @@ impl Eras {
 
     /// The same, with another lead.
     pub fn begin_era_with(&mut self, topic: Topic, lead: Option<Lead>, now: LogTime) {
+        self.push_era(topic, lead, 0, now);
+    }
+
+    /// The same, as the log's time leaps ahead by `leap` milliseconds.
+    pub fn begin_era_after_leap(&mut self, now: LogTime, leap: u64) {
+        self.push_era(self.topic().clone(), self.present().lead, leap, now);
+    }
+
+    fn push_era(&mut self, topic: Topic, lead: Option<Lead>, leap: u64, now: LogTime) {
         self.outlived_before = self.outlived_before.max(now.saturating_sub(self.topic().history));
         let ended = self.all.last_mut().expect("a topic has an era");
         ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
         let forgotten = self.present().forgotten;
-        self.all.push(Era { from: now, topic, forgotten, lead });
+        self.all.push(Era { from: now, topic, forgotten, lead, leap });
         self.forget_outdone();
     }
 
@@ -192,6 +204,7 @@ impl Eras {
             if !ended.topic.groups.iter().all(|group| had_group(group.id))
                 || ended.topic.groups.is_empty() && !earlier.topic.groups.is_empty()
                 || earlier_end.saturating_sub(earlier.topic.idle) > end.saturating_sub(ended.topic.idle)
+                || earlier.leap | ended.leap != 0
                 || ended.lead.is_some_and(|it| earlier.lead != ended.lead && it.millis > end - earlier_end)
             {
                 return;

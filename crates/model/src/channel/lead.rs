@@ -3,10 +3,12 @@
 //! The log's time never goes back, so spans keep their lengths. But a caller's resume time or `expires_at` is a time of day, which
 //! comes later than the log's by the **lead**. Each change of the lead begins an [era](super::Eras) in the topics that have such
 //! times, so that what had ended by then stays ended.
+//!
+//! After slow clocks have been set right, it is the other way round. The log's time leaps to the time of day, and spans are put off.
 
 use runnel_proto::wire::form::Expiry;
 
-use super::Record;
+use super::{Owner, Record, Tenure};
 use crate::ids::LogTime;
 
 /// A log that runs slowly loses one millisecond in so many.
@@ -38,6 +40,33 @@ impl Lead {
 }
 
 impl Record {
+    /// Keeps what is left of each span, as the log's time leaps ahead by so many milliseconds.
+    pub(super) fn put_spans_off(&mut self, leap: u64) {
+        let put_off = |time: &mut LogTime| *time = if *time == 0 { 0 } else { time.saturating_add(leap) };
+        for cursor in &mut self.cursors {
+            if cursor.suspended_until > cursor.until_time {
+                put_off(&mut cursor.suspended_until);
+            }
+            if !cursor.is_operator_s_time {
+                put_off(&mut cursor.operator_suspended_until);
+            }
+            cursor.suspended_until = cursor.suspended_until.max(cursor.operator_suspended_until);
+            put_off(&mut cursor.retry_at);
+            if let Some(Owner { tenure: Tenure::Lease(lease), .. }) = &mut cursor.owner {
+                put_off(&mut lease.lapses_at);
+            }
+        }
+        if self.overtime_without_groups.is_none() {
+            put_off(&mut self.suspended_without_groups_until);
+        }
+        put_off(&mut self.active_at);
+        self.stamps.iter_mut().for_each(|stamp| put_off(&mut stamp.time));
+        if let Some(extras) = &mut self.extras {
+            put_off(&mut extras.written_at);
+            extras.producers.put_off(leap);
+        }
+    }
+
     /// Works out by how much the log must pass each of the record's times of day.
     pub fn follow(&mut self, lead: Lead) {
         for cursor in self.cursors.iter_mut().filter(|cursor| cursor.until_time != 0) {

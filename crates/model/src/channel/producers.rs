@@ -114,6 +114,14 @@ impl Producers {
         Ok(())
     }
 
+    /// Dates each one's last append later by so many milliseconds.
+    pub fn put_off(&mut self, millis: u64) {
+        for stored in &mut self.0 {
+            let used_at = numbers(stored)[2].saturating_add(millis);
+            stored[STORED_BYTES - 8..].copy_from_slice(&used_at.to_le_bytes());
+        }
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.number(self.0.len() as u64);
         out.extend_from_slice(self.0.as_flattened());

@@ -117,6 +117,7 @@ impl Record {
             self.backlog.keep(self.last - self.read_by_all());
             if let Some(next) = eras.get(at + 1) {
                 self.age(&era.topic, next.from);
+                self.put_spans_off(next.leap);
             }
         }
     }

@@ -360,7 +360,7 @@ fn settings_that_change_back_and_forth_leave_few_eras() {
 
 proptest! {
     #[test]
-    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..21u8, 0..90u64, 0..90u64), 0..120)) {
+    fn forgetting_eras_changes_no_record(steps in prop::collection::vec((0..22u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut forgetful, mut mindful) = (Shard::new(), Shard::new());
         // Every record that was ever stored, as if its channel had lain dormant since.
         let mut dormant = Vec::new();
@@ -376,11 +376,17 @@ proptest! {
                 9 => ("resume", [token, 0, 0]),
                 15 | 16 => ("create", [a, b, 0]),
                 17 | 18 => ("suspend_all_until", [now + 1 + a, 0, 0]),
+                21 => {
+                    let Era { topic, lead, .. } = mindful.eras.present().clone();
+                    forgetful.eras.begin_era_after_leap(now, a);
+                    mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead, leap: a });
+                    ("at", [now + a, 0, 0])
+                }
                 19 | 20 => {
                     let lead = (a % 3 != 0).then_some(super::Lead { millis: a, shrinks_from: now * (b % 2) });
                     let topic = mindful.eras.topic().clone();
                     forgetful.eras.begin_era_with(topic.clone(), lead, now);
-                    mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
+                    mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead, leap: 0 });
                     ("at", [now, 0, 0])
                 }
                 _ => {
@@ -390,7 +396,7 @@ proptest! {
                     if topic != *mindful.eras.topic() {
                         forgetful.eras.change(&topic, now);
                         let lead = mindful.eras.present().lead;
-mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
+                        mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead, leap: 0 });
                     }
                     ("at", [now, 0, 0])
                 }
@@ -406,7 +412,7 @@ mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
 
     /// A recount writes only a record that is in use. Settings may change again before its eras are forgotten.
     #[test]
-    fn forgetting_eras_after_a_recount_changes_no_record(steps in prop::collection::vec((0..23u8, 0..90u64, 0..90u64), 0..120)) {
+    fn forgetting_eras_after_a_recount_changes_no_record(steps in prop::collection::vec((0..24u8, 0..90u64, 0..90u64), 0..120)) {
         let (mut forgetful, mut mindful, mut recounted, mut last_group) = (Shard::new(), Shard::new(), 0, 1);
         for (kind, a, b) in steps {
             let (record, token, now) = (mindful.record(), mindful.tokens, mindful.now);
@@ -420,6 +426,12 @@ mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead });
                 8 => ("lease", [1 + a, 0, 0]),
                 9 => ("create", [a, b, 0]),
                 19 | 20 => ("suspend_all_until", [now + 1 + a, 0, 0]),
+                23 => {
+                    for shard in [&mut forgetful, &mut mindful] {
+                        shard.eras.begin_era_after_leap(now, a);
+                    }
+                    ("at", [now + a, 0, 0])
+                }
                 21 | 22 => {
                     let lead = (a % 3 != 0).then_some(super::Lead { millis: 9 * a, shrinks_from: now * (b % 2) });
                     for shard in [&mut forgetful, &mut mindful] {

@@ -70,10 +70,11 @@ impl LeaderContext<'_> {
     /// Whether spans may be counted from [`Self::time`]. After a pause that is behind, and they would end early.
     #[inline]
     pub fn knows_time(&mut self) -> bool {
-        if self.view.clock.has_walls_behind() || self.term.awaits_lead() {
+        let clock = &self.view.clock;
+        if clock.has_walls_behind() || clock.leapt_to > self.state.summary.time || self.term.stands_still() {
             self.time();
         }
-        self.view.clock.is_settled(self.now) && !self.term.awaits_lead()
+        self.view.clock.is_settled(self.now) && !self.term.stands_still()
     }
 
     /// Whether no other leader can have answered a call that stops deliveries.

@@ -18,6 +18,7 @@ const REPEAT_GAP: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Leaps {
     proposed_lead: Option<Lead>,
+    has_proposed_leap: bool,
     may_repeat_at: Instant,
 }
 
@@ -27,6 +28,12 @@ impl Leaps {
         if cx.shard == ShardId::CONTROL || !cx.view.clock.is_settled(cx.now) {
             return;
         }
+        cx.time();
+        let leap = cx.term.unlogged_leap();
+        if let Some(to) = leap.filter(|_| !self.has_proposed_leap) {
+            cx.proposals.push(Command::LeapTo(to), cx.now);
+        }
+        self.has_proposed_leap = leap.is_some();
         let (time, logged) =
             (cx.running_time(), self.proposed_lead.unwrap_or(cx.state.summary.lead.unwrap_or_default()));
         let expected = logged.at_log_time(time);

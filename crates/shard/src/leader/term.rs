@@ -37,6 +37,8 @@ pub struct Term {
     last_time: LogTime,
     /// The lead that the log had when the time began to stand still for a greater one.
     outdated_lead: Option<Lead>,
+    /// The time to which the clock has followed a leap that the log has yet to be told of.
+    unlogged_leap: Option<LogTime>,
     pub evidence: Evidence,
 }
 
@@ -54,6 +56,7 @@ impl Term {
             is_log_ahead: false,
             last_time: 0,
             outdated_lead: None,
+            unlogged_leap: None,
             evidence: Evidence::default(),
         }
     }
@@ -113,7 +116,7 @@ impl Term {
     /// The present on the log's clock, which is never ahead of the true time.
     ///
     /// Clocks may have been set back while the shard had no running leader. The time then stands still until the log has the
-    /// new [`Lead`], or a jump over that gap would end what is no longer due.
+    /// new [`Lead`], or a jump over that gap would end what is no longer due. So it does before a leap ahead is followed.
     pub fn time(&mut self, summary: &Summary, clock: &Clock, wall: LogTime, now: Instant) -> LogTime {
         let (last, next) =
             (self.last_time.max(summary.time), self.running_time(summary.time, clock, wall, now));
@@ -123,14 +126,21 @@ impl Term {
             // Clocks that keep going back must not stop the time for good.
             && (!self.is_announced || self.outdated_lead.is_none_or(|outdated| outdated == lead));
         self.outdated_lead = must_stand.then_some(lead);
-        self.last_time = if must_stand { last } else { next };
+        let has_leapt = next > last + LEAD_TOLERANCE
+            && (last + FAR_AHEAD + 1..=next + FAR_AHEAD).contains(&clock.leapt_to);
+        self.unlogged_leap = has_leapt.then_some(next.min(clock.leapt_to));
+        self.last_time = if self.stands_still() { last } else { next };
         self.last_time
     }
 
     /// Whether [`Self::time`] has stood still at its last reading.
     #[inline]
-    pub fn awaits_lead(&self) -> bool {
-        self.outdated_lead.is_some()
+    pub fn stands_still(&self) -> bool {
+        self.outdated_lead.is_some() || self.unlogged_leap.is_some()
+    }
+
+    pub fn unlogged_leap(&self) -> Option<LogTime> {
+        self.unlogged_leap
     }
 
     /// What [`Self::time`] is unless it stands still. It goes on even if the log was once stamped too far ahead, but slowly,

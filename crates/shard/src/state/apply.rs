@@ -423,6 +423,11 @@ impl State {
                     self.spread_lead();
                     observer.groups_removed(self, &[]);
                 }
+                Command::LeapTo(time) => {
+                    self.leap_to(time);
+                    self.latest = self.latest.max(time);
+                    observer.groups_removed(self, &[]);
+                }
                 Command::TimesOfDay(topic) => {
                     self.summary.eras_mut(topic).into_iter().for_each(|eras| eras.has_times_of_day = true);
                     if self.summary.lead.is_some() {

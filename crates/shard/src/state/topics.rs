@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use prost::Message;
 use runnel_model::channel::Eras;
-use runnel_model::ids::{GroupId, TopicId};
-use runnel_model::summary::Summary;
+use runnel_model::ids::{GroupId, LogTime, TopicId};
+use runnel_model::summary::{Doubt, Summary};
 use runnel_proto::wire::{Cluster, ClusterDiff, Group, Topic};
 
 use super::State;
+use super::unsaved::UnsavedParts;
 
 impl State {
     /// The topics that may have gained channels since this same state had applied an entry, if it can still tell.
@@ -69,11 +70,21 @@ impl State {
         let Summary { lead, time, topics, .. } = &mut self.summary;
         for eras in topics.iter_mut().filter(|eras| eras.has_times_of_day && eras.present().lead != *lead) {
             eras.begin_era_with(eras.topic().clone(), *lead, *time);
-            // No description or split has this version, so an earlier recount is never taken for this one.
-            eras.stats.restart(1 << 63 | u64::from(eras.number()));
-            self.unsaved_parts.stats_changed(eras);
-            self.unsaved_parts.topics_changed(eras.encoded_len());
+            recount(eras, &mut self.unsaved_parts);
         }
+    }
+
+    /// Moves the log's time ahead. Each topic begins an era, on entering which a record puts its spans off by as much.
+    pub(super) fn leap_to(&mut self, time: LogTime) {
+        let from = self.summary.time;
+        let Some(width) = time.checked_sub(from).filter(|&width| width != 0) else { return };
+        for eras in self.summary.topics.iter_mut().filter(|eras| eras.stats.may_have_names(from)) {
+            eras.begin_era_after_leap(from, width);
+            recount(eras, &mut self.unsaved_parts);
+        }
+        // Messages keep their dates, but their history now counts from later.
+        self.summary.note_doubt(Doubt { until: time, width });
+        self.summary.time = time;
     }
 
     fn change_topic(&mut self, at: usize, topic: &Topic) {
@@ -97,4 +108,12 @@ impl State {
             eras.stats.reset(self.summary.topics_version, new_groups);
         }
     }
+}
+
+/// Counts a topic again, whose era the clocks have ended.
+fn recount(eras: &mut Eras, unsaved: &mut UnsavedParts) {
+    // No description or split has this version, so an earlier recount is never taken for this one.
+    eras.stats.restart(1 << 63 | u64::from(eras.number()));
+    unsaved.stats_changed(eras);
+    unsaved.topics_changed(eras.encoded_len());
 }

@@ -657,3 +657,36 @@ fn clocks_that_are_set_right_while_no_node_runs_end_nothing_that_was_due_meanwhi
         }
     }
 }
+
+#[test]
+fn spans_keep_their_lengths_when_a_leap_ahead_is_followed() {
+    for (nodes, leaping) in [(1, &ALL[..1]), (3, &ALL[1..]), (3, &ALL[..])] {
+        unjudged(nodes, |world, client| {
+            let (stream, timed) = (Subject::new("streams", "answer"), Subject::new("default", "timed"));
+            let (message, ends) = (world.sent(client), world.now() + seconds(620));
+            suspend(world, client, &chat(), Suspension::For(seconds(620)));
+            suspend(world, client, &timed, Suspension::Until(EPOCH + ends + seconds(86_410)));
+            let hold = world.attached(client);
+            step_clocks(world, leaping, DAY_MS);
+            world.run_for(ends - seconds(40) - world.now());
+            let form = Some(Form { expiry: Some(Expiry::Ttl(45_000)), ..Form::default() });
+            let create = Box::new(Append { form, ..Append::default() });
+            let create = world.call(client, &stream, None, |it| Operation::Append(it, create));
+            world.outcome(create).unwrap();
+            let send = world.send(client, &stream, 1);
+            world.outcome(send).unwrap();
+
+            assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+            let read = world.call(client, &stream, None, |it| Operation::Read(it, Start::Oldest, 9));
+            assert!(matches!(world.outcome(read), Ok(Reply::Page(page)) if page.messages.len() == 1));
+            assert_comes_at(world, ends + seconds(5), |world| {
+                !world.inspect(client, &stream).unwrap().exists
+            });
+            assert_comes_at(world, ends + seconds(10), |world| {
+                world.inspect(client, &timed).unwrap().groups[0].paused.unwrap_or_default().suspended_until
+                    == 0
+            });
+            assert_log_error(world, client, DAY_MS);
+        });
+    }
+}
