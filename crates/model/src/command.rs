@@ -108,6 +108,11 @@ pub enum Command<'a> {
     TimesOfDay(TopicId),
     /// The log follows clocks that have leapt ahead to this time. No time has passed, so every span keeps what is left of it.
     LeapTo(u64),
+    /// Every leap ahead from this time on was false.
+    NoLeapSince(u64),
+    /// Takes every suspension so far for one until a time, unless the shard marks those already. It comes first in a new
+    /// shard, and otherwise before the first lead.
+    MarkTimesOfDay,
     Call(Origin, Action<'a>),
 }
 
@@ -205,6 +210,8 @@ mod tag {
     pub const LEAD: u8 = 74;
     pub const TIMES_OF_DAY: u8 = 75;
     pub const LEAP_TO: u8 = 65;
+    pub const NO_LEAP_SINCE: u8 = 66;
+    pub const MARK_TIMES_OF_DAY: u8 = 67;
     pub const DISK_FULL: u8 = 30;
     pub const RELEASE: u8 = 40;
     /// Precedes the tag of a call whose `Origin::previous` is not 0, so that other calls pay nothing for it.
@@ -388,6 +395,11 @@ impl<'a> Command<'a> {
                 out.push(tag::LEAP_TO);
                 out.number(time);
             }
+            Command::NoLeapSince(time) => {
+                out.push(tag::NO_LEAP_SINCE);
+                out.number(time);
+            }
+            Command::MarkTimesOfDay => out.push(tag::MARK_TIMES_OF_DAY),
             Command::ClocksAgree => out.push(tag::CLOCKS_AGREE),
             Command::Lead(Lead { millis, shrinks_from }) => {
                 out.push(tag::LEAD);
@@ -556,6 +568,8 @@ impl<'a> Command<'a> {
             tag::DATED_EARLY => return Ok(Command::DatedEarly(reader.number()?, reader.number()?)),
             tag::DATED_IN_LEAP => return Ok(Command::DatedInLeap(reader.number()?, reader.number()?)),
             tag::LEAP_TO => return Ok(Command::LeapTo(reader.number()?)),
+            tag::NO_LEAP_SINCE => return Ok(Command::NoLeapSince(reader.number()?)),
+            tag::MARK_TIMES_OF_DAY => return Ok(Command::MarkTimesOfDay),
             tag::CLOCKS_AGREE => return Ok(Command::ClocksAgree),
             tag::LEAD => {
                 return Ok(Command::Lead(Lead { millis: reader.number()?, shrinks_from: reader.number()? }));
@@ -860,6 +874,8 @@ mod tests {
                 Command::DatedInLeap(a, b),
                 Command::ClocksAgree,
                 Command::LeapTo(a),
+                Command::NoLeapSince(a),
+                Command::MarkTimesOfDay,
                 Command::Lead(Lead { millis: a, shrinks_from: b }),
                 Command::TimesOfDay(TopicId(a as u32)),
                 Command::OnBehalfOf(SubjectId(a)),

@@ -93,6 +93,9 @@ pub struct SavedClock {
     /// The time to which the cluster has last followed a lasting leap ahead, or 0.
     #[prost(uint64, tag = "11")]
     pub leapt_to: u64,
+    /// From this time on, the node's bounds have not moved towards wall clocks that were ahead.
+    #[prost(uint64, tag = "12")]
+    pub steady_since: u64,
 }
 
 /// A node's word on how far its wall clock is outside its bounds on the time of day.

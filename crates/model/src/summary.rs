@@ -104,6 +104,9 @@ pub struct Summary {
     /// How far `time` may be ahead of the time of day.
     #[prost(message, optional, tag = "73")]
     pub lead: Option<Lead>,
+    /// Whether every time of day in the shard is marked as one. Format 6 marked none.
+    #[prost(bool, tag = "265")]
+    pub marks_times_of_day: bool,
     /// A replica's disk is nearly full, so calls that would create a record are refused.
     #[prost(bool, tag = "30")]
     pub disk_full: bool,

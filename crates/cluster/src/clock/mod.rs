@@ -149,6 +149,8 @@ pub struct Clock {
     pub leapt_to: LogTime,
     /// Whether the present vote includes clocks that have served their quarantine outside the bounds.
     follows_leap: bool,
+    /// From this time on, the bounds have not moved towards wall clocks that were ahead.
+    steady_since: LogTime,
 }
 
 impl Clock {
@@ -158,7 +160,7 @@ impl Clock {
     pub fn restore(saved: Option<SavedClock>, boot: Option<Boot>, now: Instant) -> Clock {
         let (Some(saved), Some(boot)) = (saved, boot) else { return Clock::default() };
         let at = saved.uptime_micros as Micros - span_micros(boot.uptime_at_zero);
-        let SavedClock { powered_on_at, leapt_to, .. } = saved;
+        let SavedClock { powered_on_at, leapt_to, steady_since, .. } = saved;
         if saved.boot != boot.id || at > micros(now) {
             return Clock { has_rebooted: true, powered_on_at, leapt_to, ..Clock::default() };
         }
@@ -182,6 +184,7 @@ impl Clock {
             walls,
             powered_on_at,
             leapt_to,
+            steady_since,
             ..Clock::default()
         }
     }
@@ -201,6 +204,7 @@ impl Clock {
             wall_errors: self.walls.errors(),
             powered_on_at: self.powered_on_at,
             leapt_to: self.leapt_to,
+            steady_since: self.steady_since,
         })
     }
 
@@ -305,9 +309,10 @@ impl Clock {
         self.walls.behind != 0
     }
 
-    /// Whether neither this node's wall clock nor most others have leapt ahead.
-    pub fn has_no_walls_ahead(&self) -> bool {
-        self.walls.ahead == 0 && self.leap_millis() <= 0
+    /// If neither this node's wall clock nor most others are ahead of the log's `time`, the time from which every leap ahead has come back.
+    pub fn leaps_refuted_since(&self, time: LogTime, now: Instant) -> Option<LogTime> {
+        let agree = self.walls.ahead == 0 && self.leap_millis() <= 0;
+        (agree && self.leapt_to <= time && self.doubt(time, now) == 0).then_some(self.steady_since)
     }
 
     /// By how many milliseconds the log's `time` may be ahead of the true time. Clocks that have leapt back may have been
@@ -442,8 +447,10 @@ impl Clock {
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
     pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         if !self.is_set {
-            let own = self.bounds.take().filter(|_| self.can_reckon()).map(|_| self.reckoning);
+            let before = self.bounds.take();
+            let own = before.filter(|_| self.can_reckon()).map(|_| self.reckoning);
             self.start_provisionally_from(earliest, latest, since);
+            self.note_step(before);
             // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
             let theirs = self.reckoning;
             self.reckoning = own.filter(|it| it.widened(JUMP).agrees_with(theirs)).unwrap_or(theirs);
@@ -750,8 +757,18 @@ impl Clock {
             self.powered_on_at = self.wall().max(self.powered_on_at.saturating_add(1));
         }
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
-        self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
+        let before = self.bounds.replace(Bounds { interval, updated_at, wall_offset, is_backed: false });
         (self.is_set, self.has_stalled) = (true, false);
+        self.note_step(before);
+    }
+
+    /// Call when the bounds have changed. A step that makes up most of a leap ends it, although no clock has come back.
+    fn note_step(&mut self, before: Option<Bounds>) {
+        let [before, after] =
+            [before, self.bounds].map(|it| it.map_or(0, |it| time(it.at(self.own.at).least, self.own.at)));
+        if self.steady_since == 0 || after > before + (self.walls.last_ahead / 2).max(NEAR as u64 / 1_000) {
+            self.steady_since = after;
+        }
     }
 }
 

@@ -44,6 +44,8 @@ pub struct Walls {
     pub(super) behind: u64,
     /// By how many they are ahead of the latest bounds.
     pub(super) ahead: u64,
+    /// What that last was, when it was not 0.
+    pub(super) last_ahead: u64,
 }
 
 impl Walls {
@@ -133,6 +135,9 @@ impl Walls {
             is_undecided |= (1..=middle).contains(&sizes.len()) && 2 * against < members;
             sizes.get(middle).copied().unwrap_or(0)
         });
+        if self.ahead != 0 {
+            self.last_ahead = self.ahead;
+        }
         is_undecided
     }
 }

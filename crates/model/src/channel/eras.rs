@@ -35,6 +35,9 @@ pub struct Era {
     /// By how many milliseconds the log's time leapt ahead as the era began.
     #[prost(uint64, tag = "5")]
     pub leap: u64,
+    /// Whether every suspension from before the era counts as one until a time of day.
+    #[prost(bool, tag = "6")]
+    pub marks_times: bool,
 }
 
 /// A list that its copies share until one of them changes. Each checkpoint copies and compares every topic's eras.
@@ -96,10 +99,7 @@ pub struct Eras {
 impl Eras {
     /// The eras of a new topic.
     pub fn new(topic: Topic, now: LogTime) -> Eras {
-        Eras {
-            all: SharedEras(vec![Era { from: now, topic, forgotten: 0, lead: None, leap: 0 }].into()),
-            ..Eras::default()
-        }
+        Eras { all: SharedEras(vec![Era { from: now, topic, ..Era::default() }].into()), ..Eras::default() }
     }
 
     /// A copy whose stats are empty.
@@ -168,20 +168,27 @@ impl Eras {
 
     /// The same, with another lead.
     pub fn begin_era_with(&mut self, topic: Topic, lead: Option<Lead>, now: LogTime) {
-        self.push_era(topic, lead, 0, now);
+        self.push_era(Era { from: now, topic, lead, ..Era::default() });
     }
 
     /// The same, as the log's time leaps ahead by `leap` milliseconds.
     pub fn begin_era_after_leap(&mut self, now: LogTime, leap: u64) {
-        self.push_era(self.topic().clone(), self.present().lead, leap, now);
+        self.push_era(Era { from: now, leap, marks_times: false, ..self.present().clone() });
     }
 
-    fn push_era(&mut self, topic: Topic, lead: Option<Lead>, leap: u64, now: LogTime) {
+    /// The same, for a topic whose records may have times of day that are not marked as such.
+    pub fn begin_era_marking_times(&mut self, now: LogTime) {
+        self.has_times_of_day = true;
+        self.push_era(Era { from: now, leap: 0, marks_times: true, ..self.present().clone() });
+    }
+
+    fn push_era(&mut self, era: Era) {
+        let now = era.from;
         self.outlived_before = self.outlived_before.max(now.saturating_sub(self.topic().history));
         let ended = self.all.last_mut().expect("a topic has an era");
         ended.topic.groups.iter_mut().for_each(|group| group.name = Default::default());
         let forgotten = self.present().forgotten;
-        self.all.push(Era { from: now, topic, forgotten, lead, leap });
+        self.all.push(Era { forgotten, ..era });
         self.forget_outdone();
     }
 
@@ -204,7 +211,7 @@ impl Eras {
             if !ended.topic.groups.iter().all(|group| had_group(group.id))
                 || ended.topic.groups.is_empty() && !earlier.topic.groups.is_empty()
                 || earlier_end.saturating_sub(earlier.topic.idle) > end.saturating_sub(ended.topic.idle)
-                || earlier.leap | ended.leap != 0
+                || [&*earlier, &*ended].iter().any(|it| it.leap != 0 || it.marks_times)
                 || ended.lead.is_some_and(|it| earlier.lead != ended.lead && it.millis > end - earlier_end)
             {
                 return;

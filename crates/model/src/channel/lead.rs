@@ -40,6 +40,17 @@ impl Lead {
 }
 
 impl Record {
+    /// Takes each suspension for one until a time of day. One that was for a duration may then end late.
+    pub(super) fn mark_suspensions_as_times(&mut self) {
+        for cursor in &mut self.cursors {
+            cursor.until_time = cursor.until_time.max(cursor.suspended_until);
+            cursor.is_operator_s_time = cursor.operator_suspended_until != 0;
+        }
+        if self.suspended_without_groups_until != 0 {
+            self.overtime_without_groups.get_or_insert(0);
+        }
+    }
+
     /// Keeps what is left of each span, as the log's time leaps ahead by so many milliseconds.
     pub(super) fn put_spans_off(&mut self, leap: u64) {
         let put_off = |time: &mut LogTime| *time = if *time == 0 { 0 } else { time.saturating_add(leap) };

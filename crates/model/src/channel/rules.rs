@@ -118,6 +118,9 @@ impl Record {
             if let Some(next) = eras.get(at + 1) {
                 self.age(&era.topic, next.from);
                 self.put_spans_off(next.leap);
+                if next.marks_times {
+                    self.mark_suspensions_as_times();
+                }
             }
         }
     }

@@ -379,14 +379,14 @@ proptest! {
                 21 => {
                     let Era { topic, lead, .. } = mindful.eras.present().clone();
                     forgetful.eras.begin_era_after_leap(now, a);
-                    mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead, leap: a });
+                    mindful.eras.all.push(Era { from: now, topic, lead, leap: a, ..Era::default() });
                     ("at", [now + a, 0, 0])
                 }
                 19 | 20 => {
                     let lead = (a % 3 != 0).then_some(super::Lead { millis: a, shrinks_from: now * (b % 2) });
                     let topic = mindful.eras.topic().clone();
                     forgetful.eras.begin_era_with(topic.clone(), lead, now);
-                    mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead, leap: 0 });
+                    mindful.eras.all.push(Era { from: now, topic, lead, ..Era::default() });
                     ("at", [now, 0, 0])
                 }
                 _ => {
@@ -396,7 +396,7 @@ proptest! {
                     if topic != *mindful.eras.topic() {
                         forgetful.eras.change(&topic, now);
                         let lead = mindful.eras.present().lead;
-                        mindful.eras.all.push(Era { from: now, topic, forgotten: 0, lead, leap: 0 });
+                        mindful.eras.all.push(Era { from: now, topic, lead, ..Era::default() });
                     }
                     ("at", [now, 0, 0])
                 }
@@ -520,5 +520,22 @@ proptest! {
         if let Ok(mut record) = Record::decode(&bytes) {
             record.settle(&Eras::new(topic(5, 5, 1), 0), 9, |_| false);
         }
+    }
+}
+
+#[test]
+fn an_unmarked_suspension_follows_the_lead_once_times_of_day_have_been_marked() {
+    let mut shard = Shard::new();
+    let now = shard.now;
+    shard.act("suspend_all", [now + 10, 0, 0]).unwrap();
+    shard.eras.begin_era_marking_times(now);
+    shard.eras.begin_era_with(
+        shard.eras.topic().clone(),
+        Some(super::Lead { millis: 50, shrinks_from: 0 }),
+        now,
+    );
+    for (passed, is_suspended) in [(59, true), (60, false)] {
+        shard.now = now + passed;
+        assert_eq!(shard.record().is_suspended(), is_suspended);
     }
 }

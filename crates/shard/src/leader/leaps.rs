@@ -43,14 +43,18 @@ impl Leaps {
             let shrinks = millis != 0 && (millis..millis + 2 * LEAD_TOLERANCE).contains(&expected);
             let lead =
                 *self.proposed_lead.insert(Lead { millis, shrinks_from: if shrinks { time } else { 0 } });
+            if !cx.state.summary.marks_times_of_day {
+                cx.proposals.push(Command::MarkTimesOfDay, cx.now);
+            }
             cx.proposals.push(Command::Lead(lead), cx.now);
         }
         if cx.now >= self.may_repeat_at
-            && cx.view.clock.has_no_walls_ahead()
-            && cx.state.summary.leap_dates.iter().any(|period| period.is_refuted_at(time))
+            && let Some(since) = cx.view.clock.leaps_refuted_since(time, cx.now)
+            && cx.state.summary.leap_dates.iter().any(|it| it.from >= since || it.is_refuted_at(time))
         {
             self.may_repeat_at = cx.now + REPEAT_GAP;
             cx.proposals.push(Command::ClocksAgree, cx.now);
+            cx.proposals.push(Command::NoLeapSince(since), cx.now);
         }
     }
 

@@ -132,6 +132,9 @@ impl Topics {
 
     #[cold]
     fn log_newest_topics(&mut self, cx: &mut LeaderContext) {
+        if self.logged_topics_version(cx) == 0 {
+            cx.proposals.push(Command::MarkTimesOfDay, cx.now);
+        }
         let update = Update::new(&cx.view.cluster, cx.state.summary.topics_version);
         cx.quotas.room.count_topics(cx.shard, update.bytes(), cx.now);
         self.log_topics(&update, cx);

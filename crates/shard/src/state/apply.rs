@@ -423,6 +423,12 @@ impl State {
                     self.spread_lead();
                     observer.groups_removed(self, &[]);
                 }
+                Command::NoLeapSince(time) => self.summary.leap_dates.retain(|it| it.from < time),
+                Command::MarkTimesOfDay => {
+                    if self.mark_times_of_day() {
+                        observer.groups_removed(self, &[]);
+                    }
+                }
                 Command::LeapTo(time) => {
                     self.leap_to(time);
                     self.latest = self.latest.max(time);

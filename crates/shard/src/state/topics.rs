@@ -74,6 +74,18 @@ impl State {
         }
     }
 
+    /// Lets the lead reach all that may be a time of day, once. Says whether any topic has begun an era for that.
+    pub(super) fn mark_times_of_day(&mut self) -> bool {
+        let Summary { marks_times_of_day, time, topics, .. } = &mut self.summary;
+        let (is_done, mut has_begun) = (std::mem::replace(marks_times_of_day, true), false);
+        for eras in topics.iter_mut().filter(|eras| !is_done && eras.stats.may_have_names(*time)) {
+            eras.begin_era_marking_times(*time);
+            recount(eras, &mut self.unsaved_parts);
+            has_begun = true;
+        }
+        has_begun
+    }
+
     /// Moves the log's time ahead. Each topic begins an era, on entering which a record puts its spans off by as much.
     pub(super) fn leap_to(&mut self, time: LogTime) {
         let from = self.summary.time;

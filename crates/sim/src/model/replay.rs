@@ -216,6 +216,7 @@ impl Replay {
             Command::OnBehalfOf(_) | Command::Archive(..) | Command::Packed { .. } => {}
             Command::Resealed(_) | Command::Discount(..) => {}
             Command::Unpaid(_) => unreachable!("only plain sends have a subject here"),
+            Command::NoLeapSince(_) | Command::MarkTimesOfDay => {}
             Command::LeapTo(_) => unreachable!("no run that is judged has a lasting leap"),
             Command::Lead(lead) => {
                 self.lead = lead;
