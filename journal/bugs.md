@@ -780,3 +780,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2654](2654-a-recount-forgot-the-last-count.md) A recount forgot the last count.
 - [2655](2655-a-followed-leap-ended-spans.md) A leap ahead that was followed ended spans early.
 - [2656](2656-a-blurred-reading-backed-a-drifted-clock.md) A blurred reading backed a drifted clock.
+- [2657](2657-a-false-leap-widened-reads-for-good.md) A false leap widened reads for good.
+- [2658](2658-format-6-s-times-ignored-corrected-clocks.md) Format 6's times of day ignored corrected clocks.
+- [2659](2659-senders-waited-for-the-bucket-after-each-race.md) Senders waited for the bucket after each race.
+- [2660](2660-limits-of-clocks-and-buckets-checked.md) The remaining limits of clocks, buckets and counts, checked.

@@ -696,11 +696,13 @@ impl Clock {
             self.outvote_wall();
         }
         self.has_drifted |= self.reckons() && !self.reckoning.agrees_with(Interval { least, most });
+        // If this node's clock is a wrong one, half of the others include a right one. So one blurred reading lengthens nothing.
+        let others = voters.iter().filter(|it| self.has_drifted && it.trust == Trust::Right);
+        let mut others = Vec::from_iter(others.map(|it| it.interval.most.max(least) + NEAR));
+        others.sort_unstable();
+        let latest = others.get(others.len().saturating_sub(1) / 2).map_or(latest, |&it| it.min(latest));
         // A reading that was long on its way says little. If this node's clock fits it, that need not lengthen suspensions.
-        // One that has drifted goes by the peer's that fits best, or it would take a blurred reading for support.
-        let right = voters.iter().filter(|it| self.has_drifted && it.trust == Trust::Right);
-        let sound = self.sound_vote().map(|own| own.most).or_else(|| right.map(|it| it.interval.most).min());
-        let fitting = sound.map(|most| most.max(least) + NEAR);
+        let fitting = self.sound_vote().map(|own| own.most.max(least) + NEAR);
         // But this node's clock may have lost as much as a link's delay, unseen. So over very slow links they are lengthened.
         let floor = latest - HIDDEN_LOSS;
         self.narrow_with_own(least, most, fitting.map_or(latest, |it| it.min(latest)), floor);

@@ -390,4 +390,22 @@ mod tests {
         }
         assert_eq!(Vec::from_iter(heard.into_values()), [256; 2 * MAX_SHARDS as usize]);
     }
+
+    /// A known issue. A distant seat gets a heartbeat each second.
+    #[test]
+    #[should_panic(expected = "some shards wait for their turn")]
+    fn every_count_reaches_a_seat_within_two_heartbeats() {
+        let (mut usages, mut told) = (Usages::default(), BTreeSet::new());
+        let topics = Vec::from_iter((0..1_000).map(|topic| (topic, 1)));
+        for shard in 1..=100 {
+            let usage = holding(shard, 1, &topics);
+            usages.own.insert(shard, Counted { usage, space: SpaceId(shard), limited_version: 0 });
+        }
+        for _ in 0..2 {
+            let counts = usages.to_tell(NodeId(1));
+            usages.told(NodeId(1), &counts);
+            told.extend(counts.iter().map(|it| it.shard));
+        }
+        assert_eq!(told.len(), 100, "some shards wait for their turn");
+    }
 }

@@ -27,7 +27,8 @@ impl Conversation {
         let (topic, name) = (self.topic.clone(), self.name.clone());
         let patience = PATIENCE.min(topic.io.deadline().saturating_duration_since(topic.io.now()) / 2);
         let mut load = pin!(Conversation::loaded(&topic, &name, want));
-        let early = topic.io.within(patience, &mut load).await;
+        // A write that has lost a race does not wait for the bucket again.
+        let early = if self.lacks_cold_records { None } else { topic.io.within(patience, &mut load).await };
         if early
             .as_ref()
             .is_none_or(|it| it.as_ref().is_err_and(|failure| failure.code() == Code::Unavailable))
@@ -41,6 +42,7 @@ impl Conversation {
                     (Transcript::after(committed.unwrap_or_default()), info.generation);
                 self.catch_up().await?;
                 self.note_standing(&info);
+                self.lacks_cold_records = true;
                 return Ok(false);
             }
         }

@@ -41,6 +41,8 @@ pub struct Conversation {
     output_read: Option<OutputRead>,
     standing: Standing,
     shared: Option<Arc<Shared>>,
+    /// Whether it has only the uncommitted records, because the bucket held the others up.
+    lacks_cold_records: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +79,7 @@ impl Conversation {
             output_read,
             standing,
             shared,
+            lacks_cold_records: false,
         }
     }
 
