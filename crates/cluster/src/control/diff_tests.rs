@@ -12,7 +12,7 @@ fn named(number: u32) -> TopicChange {
 }
 
 fn log(cluster: &mut Cluster, kind: Kind) -> Result<(), Code> {
-    apply(cluster, &encode(&Admin { kind: Some(kind) })).map(drop).map_err(|error| error.code())
+    apply(cluster, &encode(&Admin { kind: Some(kind) }, |_| None)).map(drop).map_err(|error| error.code())
 }
 
 /// Takes one of many kinds of step, which may be refused.
