@@ -7,8 +7,8 @@
 **Fix.** Once a client joins a pool or serves turns, the Python and TypeScript libraries catch SIGTERM unless the application does. They close those clients, for up to 2 s, and raise the signal again.
 
 **What is left.** Go cannot ask whether the application has called `signal.Notify`. A library that raised the signal again would give such an application a second one, which commonly means "quit now", and one that did not would keep all others alive.
-In Rust, tokio and signal-hook call the handler that they replace and share one among all their users, so a library cannot see through them whether the application wants the signal either.
-So there the application closes its client, as those languages expect. Python lets only the main thread set a handler. Nothing can announce SIGKILL.
+In Rust a handler could check with `sigaction` that nobody has replaced it. That needs unsafe code in the library, and was not tried. `sigterm_costs_a_rust_worker_s_job_no_attempt` is expected to fail.
+Python lets only the main thread set a handler. Nothing can announce SIGKILL.
 
 **Tests.** `test_sigterm_ends_a_worker_and_costs_no_attempt`, and "SIGTERM costs no attempt" in TypeScript.
 

@@ -292,3 +292,28 @@ async fn a_large_pool_s_only_idle_member_gets_the_jobs_of_every_shard() {
         finish(borrow(&mut workers[0]).await).await;
     }
 }
+
+/// This bug is open, and is among the known issues. The test runs itself as the worker.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "SIGTERM has cost an attempt")]
+async fn sigterm_costs_a_rust_worker_s_job_no_attempt() {
+    const SERVERS: &str = "SERVERS_OF_THE_WORKER";
+    if let Ok(servers) = std::env::var(SERVERS) {
+        let builder = runnel_client::Client::builder().servers([servers]).deadline(PATIENCE);
+        let client = builder.connect().await.unwrap();
+        let _loan = borrow(&mut client.join(Pool::new()).unwrap()).await;
+        println!("borrowed");
+        return tokio::time::sleep(PATIENCE).await;
+    }
+    let cluster = Cluster::start(1);
+    let client = cluster.client().await;
+    send_numbers(&client, "job", 1).await;
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", "pools::sigterm_costs_a_rust_worker_s_job_no_attempt", "--nocapture"]);
+    let mut worker = program::Running::start(command.env(SERVERS, cluster.addresses()[0].to_string()));
+    worker.read_until("borrowed");
+    worker.signal(rustix::process::Signal::TERM);
+    let _loan = borrow(&mut client.join(Pool::new()).unwrap()).await;
+    let paused = client.inspect("job").await.unwrap().groups[0].paused.unwrap();
+    assert_eq!(paused.attempts, 0, "SIGTERM has cost an attempt");
+}

@@ -684,6 +684,20 @@ fn a_channel_whose_suspension_has_ended_takes_at_most_one_early_turn_after_a_fai
     });
 }
 
+/// This bug is open, and is among the known issues.
+#[test]
+#[should_panic(expected = "it became lendable last")]
+fn a_channel_whose_suspension_has_ended_stays_at_the_back_through_a_failover() {
+    play_so_often(1, with_short_memory, |world, client| {
+        ["a", "b"].iter().for_each(|name| send_to(world, client, name));
+        let suspend = |it| Operation::Suspend(it, Suspension::For(seconds(1)));
+        let call = world.call(client, &Subject::new("default", "a"), None, suspend);
+        world.outcome(call).unwrap();
+        world.run_for(seconds(2));
+        assert_eq!(served_after_a_failover(world, client, 2), ["b", "a"], "it became lendable last");
+    });
+}
+
 /// Has a new member serve one loan and leave, and gives the channel's name.
 fn serve_once(world: &mut World, client: ClientId, prefix: &str) -> String {
     let worker = world.join_pool(client, Terms { prefix: prefix.into(), ..one_at_a_time() });
