@@ -10,7 +10,7 @@ A prune is refused until an operator has claimed it with `--abandon-other-copies
 **Rejected.** To refuse after every moment in which no process ran would stop a single node's daily prune at each upgrade, and teach operators to pass the flag always.
 To keep pruned packs for some days only moves the loss to an original that stays off for longer.
 
-**Test.** The case `a-clone-of-stopped-machines-prunes-its-original`.
+**Test.** The case `a-clone-of-stopped-machines-prunes-its-original`. The test of format 6's cold history now prunes with the flag, since its folders are such a copy.
 
 **Cost.** After a power cut of all machines, or a single node's reboot, a prune needs that flag once.
 

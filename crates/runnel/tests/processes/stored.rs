@@ -226,7 +226,9 @@ async fn cold_history_of_format_6_reads_back_before_and_after_an_erase_and_a_pru
         until_healthy().await;
         let answers: Vec<Value> =
             serde_json::from_slice(&fs::read(root.join("answers.json")).unwrap()).unwrap();
-        for step in ["cluster status", "cluster erase --timeout 50s", "cluster prune-bucket"] {
+        // These folders are copies from another boot, so a prune needs an operator's word.
+        let prune = "cluster prune-bucket --abandon-other-copies";
+        for step in ["cluster status", "cluster erase --timeout 50s", prune] {
             run(bucket.introduce_to(&mut runnel(step))).await.ok();
             for answer in &answers {
                 let read = call(&format!("read {} --topic {}", answer["channel"], answer["topic"])).await;
