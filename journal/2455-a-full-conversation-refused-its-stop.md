@@ -8,7 +8,7 @@
 
 An independent test then used that headroom up with 4,200 steps. So no limit applies while the conversation is lent, or if the record ends a pause. That lets a sender store no more than before, since workers commit useless records, which then stay.
 
-**Still open** are `a-long-turn-without-a-server-refuses-its-stop` and `stops-pass-every-limit-on-unread`. Exempting all stops mended the first, and was undone, since it left the second without a bound.
+Exempting all stops was tried and undone, since it left them without a bound. [2806](2806-stops-at-a-limit.md) has the rest.
 
 **Cost.** One flag in the disk's and the nodes' formats.
 

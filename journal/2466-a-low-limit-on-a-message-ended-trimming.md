@@ -6,6 +6,6 @@
 
 **Fix.** It keeps as many of the latest ids and keys as fit, and an `ids` record takes more.
 
-**Still open** is `a-long-queue-outgrows-its-trim-record`. The record also names each turn that was queued at its cut. A later trim, with fewer behind it, succeeds.
+[2805](2805-a-long-queue-outgrew-its-trim-record.md) does the same for a long queue.
 
 **Test.** `test_a_trim_fits_in_a_topic_that_takes_only_small_messages`.

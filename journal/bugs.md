@@ -714,6 +714,11 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2468](2468-half-an-emoji-failed-every-later-turn.md) Half an emoji failed every later turn.
 - [2469](2469-a-new-task-did-not-wait-through-a-quota.md) A new task did not wait through a quota.
 - [2801](2801-runs-that-failed-or-were-left.md) Runs that failed or were left lost or gave away their approvals.
+- [2802](2802-readers-saw-the-adapters-tool-results.md) Readers saw the adapters' tool results.
+- [2803](2803-an-ag-ui-run-outlasted-a-logout.md) An AG-UI run outlasted a logout.
+- [2804](2804-reads-of-turns-outlasted-their-timeout.md) Reads of turns outlasted their timeout.
+- [2805](2805-a-long-queue-outgrew-its-trim-record.md) A long queue outgrew its trim record.
+- [2806](2806-stops-at-a-limit.md) Stops at a limit on what is unread.
 - [2470](2470-a-reply-without-a-name-answered-the-next-question.md) A reply without a name answered the next question.
 - [2471](2471-a-steps-end-overtook-its-usage.md) A step's end overtook its usage.
 - [2472](2472-caveats-of-turns-that-stay.md) Caveats of turns that stay.

@@ -17,7 +17,7 @@ import pytest
 from ag_ui import core
 from conftest import PATIENCE, Spawn, answering, latest, until
 from documented_server import AG_UI_AGENT
-from fastapi import FastAPI, HTTPException, Request
+from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from model_server import Json, StandIn, call, serving
 
 import runnel
@@ -90,7 +90,7 @@ async def test_the_documented_route_approves_a_call(model: StandIn, spawn: Spawn
             ("user", "Refund 7"),
             ("assistant", "Let me see. "),
             ("assistant", {"name": "refund", "arguments": '{"order": 7}'}),
-            ("tool", "Order 7 is refunded."),
+            ("tool", ""),
             ("assistant", "It is done."),
             ("user", "Thanks"),
             ("assistant", "Welcome."),
@@ -383,6 +383,50 @@ async def test_a_run_outlasts_neither_its_access_nor_its_conversation(
                     members.clear()
                 has_lost.set()
     assert f'"{ending}"' in rest and "secret" not in rest
+
+
+@pytest.mark.parametrize("login", ["middleware notes", "middleware refuses", "dependency refuses"])
+async def test_a_run_ends_at_a_logout(
+    login: str, runnel_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def answer(_: Turn) -> AsyncIterator[str]:
+        yield "first"
+        await until(lambda: not sessions)
+        yield "secret"
+
+    def require_login(request: Request) -> None:
+        if login == "dependency refuses" and request.headers["session"] not in sessions:
+            raise HTTPException(401)
+
+    monkeypatch.setattr("runnel.adapters._ag_ui_route.RECHECK_SECONDS", 0)
+    app, sessions, rest = FastAPI(dependencies=[Depends(require_login)]), {"1"}, ""
+    rule = (lambda request, _: hasattr(request.state, "user")) if login == "middleware notes" else "everybody"
+    connect = partial(runnel.Client, runnel_cluster.servers, timeout=PATIENCE)
+    chat = router(answer, authorize=rule, topic=uuid.uuid4().hex, connect=connect, deadline=PATIENCE)
+    app.include_router(chat, prefix="/chat")
+
+    @app.middleware("http")
+    async def log_in(request: Request, call_next: Any) -> Any:
+        if request.headers["session"] in sessions:
+            request.state.user = "ada"
+        elif login == "middleware refuses":
+            return Response(status_code=401)
+        return await call_next(request)
+
+    @app.post("/")
+    async def run(input: core.RunAgentInput) -> Any:
+        return await ag_ui.respond(chat.turns, f"ada/{input.thread_id}", input)
+
+    async with (
+        serving(app) as url,
+        httpx.AsyncClient(timeout=PATIENCE) as http,
+        http.stream("POST", url, json=RUN, headers={"session": "1"}) as response,
+    ):
+        async for line in response.aiter_lines():
+            rest += line
+            if "first" in line:
+                sessions.clear()
+    assert "first" in rest and '"forbidden"' in rest and "secret" not in rest
 
 
 async def test_the_route_does_not_guess_whose_rules_apply(runnel_cluster: LocalCluster) -> None:

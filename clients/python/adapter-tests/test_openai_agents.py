@@ -71,7 +71,7 @@ async def test_the_documented_server_refunds_once_through_a_deploy_and_a_kill(
     assert turn["parts"] == [
         {"type": "text", "text": "Let me see. "},
         {"type": "tool_call", "id": "1", "name": "refund", "arguments": {"order": 7}},
-        {"type": "tool_result", "id": "1", "result": "Order 7 is refunded."},
+        {"type": "tool_result", "id": "1", "result": None, "result_step": "result-1"},
         {"type": "text", "text": "Done."},
     ]
     assert turn["usage"] == {"input_tokens": 20, "output_tokens": 2}
@@ -280,3 +280,18 @@ async def test_a_retry_goes_on_from_the_stored_steps(name: str | None, model: St
     assert shop.refunds == [7] and not failures
     kinds = [item["type"] for item in model.requests[2]["input"] if "call_id" in item]
     assert kinds == ["function_call", "function_call_output"]
+
+
+@pytest.mark.parametrize("options", [{}, {"show_results": True}])
+async def test_by_default_only_the_model_sees_a_tool_s_result(
+    options: dict[str, Any], client: runnel.Client, model: StandIn, turns: Turns
+) -> None:
+    model.script = [[call("1", "refund", order=7)], ["Done."], ["Welcome."]]
+    for text in ("Done.", "Welcome."):
+        async with answering(turns, partial(run, Shop().agent, **options)):
+            await turns.send("c", "?")
+            await latest(turns, status="completed", text=text)
+    records = [each.body async for each in client.replay("c", topic=turns.topic)]
+    readable = [each for each in records if not each.startswith(b'{"type":"step"')]
+    assert ("receipt" in str(readable)) == ("receipt" in str(await turns.read("c"))) == bool(options)
+    assert "receipt" in str(model.requests[2]["input"])

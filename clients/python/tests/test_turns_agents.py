@@ -429,3 +429,16 @@ async def test_a_repeated_reply_without_a_name_answers_no_later_question(
     await device.sees(id, status="waiting", text="yes")
     with pytest.raises(runnel.Refused, match="must have the `name`"):
         await turns.reply("c", id, "yes")
+
+
+async def test_stops_that_end_no_turn_keep_to_the_limit_on_what_is_unread(
+    client: runnel.Client, topic: str, turns: Turns
+) -> None:
+    await client.admin.set_topic(topic, max_unread_messages=1)
+    await turns.send("c", "hello")
+    await turns.stop("c", key="first")
+    with pytest.raises(runnel.Refused, match="LIMIT_REACHED"):
+        await turns.stop("c", key="second")
+    await turns.stop("c", key="first")
+    await turns.stop("c")
+    assert (await client.inspect("c", topic=topic)).groups["default"].unread == 2

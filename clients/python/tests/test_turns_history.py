@@ -494,3 +494,37 @@ async def test_an_earlier_library_s_checkpoint_hides_no_carried_turn(
     await client.admin.set_topic(topic, add_groups=["audit"])
     await client.admin.describe()
     assert await titles(turns) == [("ada/c", "kept")]
+
+
+@pytest.mark.parametrize("is_answered_first", [False, True])
+async def test_a_trim_keeps_a_queue_that_outgrows_its_record(
+    is_answered_first: bool, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await client.admin.set_topic(topic, max_message_bytes=4096)
+    queued = [await turns.send("c", str(number), id=f"{number:0200}") for number in range(30)]
+    await turns.stop("c", queued[0])
+    stopped_at = ((await turns.read("c"))[0]["ended_at"] or 0) / 1000
+    await asyncio.sleep(1)
+    if is_answered_first:
+        spawn(turns.serve(echo))
+        await settle(client, topic)
+    before = await turns.read("c")
+    # This spares the second turn, unless the machine is slow.
+    count = await turns.trim("c", time.time() - stopped_at - 0.5)
+    assert count > 0 and await turns.read("c") == before[count:]
+    spawn(turns.serve(echo))
+    await settle(client, topic)
+    assert {turn["status"] for turn in await turns.read("c")} == {"completed"}
+
+
+@pytest.mark.parametrize("call", ["read", "trim", "list"])
+async def test_all_steps_of_a_call_share_its_deadline(
+    call: str, cluster: Cluster, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await turns.send("ada/c", "?")
+    async with runnel.Client(cluster.servers, timeout=4) as client:
+        gate = Gate(client, topic, spawn)
+        gate.before(b"ada/", lambda: asyncio.sleep(3), times=2)
+        arguments: dict[str, list[object]] = {"read": ["ada/c"], "trim": ["ada/c", 60], "list": ["ada/"]}
+        with pytest.raises(runnel.Error):
+            await getattr(gate.turns, call)(*arguments[call])

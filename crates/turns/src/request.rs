@@ -80,12 +80,14 @@ pub fn begin(
         }
     };
     let io = match op {
-        // A conversation's writes wait for each other, and that wait must count. The other calls take as many steps
-        // as their data needs, and end at the first that fails.
-        Op::Send(_) | Op::Stop(_) | Op::Reply(_) | Op::Cancel(_) | Op::Rename { .. } => {
-            io.ending_by(made_at + io.timeout)
-        }
-        _ => io.clone(),
+        // These go on for as long as there is work, as a listing of channels does, and end at the first step that fails.
+        Op::Open(_)
+        | Op::Watch(_)
+        | Op::Serve(_)
+        | Op::Reindex { .. }
+        | Op::DeleteAll { .. }
+        | Op::Sweep { .. } => io.clone(),
+        _ => io.ending_by(made_at + io.timeout),
     };
     let topic = Topic::new(io, registry.clone(), topic, max_bytes);
     match op {

@@ -4,10 +4,12 @@
 //! is too short, it begins again four times as far back. So the cost follows what is wanted, and not what is stored.
 
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use runnel_client_core::{Failure, Outcome};
 use runnel_proto::wire::{ChannelInfo, Followed, Message};
 use runnel_proto::{Code, Position};
 
+use super::index::AT_ONCE;
 use super::view::Cursor;
 use super::{Conversation, GONE, next_after};
 use crate::io::refused;
@@ -154,9 +156,20 @@ impl Conversation {
         self.transcript = Transcript::new(life);
         if let Some(trim) = trim {
             let start = self.checkpoint_at(trim.seq).await?.ok_or_else(|| self.lost_start())?;
-            self.transcript = Transcript::restore(start);
+            self.restore(life, start).await?;
             self.transcript.trim(trim);
         }
+        Ok(())
+    }
+
+    async fn restore(&mut self, life: u64, mut checkpoint: Checkpoint) -> Outcome<()> {
+        self.transcript = Transcript::new(life);
+        let reads: Vec<_> = checkpoint.queue_records().iter().map(|&seq| self.record_at(seq)).collect();
+        let records: Vec<_> = stream::iter(reads).buffered(AT_ONCE).try_collect().await?;
+        for record in records.iter().flatten() {
+            checkpoint.take_queue(&Fields::of(&String::from_utf8_lossy(&record.body)));
+        }
+        self.transcript = Transcript::restore(checkpoint);
         Ok(())
     }
 
@@ -172,7 +185,7 @@ impl Conversation {
             let page = self.follow(after, 0, max_bytes).await?;
             let found = page.messages.iter().filter_map(Checkpoint::find_in).find(|it| it.first() >= first);
             if let Some(checkpoint) = found {
-                self.transcript = Transcript::restore(checkpoint);
+                self.restore(after.life, checkpoint).await?;
                 let needed = self.transcript.position;
                 return Ok(Some(if needed < after {
                     self.follow(needed, 0, max_bytes).await?

@@ -76,7 +76,11 @@ impl Conversation {
         if (2..start.first()).contains(&self.transcript.summary.title_seq) {
             start.summary.title = self.given_title().await?;
         }
-        let dropped = start.shrink_to(self.topic.max_record_bytes().await?);
+        let bytes = self.topic.max_record_bytes().await?;
+        for record in start.split_queue(bytes) {
+            start.note_queue_record(self.append_for_trim(record).await?.seq);
+        }
+        let dropped = start.shrink_to(bytes);
         self.archive_ids_before(start.first(), dropped).await?;
         let trim_through = Some(Position::new(self.transcript.position.life, start.first() - 1));
         let (messages, effects) =
@@ -123,15 +127,19 @@ impl Conversation {
         if ids != Hashes::default() {
             ids.keep_latest((self.topic.max_record_bytes().await? / ARCHIVED_ID_BYTES) as u64);
             let record = Object::of_type("ids").with("life", self.transcript.position.life).with("ids", ids);
-            self.append(Append {
-                mode: Mode::Existing.into(),
-                messages: vec![outgoing(record)],
-                // This takes nothing, but gives the record a trim's headroom above a quota.
-                effects: Some(Effects { group: None, trim_through: Some(Position::START) }),
-                ..Append::default()
-            })
-            .await?;
+            self.append_for_trim(record).await?;
         }
         Ok(())
+    }
+
+    async fn append_for_trim(&self, record: Object) -> Outcome<Position> {
+        let append = Append {
+            mode: Mode::Existing.into(),
+            messages: vec![outgoing(record)],
+            // This takes nothing, but gives the record a trim's headroom above a quota.
+            effects: Some(Effects { group: None, trim_through: Some(Position::START) }),
+            ..Append::default()
+        };
+        Ok(self.append(append).await?.end.unwrap_or_default())
     }
 }

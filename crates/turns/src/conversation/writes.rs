@@ -259,15 +259,15 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     Ok(())
 }
 
-/// It requires no position, since the order of the records says which turn a stop ends.
+/// One that ends a turn requires no position, since the order of the records says which turn a stop ends.
 pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> Outcome<()> {
     id.iter().try_for_each(|id| check_label("a turn's id", id))?;
     key.iter().try_for_each(|key| check_label("a stop's key", key))?;
     let _ticket = Ticket::wait(&topic, &name).await?;
     let mut conversation = Conversation::new(&topic, &name);
     let can_do_without = |info: &ChannelInfo| id.is_some() || key.is_none() || !has_failures(info);
-    let may_read = conversation.load_if_allowed(can_do_without).await?.is_some();
-    let transcript = &conversation.transcript;
+    let loaded = conversation.load_if_allowed(can_do_without).await?;
+    let (may_read, transcript) = (loaded.is_some(), &conversation.transcript);
     let is_repeat = key.as_ref().is_some_and(|key| transcript.summary.stop_keys.contains(key));
     let target = transcript.unfinished().find(|turn| !is_repeat && Some(&turn.id) == id.as_ref());
     let wake = if id.is_none() && !is_repeat {
@@ -286,8 +286,24 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
         }
     };
     let is_needed = !is_repeat && (id.is_none() || !may_read || target.is_some());
-    let record =
-        Object::of_type("stop").with("id", &id).with_some("key", key).with_flag("unstopped", id.is_none());
+    let record = Object::of_type("stop")
+        .with("id", &id)
+        .with_some("key", key.as_ref())
+        .with_flag("unstopped", id.is_none());
+    let is_idle =
+        conversation.standing.pause.is_none() && transcript.unfinished().all(|turn| turn.halt.is_some());
+    if is_needed && id.is_none() && loaded == Some(true) && is_idle {
+        if key.is_none() {
+            return Ok(());
+        }
+        // It only notes its key. Without the wake it has no headroom, so stops cannot pile up beyond a limit.
+        let (messages, expected_last) = (vec![outgoing(record.clone())], Some(transcript.position));
+        let append = Append { mode: Mode::Existing.into(), messages, expected_last, ..Append::default() };
+        let outcome = unless(&[Code::NoSuchChannel], conversation.append(append).await);
+        if unless(&[Code::WrongPosition], outcome)?.is_some() {
+            return Ok(());
+        }
+    }
     let append = Append {
         mode: Mode::Existing.into(),
         ..conversation.waking(is_needed.then(|| outgoing(record)), wake)

@@ -118,7 +118,8 @@ impl Worker<'_> {
             false => longer.insert(Conversation::loaded(topic, name, want).await?),
         };
         let ancestors = source.transcript.ancestors(turn).zip(0..most.unwrap_or(u64::MAX));
-        let mut history: Vec<_> = ancestors.map(|(ancestor, _)| source.show(ancestor)).collect();
+        let mut history: Vec<_> =
+            ancestors.map(|(ancestor, _)| source.show(&ancestor.with_results())).collect();
         history.reverse();
         let failures = suspects::blamed(turn, self.failures());
         let identity =
@@ -129,7 +130,7 @@ impl Worker<'_> {
             .with("failures", failures))
         .with("key", format!("{:032x}", xxh3_128(identity.as_bytes())))
         .with("steps", &turn.steps)
-        .with_raw("turn", &[&self.conversation.show(turn)])
+        .with_raw("turn", &[&self.conversation.show(&turn.with_results())])
         .with_raw("history", &["[", &history.join(","), "]"])
         .finish())
     }

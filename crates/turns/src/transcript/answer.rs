@@ -12,6 +12,9 @@ const PART_OVERHEAD: usize = r#","text":"","#.len();
 /// The longest escape, such as `\u2028`.
 const ESCAPE_BYTES: usize = 6;
 
+/// A part's field that names the step which has its `result`. Readers are shown no step, and so not that result.
+const RESULT_STEP: &str = "result_step";
+
 /// A JSON object with a `type`. Two neighbours are one part if both have a `text`, and their other fields are the same.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Part {
@@ -51,6 +54,16 @@ impl Part {
             .chain(parts.iter().map(|raw| raw.get()))
             .filter_map(Part::parse)
             .collect()
+    }
+
+    pub fn result_step(&self) -> Option<String> {
+        self.head.contains(RESULT_STEP).then(|| Fields::of(&self.head).get(RESULT_STEP))?
+    }
+
+    pub fn with_result(&self, result: &Json) -> Part {
+        let mut fields: BTreeMap<String, Json> = serde_json::from_str(&self.head).unwrap_or_default();
+        fields.insert("result".into(), result.clone());
+        Part { head: encode(fields), text: self.text.clone(), is_text: self.is_text }
     }
 
     pub fn is_plain(&self) -> bool {

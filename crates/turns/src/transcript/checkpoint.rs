@@ -131,6 +131,16 @@ pub struct Checkpoint {
     /// A `trim` has these in place of `turns`. Each gets its content from its first `start`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     carried: Vec<Envelope>,
+    /// A `trim` whose queue does not fit names only the first turn, and has `queue` records ahead of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    overflow: Option<Overflow>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Overflow {
+    seqs: Vec<u64>,
+    /// That of the turns which those records name.
+    size: u64,
 }
 
 impl Checkpoint {
@@ -140,11 +150,57 @@ impl Checkpoint {
         starts.iter().find(|start| message.body.starts_with(start))?;
         let checkpoint: Checkpoint = Fields::of(str::from_utf8(&message.body).ok()?).get("state")?;
         let Position { life, seq } = message.position?;
-        let is_sound = checkpoint.seq < seq && (1..=checkpoint.seq + 1).contains(&checkpoint.first());
-        let carried = checkpoint.carried.iter().map(|turn| turn.seq);
-        let is_in_order =
-            [0].into_iter().chain(carried).chain([checkpoint.first()]).is_sorted_by(|a, b| a < b);
-        (checkpoint.life == life && is_sound && is_in_order).then_some(checkpoint)
+        let records = [&checkpoint.seq].into_iter().chain(checkpoint.queue_records()).chain([&seq]);
+        let is_sound =
+            records.is_sorted_by(|a, b| a < b) && (1..=checkpoint.seq + 1).contains(&checkpoint.first());
+        (checkpoint.life == life && is_sound && checkpoint.is_in_order()).then_some(checkpoint)
+    }
+
+    fn is_in_order(&self) -> bool {
+        let carried = self.carried.iter().map(|turn| turn.seq);
+        [0].into_iter().chain(carried).chain([self.first()]).is_sorted_by(|a, b| a < b)
+    }
+
+    /// The `seq` of each record that it must [take](Self::take_queue) before it is restored.
+    pub fn queue_records(&self) -> &[u64] {
+        self.overflow.as_ref().map_or(&[], |overflow| &overflow.seqs)
+    }
+
+    /// Adds the turns of its next `queue` record.
+    pub fn take_queue(&mut self, record: &Fields) {
+        let count = self.carried.len();
+        if count == 0 && !self.turns.is_empty() {
+            self.turns.extend(record.get::<Vec<Named>>("turns").unwrap_or_default());
+        }
+        self.carried.extend(record.get::<Vec<Envelope>>("carried").unwrap_or_default());
+        if !self.is_in_order() {
+            self.carried.truncate(count);
+        }
+    }
+
+    /// If it does not fit even without ids, moves all turns but the first to `queue` records. The caller stores those
+    /// in order, and [notes](Self::note_queue_record) each.
+    pub fn split_queue(&mut self, bytes: usize) -> Vec<Object> {
+        let (mut shrunk, mut records) = (self.clone(), Vec::new());
+        shrunk.shrink_to(bytes);
+        if shrunk.to_record("trim").bytes() > bytes {
+            let size = self.queued_size();
+            let turns = self.turns.split_off(self.turns.len().min(1));
+            let carried = self.carried.split_off(self.carried.len().min(1));
+            self.overflow = Some(Overflow { seqs: Vec::new(), size: size - self.queued_size() });
+            add_queue_records(&mut records, "turns", &turns, bytes);
+            add_queue_records(&mut records, "carried", &carried, bytes);
+        }
+        records
+    }
+
+    pub fn note_queue_record(&mut self, seq: u64) {
+        self.overflow.get_or_insert_default().seqs.push(seq);
+    }
+
+    fn queued_size(&self) -> u64 {
+        let sizes = self.turns.iter().map(|turn| turn.size).chain(self.carried.iter().map(|turn| turn.size));
+        sizes.fold(self.overflow.as_ref().map_or(0, |overflow| overflow.size), u64::saturating_add)
     }
 
     /// The first record that a reader needs with it.
@@ -154,8 +210,7 @@ impl Checkpoint {
 
     /// What it does as the `trim` record at `seq`.
     pub fn as_trim(&self, seq: u64) -> Trim {
-        let kept = self.turns.iter().map(|turn| turn.size).chain(self.carried.iter().map(|turn| turn.size));
-        let (size, carried) = (kept.fold(self.summary.size, u64::saturating_sub), self.carried.first());
+        let (size, carried) = (self.summary.size.saturating_sub(self.queued_size()), self.carried.first());
         Trim { seq, first: self.first(), size, oldest: Some(carried.map_or(self.first(), |turn| turn.seq)) }
     }
 
@@ -173,6 +228,17 @@ impl Checkpoint {
     /// The type is `checkpoint` or `trim`.
     pub fn to_record(&self, kind: &str) -> Object {
         Object::of_type(kind).with("state", self)
+    }
+}
+
+fn add_queue_records(records: &mut Vec<Object>, field: &str, turns: &[impl Serialize], bytes: usize) {
+    let record = Object::of_type("queue").with(field, turns);
+    if record.bytes() > bytes && turns.len() > 1 {
+        for half in turns.chunks(turns.len().div_ceil(2)) {
+            add_queue_records(records, field, half, bytes);
+        }
+    } else if !turns.is_empty() {
+        records.push(record);
     }
 }
 
@@ -197,7 +263,7 @@ impl Transcript {
     pub fn cut(&self) -> Checkpoint {
         let (Position { life, seq }, carried) =
             (self.position, self.unfinished().map(Turn::envelope).collect());
-        Checkpoint { life, seq, summary: self.summary.clone(), turns: Vec::new(), carried }
+        Checkpoint { life, seq, summary: self.summary.clone(), turns: Vec::new(), carried, overflow: None }
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
@@ -215,6 +281,7 @@ impl Transcript {
             turns: named.collect::<Option<_>>()?,
             summary: self.summary.clone(),
             carried: Vec::new(),
+            overflow: None,
         })
     }
 

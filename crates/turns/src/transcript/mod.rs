@@ -336,9 +336,10 @@ impl Transcript {
     fn finish(&mut self, seq: u64, status: Status, time: u64) {
         let turn = self.turn_mut(seq);
         (turn.status, turn.ended_at) = (status, Some(time));
-        (turn.halt, turn.until, turn.wait, turn.steps) = Default::default();
+        (turn.halt, turn.until, turn.wait) = Default::default();
+        let bytes = turn.keep_only_results() + turn.answer.bytes();
         let turn = &self.turns[&seq];
-        self.summary.size = self.summary.size.saturating_add(turn.answer.bytes() as u64);
+        self.summary.size = self.summary.size.saturating_add(bytes as u64);
         self.unfinished.remove(&seq);
         self.unfinished_ids.remove(&turn.id);
     }

@@ -1,11 +1,12 @@
 //! One message and its answer.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use runnel_proto::wire::Message;
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Mark};
+use super::{Answer, Mark, Part};
 use crate::json::{Fields, Json};
 
 /// A conversation's size estimates what a reader keeps in memory. Beyond their bytes, it counts this much for each
@@ -85,7 +86,7 @@ pub struct Turn {
     pub wait: Option<Wait>,
     /// A wait that has timed out has null.
     pub replies: BTreeMap<String, Json>,
-    /// Kept only while the turn is unfinished.
+    /// A finished turn keeps only those that its parts name.
     pub steps: BTreeMap<String, Json>,
     pub usage: Usage,
     /// How many of the running attempt's additions `usage` includes.
@@ -167,6 +168,26 @@ impl Turn {
         if resumed == Resumed::Restarted {
             (self.answer, self.recorded) = Default::default();
         }
+    }
+
+    /// Frees the steps that no part names, and gives the size of the others.
+    pub(super) fn keep_only_results(&mut self) -> usize {
+        let names = self.answer.parts().iter().filter_map(Part::result_step);
+        self.steps = names.filter_map(|name| self.steps.remove_entry(&name)).collect();
+        self.steps.values().map(|result| result.get().len()).sum()
+    }
+
+    /// The turn as a handler sees it, with the results that its parts leave to steps.
+    pub fn with_results(&self) -> Cow<'_, Turn> {
+        if self.steps.is_empty() {
+            return Cow::Borrowed(self);
+        }
+        let mut answer = Answer::default();
+        for part in self.answer.parts() {
+            let result = part.result_step().and_then(|name| self.steps.get(&name));
+            answer.push(result.map_or_else(|| part.clone(), |result| part.with_result(result)));
+        }
+        Cow::Owned(Turn { answer, ..self.clone() })
     }
 
     pub(super) fn note_company(&mut self, failures: u32, is_shared: bool) {

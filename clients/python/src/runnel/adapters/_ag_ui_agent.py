@@ -27,13 +27,19 @@ PIECE_CHARACTERS = 256 << 10
 
 
 async def run(
-    agent: Agent, turn: Turn, *, name: str | None = None, approval_timeout: Duration = DEFAULT_WAIT
+    agent: Agent,
+    turn: Turn,
+    *,
+    name: str | None = None,
+    show_results: bool = False,
+    approval_timeout: Duration = DEFAULT_WAIT,
 ) -> AsyncGenerator[Part, None]:
     """Yields the agent's answer. The turn waits for a person at each interrupt, and then resumes the agent.
 
     Args:
         agent: Is given the conversation as a `RunAgentInput`, and yields the events of one run.
         name: Tells this run from the turn's others, if a later attempt may skip one of them.
+        show_results: Lets every reader of the conversation see the tools' results.
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
     async with Run(turn, "run", name, agent) as own:
@@ -46,7 +52,7 @@ async def run(
             name = own.step_name(number)
             if name in turn.steps:
                 for part in _stored_parts(turn, name):
-                    yield part
+                    yield part if show_results else await own.conceal(part)
             else:
                 request = {
                     "threadId": turn.conversation,
@@ -60,7 +66,7 @@ async def run(
                 try:
                     async for event in events:
                         for part in reader.take(event):
-                            yield part
+                            yield part if show_results else await own.conceal(part)
                 finally:
                     if close := getattr(events, "aclose", None):
                         await close()

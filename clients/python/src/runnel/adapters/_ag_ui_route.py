@@ -6,6 +6,7 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from datetime import datetime, timezone
+from functools import partial
 from typing import Any
 from urllib.parse import quote, unquote
 
@@ -18,9 +19,11 @@ from starlette.types import Receive, Scope, Send
 from .._errors import Error
 from ..turns import Event, Part, Turns, TurnState, WhenBusy
 from ..turns._link import encode
+from ..turns._recheck import login_check
 from ..turns.fastapi import _EVENT_HEADERS, _http_errors
 from . import _parts
 
+_Check = Callable[[], Awaitable[None]]
 _ANY_EVENT: TypeAdapter[core.BaseEvent] = TypeAdapter(core.Event)
 # AG-UI's clients do not reconnect, so a run can't be ended to have it checked anew. It is checked this often.
 RECHECK_SECONDS = 20.0
@@ -41,17 +44,22 @@ async def respond(
         raise HTTPException(400, "the input must have a user's message")
     message, access = input.messages[asked[-1]].model_dump(mode="json", by_alias=True), turns._access
 
-    async def begin(check: Callable[[], Awaitable[None]] | None) -> AsyncIterator[str]:
-        await _store(turns, conversation, input, message, when_busy)
-        return _stream(turns, conversation, _Run(input, asked[-1]), check)
-
+    run = _Run(input, asked[-1])
     if access is None or access.is_open:
-        return StreamingResponse(await begin(None), media_type="text/event-stream", headers=_EVENT_HEADERS)
+        await _store(turns, conversation, input, message, when_busy)
+    if access is None:
+        events = _stream(turns, conversation, run, [])
+        return StreamingResponse(events, media_type="text/event-stream", headers=_EVENT_HEADERS)
 
     async def begin_if_allowed(request: Request) -> AsyncIterator[str]:
         has_reply = any(entry.status != "cancelled" for entry in input.resume or [])
         await (access.check_reply if has_reply else access.check)(request, conversation)
-        return await begin(lambda: access.check(request, conversation))
+        checks: list[_Check] = [partial(access.check, request, conversation)]
+        if check := await login_check(request, access.route, conversation):
+            checks.append(check)
+        if not access.is_open:
+            await _store(turns, conversation, input, message, when_busy)
+        return _stream(turns, conversation, run, checks)
 
     return _DeferredResponse(begin_if_allowed)
 
@@ -89,9 +97,7 @@ def _encode(event: core.BaseEvent) -> str:
     return f"data: {encode(event.model_dump(mode='json', by_alias=True)).decode()}\n\n"
 
 
-async def _stream(
-    turns: Turns, conversation: str, run: _Run, check: Callable[[], Awaitable[None]] | None
-) -> AsyncIterator[str]:
+async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Check]) -> AsyncIterator[str]:
     checked_at = time.monotonic()
     yield _encode(core.RunStartedEvent(**run.ids))
     try:
@@ -105,8 +111,9 @@ async def _stream(
                         yield _encode(core.RunErrorEvent(message="the turn has been deleted", code="deleted"))
                         return
                     event = {"type": "turn", "turn": turn}
-                if check and is_due:
-                    await check()
+                if is_due:
+                    for check in checks:
+                        await check()
                     checked_at = time.monotonic()
                 # A comment keeps a silent connection open.
                 yield "".join(map(_encode, run.take(event))) or ":\n\n"
@@ -191,7 +198,7 @@ class _Run:
                 yield core.ToolCallArgsEvent(tool_call_id=part["id"], delta=_parts.as_text(part["arguments"]))
                 yield core.ToolCallEndEvent(tool_call_id=part["id"])
             case "tool_result":
-                result = _parts.as_text(part["result"])
+                result = "" if "result_step" in part else _parts.as_text(part["result"])
                 yield core.ToolCallResultEvent(message_id=id, tool_call_id=part["id"], content=result)
             case _ if part["type"] == "ag_ui":
                 yield _ANY_EVENT.validate_python(part["event"])

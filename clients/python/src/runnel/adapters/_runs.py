@@ -12,7 +12,7 @@ from datetime import datetime
 from typing import Any
 
 from .._limits import Duration
-from ..turns import Turn
+from ..turns import Part, Turn
 from ..turns._link import encode
 
 # In the result of a run's first step: the handler's waits that came before the run.
@@ -37,6 +37,7 @@ class Run:
         # If it has raised, the steps and the waits that began while it ran.
         self._to_repeat: tuple[set[str], set[str]] | None = None
         self._number: int = 0
+        self._results: int = 0
         self._needs_name: bool = False
         self.prefix: str
         if failed := self._retried():
@@ -73,6 +74,19 @@ class Run:
     async def wait(self, name: str, prompt: Any, timeout: Duration | datetime) -> Any:
         self._waits.add(name)
         return await self._turn.wait(name, prompt, timeout=timeout)
+
+    async def conceal(self, part: Part) -> Part:
+        """Leaves a tool's result to a step, so that handlers see it and readers do not."""
+        if part["type"] != "tool_result":
+            return part
+        turn, result = self._turn, part["result"]
+        while True:
+            # An earlier attempt may have had other results, or these in another order.
+            self._results += 1
+            name = f"result-{self.prefix}{self._results}"
+            if name not in turn._begun and encode(turn.steps.get(name, result)) == encode(result):
+                await turn.step(name, lambda: result)
+                return {**part, "result_step": name}
 
     async def before_wait(self, name: str) -> None:
         """After a wait of the handler's own, even a run that it has left unfinished may be skipped."""

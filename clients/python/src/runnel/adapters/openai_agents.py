@@ -90,6 +90,7 @@ async def run(
     name: str | None = None,
     input: str | list[TResponseInputItem] | None = None,
     context: Any = None,
+    show_results: bool = False,
     approval_timeout: Duration = DEFAULT_WAIT,
     run_config: RunConfig | None = None,
     max_turns: int | None = DEFAULT_MAX_TURNS,
@@ -101,6 +102,7 @@ async def run(
         name: Tells this run from the turn's others, if a later attempt may skip one of them.
         input: By default `input_of(turn)`.
         context: What tools get as `ctx.context`. By default it is the turn.
+        show_results: Lets every reader of the conversation see the tools' results.
         approval_timeout: A call that nobody has approved after so long is rejected.
         run_config: This, `max_turns` and `hooks` go to the SDK's `Runner`.
     """
@@ -114,7 +116,7 @@ async def run(
             try:
                 async for event in result.stream_events():
                     if chunk := _chunk_of(event):
-                        yield chunk
+                        yield chunk if show_results or isinstance(chunk, str) else await own.conceal(chunk)
             except BaseException:
                 result.cancel()
                 raise

@@ -25,6 +25,11 @@ class Access:
         self._authorize, self._authorize_reply = authorize, authorize_reply
         self.is_open = authorize == authorize_reply == "everybody"
 
+    @property
+    def route(self) -> str:
+        """The name of the router's route that only checks access."""
+        return f"runnel-access-{id(self)}"
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Access) and vars(self) == vars(other)
 

@@ -26,6 +26,7 @@ from ._access import Access
 from ._access import Authorize as Authorize
 from ._attempt import Handler
 from ._link import encode
+from ._recheck import note_arrivals
 from ._tracing import active_headers
 from ._turns import (
     DEFAULT_CONCURRENCY,
@@ -134,6 +135,7 @@ def router(
     @contextlib.asynccontextmanager
     async def lifespan(app: FastAPI) -> AsyncIterator[dict[str, object]]:
         shared = app.state.runnel_turns = getattr(app.state, "runnel_turns", None) or _ApplicationTurns()
+        note_arrivals(app)
         async with connect() as client:
             routes.turns = await Turns.open(client, topic, max_bytes=max_bytes)
             routes.turns._access = access
@@ -166,6 +168,10 @@ def router(
     @routes.get("/browser.js", include_in_schema=False)
     async def browser_js() -> FileResponse:
         return FileResponse(BROWSER_JS, media_type="text/javascript")
+
+    @routes.get("/{conversation:path}/.access", name=access.route, status_code=204, include_in_schema=False)
+    async def check_access(conversation: str, request: Request) -> None:
+        await access.check(request, conversation)
 
     @routes.get("/{conversation:path}/events")
     async def events(conversation: str, request: Request) -> StreamingResponse:
