@@ -719,6 +719,10 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2804](2804-reads-of-turns-outlasted-their-timeout.md) Reads of turns outlasted their timeout.
 - [2805](2805-a-long-queue-outgrew-its-trim-record.md) A long queue outgrew its trim record.
 - [2806](2806-stops-at-a-limit.md) Stops at a limit on what is unread.
+- [2807](2807-an-outage-dropped-a-parallel-tools-result.md) An outage dropped a parallel tool's result.
+- [2808](2808-a-cancel-brought-an-old-status-message-back.md) A cancel brought an old status message back.
+- [2809](2809-a-later-wait-repeated-an-approved-tool.md) A later wait repeated an approved tool.
+- [2810](2810-a-late-trim-kept-a-deleted-title.md) A late trim kept a deleted title.
 - [2470](2470-a-reply-without-a-name-answered-the-next-question.md) A reply without a name answered the next question.
 - [2471](2471-a-steps-end-overtook-its-usage.md) A step's end overtook its usage.
 - [2472](2472-caveats-of-turns-that-stay.md) Caveats of turns that stay.

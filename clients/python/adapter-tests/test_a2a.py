@@ -676,3 +676,16 @@ async def test_a_new_task_waits_for_longer_than_its_client_would(
     async with contextlib.aclosing(handler):
         answer = await handler.on_message_send(SendMessageRequest(message=message("1")), ServerCallContext())
     assert answer.status.state == COMPLETED
+
+
+async def test_a_stale_cancel_repeats_no_status_message(store: RunnelTaskStore) -> None:
+    def saying(state: TaskState, message: Message, *history: Message) -> Task:
+        return Task(id="task", status=TaskStatus(state=state, message=message), history=history)
+
+    first, second = message("1"), message("2")
+    stale = await save(store, prev := saying(WORKING, first))
+    await save(store, saying(WORKING, second, first), stale)
+    cancelled = saying(CANCELED, first)
+    await store.save(cancelled, event=cancelled, prev=prev, prev_version=stale, context=CONTEXT)
+    stored = (await store.get("task", CONTEXT)).task
+    assert (list(stored.history), stored.status) == ([first, second], TaskStatus(state=CANCELED))

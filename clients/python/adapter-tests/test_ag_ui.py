@@ -537,3 +537,22 @@ async def test_a_named_run_s_wait_hides_no_skipped_run(turns: Turns) -> None:
     async with answering(turns, answer):
         assert (await approve_all(turns))["status"] == "failed"
     assert done == [("look", "look"), ("check", "check")]
+
+
+@pytest.mark.parametrize("has_names", [False, True])
+async def test_a_later_wait_repeats_no_finished_run(has_names: bool, turns: Turns) -> None:
+    async def triage(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        done.append("triage")
+        yield core.TextMessageChunkEvent(message_id="m", delta="Hm.")
+        yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for name in ("triage", "refund", "mail"):
+            agent = triage if name == "triage" else partial(asking, name, done)
+            async for part in ag_ui.run(agent, turn, name=name if has_names else None):
+                yield part
+
+    done: list[Any] = []
+    async with answering(turns, answer):
+        assert (await approve_all(turns))["text"] == "Hm.Done.Done."
+    assert done == ["triage", ("refund", "refund"), ("mail", "mail")]

@@ -794,3 +794,17 @@ async def test_a_closing_note_lets_a_kept_session_be_listed_and_written(
     assert len(await store.list_sessions(KEY["project_key"])) == 1
     await until(lambda: store._retry is None)
     assert message("1") in (await other.load(KEY) or [])
+
+
+async def test_a_given_up_result_of_a_parallel_call_goes_ahead_of_the_next_batch(
+    client: runnel.Client,
+) -> None:
+    store, calls = empty_store(client), [message("call 1"), message("call 2", "call 1")]
+    first, second = (
+        message(f"result {n}", f"call {n}") | {"message": {"content": [{"type": "tool_result"}]}}
+        for n in "12"
+    )
+    await store.append(KEY, calls)
+    await give_up(store, client, [first])
+    await store.append(KEY, rest := [second, message("answer", "result 2")])
+    assert await store.load(KEY) == [*calls, first, *rest]

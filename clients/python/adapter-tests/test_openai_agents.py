@@ -284,14 +284,15 @@ async def test_a_retry_goes_on_from_the_stored_steps(name: str | None, model: St
 
 @pytest.mark.parametrize("options", [{}, {"show_results": True}])
 async def test_by_default_only_the_model_sees_a_tool_s_result(
-    options: dict[str, Any], client: runnel.Client, model: StandIn, turns: Turns
+    options: dict[str, Any], client: runnel.Client, model: StandIn
 ) -> None:
+    turns = await Turns.open(client, topic := f"results-{len(options)}")
     model.script = [[call("1", "refund", order=7)], ["Done."], ["Welcome."]]
     for text in ("Done.", "Welcome."):
         async with answering(turns, partial(run, Shop().agent, **options)):
             await turns.send("c", "?")
             await latest(turns, status="completed", text=text)
-    records = [each.body async for each in client.replay("c", topic=turns.topic)]
+    records = [each.body async for each in client.replay("c", topic=topic)]
     readable = [each for each in records if not each.startswith(b'{"type":"step"')]
     assert ("receipt" in str(readable)) == ("receipt" in str(await turns.read("c"))) == bool(options)
     assert "receipt" in str(model.requests[2]["input"])

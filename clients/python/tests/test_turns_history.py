@@ -528,3 +528,18 @@ async def test_all_steps_of_a_call_share_its_deadline(
         arguments: dict[str, list[object]] = {"read": ["ada/c"], "trim": ["ada/c", 60], "list": ["ada/"]}
         with pytest.raises(runnel.Error):
             await getattr(gate.turns, call)(*arguments[call])
+
+
+async def test_a_trim_writes_nothing_into_the_name_s_next_conversation(
+    client: runnel.Client, topic: str, turns: Turns, gate: Gate
+) -> None:
+    async def replace() -> None:
+        await turns.delete("c")
+        await turns.send("c", "another")
+
+    await store_turns(client, topic, range(1))
+    await turns.rename("c", "secret")
+    await asyncio.sleep(0.5)
+    gate.before(b'"type":"trim"', replace)
+    await gate.turns.trim("c", 0)
+    assert b"secret" not in await stored(client, topic, "c")

@@ -63,7 +63,9 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<usize>
     loop {
         let conversation = Conversation::loaded(&topic, &name, Want::Last(0)).await?;
         let cutoff = topic.io.time().saturating_sub(older_than);
-        if let Some(count) = unless(GONE, conversation.trim(cutoff).await)? {
+        if let Some(Some(count)) =
+            unless(&[Code::WrongPosition], unless(GONE, conversation.trim(cutoff).await))?
+        {
             return Ok(count);
         }
     }
@@ -78,14 +80,11 @@ impl Conversation {
         }
         let bytes = self.topic.max_record_bytes().await?;
         for record in start.split_queue(bytes) {
-            start.note_queue_record(self.append_for_trim(record).await?.seq);
+            start.note_queue_record(self.append_for_trim(record, 0).await?.seq);
         }
         let dropped = start.shrink_to(bytes);
         self.archive_ids_before(start.first(), dropped).await?;
-        let trim_through = Some(Position::new(self.transcript.position.life, start.first() - 1));
-        let (messages, effects) =
-            (vec![outgoing(start.to_record("trim"))], Some(Effects { group: None, trim_through }));
-        self.append(Append { mode: Mode::Existing.into(), messages, effects, ..Append::default() }).await?;
+        self.append_for_trim(start.to_record("trim"), start.first() - 1).await?;
         Ok(count)
     }
 
@@ -127,17 +126,20 @@ impl Conversation {
         if ids != Hashes::default() {
             ids.keep_latest((self.topic.max_record_bytes().await? / ARCHIVED_ID_BYTES) as u64);
             let record = Object::of_type("ids").with("life", self.transcript.position.life).with("ids", ids);
-            self.append_for_trim(record).await?;
+            self.append_for_trim(record, 0).await?;
         }
         Ok(())
     }
 
-    async fn append_for_trim(&self, record: Object) -> Outcome<Position> {
+    /// Even a record that takes nothing, through 0, has a trim's headroom above a quota.
+    async fn append_for_trim(&self, record: Object, through: u64) -> Outcome<Position> {
+        let life = self.transcript.position.life;
         let append = Append {
             mode: Mode::Existing.into(),
             messages: vec![outgoing(record)],
-            // This takes nothing, but gives the record a trim's headroom above a quota.
-            effects: Some(Effects { group: None, trim_through: Some(Position::START) }),
+            effects: Some(Effects { group: None, trim_through: Some(Position::new(life, through)) }),
+            // The name may have passed to somebody else.
+            expected_life: life,
             ..Append::default()
         };
         Ok(self.append(append).await?.end.unwrap_or_default())

@@ -72,11 +72,13 @@ async def run(
                         await close()
                 if reader.interrupts is None:
                     raise RuntimeError("the agent's events have ended without RUN_FINISHED")
+                store = partial(_store_run, own, turn, name, reader)
                 if not reader.interrupts:
+                    await own.store_last(store)
                     return
-                await _store_run(
-                    turn, name, reader.merged_parts(), {"interrupts": reader.interrupts, **own.mark()}
-                )
+                await store()
+            if not turn.steps[name]["interrupts"]:
+                return
             parts += _stored_parts(turn, name)
             resume = [
                 await _resolve(own, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
@@ -84,9 +86,10 @@ async def run(
             ]
 
 
-async def _store_run(turn: Turn, name: str, parts: list[Part], stored: dict[str, Any]) -> None:
+async def _store_run(own: Run, turn: Turn, name: str, reader: _Reader) -> None:
     """Large parts go ahead in pieces. Those name their attempt, since one that dies may leave some behind."""
-    text = json.dumps(parts)
+    stored: dict[str, Any] = {"interrupts": reader.interrupts, **own.mark()}
+    text = json.dumps(parts := reader.merged_parts())
     if len(text) <= PIECE_CHARACTERS:
         stored["parts"] = parts
     else:

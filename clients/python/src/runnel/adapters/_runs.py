@@ -8,6 +8,7 @@ Wherever else the order may differ in a later attempt, a run must have a name be
 from __future__ import annotations
 
 import hashlib
+from collections.abc import Awaitable, Callable
 from datetime import datetime
 from typing import Any
 
@@ -38,6 +39,7 @@ class Run:
         self._to_repeat: tuple[set[str], set[str]] | None = None
         self._number: int = 0
         self._results: int = 0
+        self._unstored: Callable[[], Awaitable[None]] | None = None
         self._needs_name: bool = False
         self.prefix: str
         if failed := self._retried():
@@ -88,8 +90,18 @@ class Run:
                 await turn.step(name, lambda: result)
                 return {**part, "result_step": name}
 
+    async def store_last(self, store: Callable[[], Awaitable[None]]) -> None:
+        """Has its last step stored. If that would make the next run need a name, it waits for a wait."""
+        if self._name is not None or self.step_name(1) in self._turn.steps:
+            await store()
+        else:
+            self._unstored = store
+
     async def before_wait(self, name: str) -> None:
         """After a wait of the handler's own, even a run that it has left unfinished may be skipped."""
+        store, self._unstored = self._unstored, None
+        if store and not any(run._needs_name for run in self._turn._runs):
+            await store()
         if not any(name in run._waits for run in self._turn._runs):
             await self._store_end()
 

@@ -355,6 +355,10 @@ async def _cancel(
     if not isinstance(event, TaskStatusUpdateEvent) and prev is not None:
         # The SDK cancels with a whole task if the agent has not, although only the status changes.
         prev = _copy(prev)
+        if task.status.message == prev.status.message:
+            # The SDK has copied it from the stale task. Readers move the latest one to the history.
+            task = _copy(task)
+            task.status.ClearField("message")
         prev.status.CopyFrom(task.status)
         if prev == task:
             event = TaskStatusUpdateEvent(task_id=task.id, context_id=task.context_id, status=task.status)
@@ -377,7 +381,7 @@ async def _cancel_patiently(
     while True:
         try:
             stored = await _load(log) if may_be_stored else None
-            if stored and stored.task.status == task.status:
+            if stored and stored.task.status.state == task.status.state:
                 return _position_of(stored.version)
             return await _cancel(log, expected, task, event, prev)
         except (Refused, Unknown) as error:

@@ -234,8 +234,13 @@ class RunnelSessionStore(SessionStore):
 
     def _with_failed_parents(self, channel: str, entries: list[SessionStoreEntry]) -> list[SessionStoreEntry]:
         """Puts the failed batches that a batch descends from ahead of it, since a resume follows parents."""
+        goes_on = _parent_of(next(filter(_is_message, entries), None)) is not None
         for batch in reversed(self._failed.get(channel, [])):
-            if batch.uuids & ({_parent_of(entry) for entry in entries} - _uuids_of(entries)):
+            # Each result descends from its own call. Of parallel ones only the last has a child.
+            is_result = goes_on and _is_tool_result(next(filter(_is_message, batch.entries)))
+            is_current = batch.session_life == self._lives.get(self._main_channel(batch.key))
+            is_needed = is_result and is_current and not batch.uuids <= _uuids_of(entries)
+            if is_needed or batch.uuids & ({_parent_of(entry) for entry in entries} - _uuids_of(entries)):
                 entries = batch.entries + entries
         return entries
 
