@@ -10,6 +10,6 @@ The first fix had the writer read the stream itself, and readers watch its time 
 
 **Cost.** None while a writer is well. One that dies while it is refused is abandoned a quarter later.
 
-**Still open** is `a-full-topic-has-no-room-for-a-beacon`. A whole fix needs a sign of life in the broker itself. There is no beacon if the topic is also at `max_channels`, or if the name or the token leaves no room for a suffix.
+[2800](2800-a-full-topic-had-no-room-for-a-beacon.md) has replaced the beacon.
 
 **Test.** "another server's reader waits for a refused writer" in `resumable-stream.test.ts`, and the test after it.

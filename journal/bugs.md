@@ -713,6 +713,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2467](2467-a-full-quota-refused-a-trim.md) A full quota refused a trim.
 - [2468](2468-half-an-emoji-failed-every-later-turn.md) Half an emoji failed every later turn.
 - [2469](2469-a-new-task-did-not-wait-through-a-quota.md) A new task did not wait through a quota.
+- [2800](2800-a-full-topic-had-no-room-for-a-beacon.md) A full topic had no room for a beacon.
 - [2801](2801-runs-that-failed-or-were-left.md) Runs that failed or were left lost or gave away their approvals.
 - [2802](2802-readers-saw-the-adapters-tool-results.md) Readers saw the adapters' tool results.
 - [2803](2803-an-ag-ui-run-outlasted-a-logout.md) An AG-UI run outlasted a logout.

@@ -6,8 +6,8 @@
  * or replaced. A writer with nothing to say appends empty messages, and a reader that hears nothing at all for
  * `abandonAfter` closes the stream as abandoned.
  *
- * A quota refuses empty messages too, but neither closes nor reads. So a writer whose append is held up creates a
- * beacon, which is a closed, empty channel with a short ttl, and renews that by reading it.
+ * A quota refuses empty messages too, but not an append without messages. So a writer that is held up raises the epoch
+ * of the channel's producer with those. A reader abandons a stream as that producer, and so is fenced by each of them.
  */
 
 import type { UnderlyingSource } from "node:stream/web";
@@ -29,6 +29,9 @@ const ABANDON_AFTER = "abandon-after";
 const ERROR = "error";
 /** A writer sends this many heartbeats in each `abandonAfter` of silence. */
 const HEARTBEATS = 4;
+/** The channel's only producer, without its epoch. */
+const PRODUCER = { id: "writer", seq: 0 };
+const EPOCHS_PER_MESSAGE = 2 ** 20;
 /** The most UTF-16 code units in one message. Each takes at most three bytes, so this is below the 1 MiB limit. */
 const MAX_PIECE = 256 * 1024;
 /** More than the headers of one message take. */
@@ -181,7 +184,8 @@ export class ResumableStreamContext {
     // A surrogate pair has two code units, and cannot be split.
     const maxPiece = Math.max(Math.min(MAX_PIECE, Math.floor((maxMessageBytes - HEADER_BYTES) / 3)), 2);
     const opening = { body: "", headers: { [ABANDON_AFTER]: `${abandonAfter}` } };
-    const options = { expires, expectedLast: Position.START };
+    const producer = { ...PRODUCER, epoch: 0 };
+    const options = { mode: "new", expires, producer, expectedLast: Position.START } as const;
     const created = await append(channel, [opening], options).catch(ignoreUnmetCondition);
     if (!created) return undefined;
 
@@ -258,6 +262,7 @@ async function* readPieces(
   // several follows, and an outage of any length passes for only one of them.
   const wait = Math.ceil(abandonAfter / HEARTBEATS);
   let emptyAnswers = 0;
+  let writerEpoch = 0;
   for (;;) {
     if (!answer) {
       const options = { topic, after, generation, wait, goesOn: true, signal };
@@ -271,14 +276,16 @@ async function* readPieces(
     if (answer.isFinished) return;
     const isAlive = answer.messages.length > 0 || ("isWriting" in start && start.isWriting);
     emptyAnswers = isAlive ? 0 : emptyAnswers + 1;
-    if (emptyAnswers > 1) {
-      const beacon = await client.inspect(beaconOf(name, after), { topic, signal }).catch(ignoreLasting);
-      if (beacon?.form.closed && beacon.last?.seq === 0) emptyAnswers = 1;
-    }
     if (emptyAnswers >= HEARTBEATS) {
       // The expected position settles a race with a writer that is only late, and with other readers.
       const ending = { body: "", headers: { [ERROR]: "abandoned" } };
-      await client.append(name, [ending], { topic, close: true, expectedLast: after }).catch((error) => {
+      const producer = { ...PRODUCER, epoch: epochAt(after, writerEpoch) + 1 };
+      const options = { topic, close: true, producer, expectedLast: after };
+      await client.append(name, [ending], options).catch((error) => {
+        if (error instanceof ConditionFailed && error.code === "STALE_EPOCH") {
+          [writerEpoch, emptyAnswers] = [error.appended.producer, 0];
+          return;
+        }
         // What has refused this append may be holding up the writer too, so the writer gets more time.
         const mayPass =
           isTransient(error) || (error instanceof Refused && error.code === "EARLIER_SEND_REFUSED");
@@ -306,6 +313,11 @@ async function writePieces(
   const stop = () => stopped.abort();
   ended.addEventListener("abort", stop);
   const source = new SourceBuffer(makeStream, maxPiece, stopped.signal);
+  let epoch = 0;
+  const showLife = () => {
+    epoch = epochAt(last, epoch) + 2;
+    return append(channel, [], { producer: { ...PRODUCER, epoch }, expectedLast: last });
+  };
   try {
     for (;;) {
       await source.waitForText(heartbeatMs);
@@ -314,7 +326,7 @@ async function writePieces(
       const { text, ending } = source.take();
       const message = { body: text, headers: ending === "failed" ? { [ERROR]: ending } : undefined };
       const options = { close: ending !== undefined, expectedLast: last };
-      const pulse = keepBeacon(channel, last, heartbeatMs, Math.min(Math.ceil(2 * heartbeatMs), patienceMs));
+      const pulse = repeat(showLife, heartbeatMs);
       try {
         last = await appendDespiteOutage(channel, message, options, patienceMs);
         if (ending) return;
@@ -332,26 +344,21 @@ async function writePieces(
   }
 }
 
-function beaconOf(name: string, { life }: Position): string {
-  return `${name}#writer-${life}`;
+/**
+ * The epoch to count on from, at a position. Each message has a range of its own, so that a reader need not ask about
+ * heartbeats from before it. A writer adds two, and so passes a reader, which adds one.
+ */
+function epochAt({ seq }: Position, latest: number): number {
+  return Math.max(latest, seq * EPOCHS_PER_MESSAGE);
 }
 
-/** Shows readers that the writer lives, until the timer is cleared. */
-function keepBeacon(
-  { client, name, topic }: Channel,
-  last: Position,
-  everyMs: number,
-  expires: number,
-): NodeJS.Timeout {
-  const beacon = { client, name: beaconOf(name, last), topic };
+/** Calls a function at an interval until the timer is cleared, but never twice at once. It ignores failures. */
+function repeat(call: () => Promise<unknown>, everyMs: number): NodeJS.Timeout {
   let isCalling = false;
   return setInterval(async () => {
     if (isCalling) return;
     isCalling = true;
-    await client
-      .follow(beacon.name, { topic })
-      .catch(() => append(beacon, [], { mode: "new", close: true, expires }))
-      .catch(ignore);
+    await call().catch(ignore);
     isCalling = false;
   }, everyMs);
 }
@@ -485,12 +492,6 @@ function header(message: Message | undefined, name: string): string | undefined 
 /** Turns the refusals which say that a channel is gone, or has been deleted and made again, into `undefined`. */
 function ignoreAbsence(error: unknown): undefined {
   if (error instanceof Refused && ["NO_SUCH_CHANNEL", "NOT_HELD"].includes(error.code)) return undefined;
-  throw error;
-}
-
-/** A stream has no beacon if its name leaves no room for one, or if a token is for its channel alone. */
-function ignoreLasting(error: unknown): undefined {
-  if (error instanceof Refused && !isTransient(error)) return undefined;
   throw error;
 }
 

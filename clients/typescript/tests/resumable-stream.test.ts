@@ -271,19 +271,28 @@ test("another server's reader waits for a refused writer", async (t) => {
     model.make,
   );
   const [append, follow] = [writer.append.bind(writer), client.follow.bind(client)];
-  let [hasBeacon, waits] = [false, 0];
+  let [heartbeats, waits] = [0, 0];
   t.after(() => (waits = Infinity));
   t.mock.method(writer, "append", async (...[name, messages, options]: Parameters<typeof append>) => {
-    if (name.endsWith("/held") && waits < 12) throw new Refused("QUOTA_EXCEEDED");
-    return append(name, messages, options).finally(() => (hasBeacon = true));
+    if (JSON.stringify(messages) !== "[]" && waits < 13) throw new Refused("QUOTA_EXCEEDED");
+    return append(name, messages, options).finally(() => heartbeats++);
   });
   model.finish("whole");
-  await until(() => hasBeacon);
-  // The reader sits through three times `abandonAfter` in no time.
-  t.mock.method(client, "follow", (...[name, options]: Parameters<typeof follow>) =>
-    follow(name, ++waits < 12 ? { ...options, wait: 0 } : options),
-  );
+  // The reader sits through `abandonAfter` three times, each in the time of one heartbeat.
+  t.mock.method(client, "follow", async (...[name, options]: Parameters<typeof follow>) => {
+    if (!options?.wait || ++waits > 12) return follow(name, options);
+    const before = heartbeats;
+    if (waits % 4 === 0) await until(() => heartbeats > before);
+    return follow(name, { ...options, wait: 0 });
+  });
   equal(await textOf(await streams.resumeExistingStream("held")), "whole");
+});
+
+test("a writer that dies while it is refused is abandoned", async () => {
+  const [name, topic] = ["resumable-stream/dies", "streams"];
+  await client.append(name, [{ body: "", headers: { "abandon-after": "40" } }], { topic });
+  await client.append(name, [], { topic, producer: { id: "writer", epoch: 2 ** 30, seq: 0 } });
+  await rejects(textOf(await streams.resumeExistingStream("dies")), { reason: "abandoned" });
 });
 
 test("other readers do not pass for a dead writer", async (t) => {

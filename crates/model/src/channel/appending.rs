@@ -105,6 +105,10 @@ impl Record {
         !self.exists() || terms.order.len() > self.extras.as_ref().map_or(0, |extras| extras.order.len())
     }
 
+    pub fn has_producer(&self, producer: Producer) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.producers.last_of(producer.id).is_some())
+    }
+
     /// Nothing if the append is its producer's next, or has no producer.
     fn judge_producer(&self, terms: &Terms) -> Option<Verdict> {
         terms.producer?.judge_after(self.last_of_producer(terms))

@@ -2,7 +2,7 @@
 //! The node's [`Ledger`](crate::context::Ledger) counts.
 
 use prost::Message;
-use runnel_model::channel::Key;
+use runnel_model::channel::{Key, Producer};
 use runnel_model::command::{Action, Change};
 use runnel_model::ids::{ConnectionId, SubjectId, TopicId};
 use runnel_model::storage::{INDEX_ENTRY_BYTES, unread_key_bytes};
@@ -176,6 +176,22 @@ pub fn new_record_bytes(name: &[u8], topic: &Topic) -> u64 {
     INDEX_ENTRY_BYTES + unread_key_bytes(name, 1 + topic.groups.len())
 }
 
+/// Whether an append only shows that its writer lives. A writer that waits out a quota would be abandoned without it.
+fn is_heartbeat(call: &Call, append: &wire::Append, topic: &Topic, cx: &LeaderContext) -> bool {
+    if !append.messages.is_empty() || !append.order.is_empty() || append.effects.is_some() {
+        return false;
+    }
+    let (table, producer) = (&cx.state.table, Producer::of(append));
+    if producer.is_none() && append.mode() == wire::append::Mode::Existing {
+        return true;
+    }
+    let slot = table.peek(Key { topic: TopicId(topic.id), name: &call.channel });
+    slot.filter(|&slot| table.is_loaded(slot) && table.has_record(slot)).is_some_and(|slot| {
+        let record = cx.state.record(slot);
+        record.exists() && producer.is_none_or(|producer| record.has_producer(producer))
+    })
+}
+
 /// What a call uses, unless it only changes some numbers in a record that is there.
 #[inline]
 fn spend_of(call: &Call, action: Action, topic: &Topic, cx: &LeaderContext) -> Option<(Stock, Spend)> {
@@ -197,6 +213,7 @@ fn spend_of(call: &Call, action: Action, topic: &Topic, cx: &LeaderContext) -> O
             let stored_bytes = message.len() as u64 + LOCATION_BYTES + for_record().unwrap_or(0);
             Some((Stock::Messages, Spend { messages: 1, bytes, stored_bytes }))
         }
+        (Action::Append(_), call::Kind::Append(append)) if is_heartbeat(call, append, topic, cx) => None,
         (Action::Append(_), call::Kind::Append(append)) => {
             let content_type = append.form.as_ref().map_or(0, |form| form.content_type.len());
             let for_producer = if append.producer.is_some() { PRODUCER_BYTES } else { 0 };
