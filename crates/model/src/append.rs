@@ -6,7 +6,7 @@
 //! ```
 //!
 //! The flags say whether the optional parts are there: the producer, the expected last position, the message that
-//! must be unread, the generation of the expected last position, the effects, and the expected life. One more says
+//! must be unread, the generation of the expected last position, the effects, and the expected life. Two more say
 //! that it [ends or answers a turn](Append::steers_turn).
 //!
 //! Each message is whole, with its own checksum and its channel's name, so nothing that reads, moves or
@@ -32,6 +32,7 @@ const HAS_EXPECTED_GENERATION: u8 = 8;
 const HAS_EFFECTS: u8 = 16;
 const STEERS_TURN: u8 = 32;
 const HAS_EXPECTED_LIFE: u8 = 64;
+const HAS_RESERVE: u8 = 128;
 
 /// More than a stop takes with the longest id and key.
 const STEERING_BYTES: usize = 4 << 10;
@@ -62,6 +63,8 @@ pub struct Append<'a> {
     /// Whether it has only stops and small replies, without which a full conversation might never drain. It is logged,
     /// and not worked out when it is applied, so that an entry of an earlier release keeps its outcome.
     pub steers_turn: bool,
+    /// Whether it may use [the reserve](crate::channel::Record::has_reserve) behind the headroom. Earlier entries may not.
+    pub has_reserve: bool,
     messages: &'a [u8],
 }
 
@@ -79,8 +82,8 @@ impl<'a> Append<'a> {
         let generation_flag = if append.expected_generation.is_some() { HAS_EXPECTED_GENERATION } else { 0 };
         let effects_flag = if append.effects.is_some() { HAS_EFFECTS } else { 0 };
         let life_flag = if append.expected_life != 0 { HAS_EXPECTED_LIFE } else { 0 };
-        let steering_flag = if steers_turn(append) { STEERS_TURN } else { 0 };
-        out.push(
+        let steering_flag = if steers_turn(append) { STEERS_TURN | HAS_RESERVE } else { 0 };
+        out.number(
             life_flag
                 | steering_flag
                 | producer_flag
@@ -157,7 +160,8 @@ impl<'a> Append<'a> {
             count: reader.number()?,
         };
         let steers_turn = flags & STEERS_TURN != 0;
-        Ok(Append { key, terms, expected_generation, effects, steers_turn, messages: reader.0 })
+        let has_reserve = flags & HAS_RESERVE != 0;
+        Ok(Append { key, terms, expected_generation, effects, steers_turn, has_reserve, messages: reader.0 })
     }
 
     /// The skipped message, if this stands for an operator's `skip`.

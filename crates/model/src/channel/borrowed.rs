@@ -17,7 +17,15 @@ pub struct Borrowed {
     last: u64,
 }
 
+/// So many stops or replies may follow a worker's records that have used up the headroom.
+const RESERVE_MESSAGES: u64 = 16;
+
 impl Record {
+    pub fn has_reserve(&self, count: u64) -> bool {
+        let borrowed = self.borrowed();
+        borrowed.messages > 0 && self.last + count <= borrowed.last + RESERVE_MESSAGES
+    }
+
     /// At least what borrowers have added and some group has not committed.
     #[inline]
     pub fn borrowed(&self) -> Borrowed {

@@ -80,7 +80,15 @@ async fn a_borrower_appends_without_limit_and_suspends_unless_a_message_has_come
     let producer = by(again.lent().held.token.0);
     client.append("chat", Append { messages, producer, ..Append::default() }).await.unwrap();
     let messages = vec![Send { body: r#"{"type":"stop","id":null}"#.into(), headers: vec![] }];
-    stranger.append("chat", Append { messages, ..waking(1, 0, false) }).await.unwrap();
+    let stop = Append { messages, ..waking(1, 0, false) };
+    stranger.append("chat", stop.clone()).await.unwrap();
+
+    // Without a borrower, the rest of the reserve is left.
+    let _hold = stranger.attach("chat").await.unwrap();
+    for _ in 1..16 {
+        stranger.append("chat", stop.clone()).await.unwrap();
+    }
+    assert_refused(stranger.append("chat", stop).await, Code::LimitReached);
 }
 
 #[tokio::test(flavor = "multi_thread")]

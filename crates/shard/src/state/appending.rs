@@ -101,8 +101,17 @@ impl State {
                 record.accept(terms, &Topic::default(), (time, self.latest), &mut lives)?;
             } else if has_headroom {
                 let limits = with_loan_headroom(eras.topic(), record.borrowed(), terms.count);
-                eras.stats.admit_borrower(eras.topic())?;
-                record.accept(terms, &limits, (time, self.latest), &mut lives)?;
+                let has_reserve =
+                    append.has_reserve && eras.topic().holds_turns && record.has_reserve(terms.count);
+                let admitted = eras.stats.admit_borrower(eras.topic());
+                match admitted.and_then(|()| record.accept(terms, &limits, (time, self.latest), &mut lives)) {
+                    Err(Code::LimitReached | Code::TopicFull) if has_reserve => {
+                        // Counting it as borrowed would renew the reserve.
+                        has_headroom = false;
+                        record.accept(terms, &Topic::default(), (time, self.latest), &mut lives)?;
+                    }
+                    result => result?,
+                }
             } else {
                 eras.stats.admit(eras.topic(), !record.is_in_use(), terms.count != 0, time)?;
                 record.accept(terms, eras.topic(), (time, self.latest), &mut lives)?;
