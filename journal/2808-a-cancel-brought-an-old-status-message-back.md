@@ -4,6 +4,6 @@
 
 **Cause.** The SDK cancels with a copy of the status that it has read, and the store appended that behind newer ones.
 
-**Fix.** A cancel of a stale task leaves the copied message out.
+**Fix.** Readers keep the task's latest message if a cancel's is in its history already. The writer could not decide that, since its append requires no version.
 
 **Test.** `test_a_stale_cancel_repeats_no_status_message`.

@@ -724,6 +724,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2808](2808-a-cancel-brought-an-old-status-message-back.md) A cancel brought an old status message back.
 - [2809](2809-a-later-wait-repeated-an-approved-tool.md) A later wait repeated an approved tool.
 - [2810](2810-a-late-trim-kept-a-deleted-title.md) A late trim kept a deleted title.
+- [2811](2811-waits-ended-early-by-the-earliest-time.md) Waits and trims of turns ended early under doubtful clocks.
 - [2470](2470-a-reply-without-a-name-answered-the-next-question.md) A reply without a name answered the next question.
 - [2471](2471-a-steps-end-overtook-its-usage.md) A step's end overtook its usage.
 - [2472](2472-caveats-of-turns-that-stay.md) Caveats of turns that stay.

@@ -519,10 +519,12 @@ async def test_a_fallback_needs_a_name(
             yield part
 
     done: list[Any] = []
+    # In the second attempt the first run is stored, and so cannot fail.
+    is_clear = has_names or failing_attempt == 2
     async with answering(turns, answer):
-        assert (await approve_all(turns))["status"] == ("completed" if has_names else "failed")
-    assert done == ([("last", "last")] if has_names else [])
-    assert has_names or "give each a `name`" in caplog.text
+        assert (await approve_all(turns))["status"] == ("completed" if is_clear else "failed")
+    assert done == ([("last", "last")] if is_clear else [])
+    assert is_clear or "give each a `name`" in caplog.text
 
 
 async def test_a_named_run_s_wait_hides_no_skipped_run(turns: Turns) -> None:

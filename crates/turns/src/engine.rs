@@ -92,7 +92,8 @@ impl Engine {
                 if let Ok(Reply::Channel(info)) = &outcome
                     && info.time != 0
                 {
-                    self.io.queues().cluster_time = Some((now, info.time));
+                    let mut queues = self.io.queues();
+                    (queues.cluster_time, queues.lead) = (Some((now, info.time)), info.lead);
                 }
                 _ = self.calls.remove(&id)?.send(outcome);
             }

@@ -17,6 +17,7 @@ use runnel_proto::{Code, Error, Position, ShardId};
 
 use crate::json::Object;
 use crate::patience::Patience;
+use crate::transcript::Moment;
 use crate::watched::{Watched, lock};
 
 /// What the engine tells its host.
@@ -61,6 +62,8 @@ pub struct Queues {
     pub time_of_day: (Instant, u64),
     /// The same on the cluster's clock, from the latest inspect.
     pub cluster_time: Option<(Instant, u64)>,
+    /// How far that was ahead of the time of day.
+    pub lead: u64,
     pub requests: Vec<Request>,
     pub events: VecDeque<Event>,
     pub timers: BTreeMap<(Instant, u64), Waker>,
@@ -116,6 +119,7 @@ impl Io {
             now,
             time_of_day: (now, 0),
             cluster_time: None,
+            lead: 0,
             requests,
             events,
             timers,
@@ -154,6 +158,11 @@ impl Io {
         let Queues { now, time_of_day, cluster_time, .. } = *self.queues();
         let (then, time) = cluster_time.unwrap_or(time_of_day);
         time + now.saturating_duration_since(then).as_millis() as u64
+    }
+
+    pub fn moment(&self) -> Moment {
+        let lead = self.queues().lead;
+        Moment { time: self.time(), lead }
     }
 
     pub fn emit(&self, event: Event) {

@@ -936,7 +936,15 @@ export interface ChannelInfo {
   lastCold: Position | undefined;
   historyBytes: bigint;
   time: bigint;
+  doubt: bigint;
+  lead: bigint;
+  doubts: ChannelInfo_Doubt[];
   generation: bigint;
+}
+
+export interface ChannelInfo_Doubt {
+  until: bigint;
+  width: bigint;
 }
 
 export interface GroupInfo {
@@ -6393,6 +6401,9 @@ function createBaseChannelInfo(): ChannelInfo {
     lastCold: undefined,
     historyBytes: 0n,
     time: 0n,
+    doubt: 0n,
+    lead: 0n,
+    doubts: [],
     generation: 0n,
   };
 }
@@ -6470,6 +6481,21 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
         throw new globalThis.Error("value provided for field message.time of type uint64 too large");
       }
       writer.uint32(19200).uint64(message.time);
+    }
+    if (message.doubt !== 0n) {
+      if (BigInt.asUintN(64, message.doubt) !== message.doubt) {
+        throw new globalThis.Error("value provided for field message.doubt of type uint64 too large");
+      }
+      writer.uint32(22400).uint64(message.doubt);
+    }
+    if (message.lead !== 0n) {
+      if (BigInt.asUintN(64, message.lead) !== message.lead) {
+        throw new globalThis.Error("value provided for field message.lead of type uint64 too large");
+      }
+      writer.uint32(22408).uint64(message.lead);
+    }
+    for (const v of message.doubts) {
+      ChannelInfo_Doubt.encode(v!, writer.uint32(22418).fork()).join();
     }
     if (message.generation !== 0n) {
       if (BigInt.asUintN(64, message.generation) !== message.generation) {
@@ -6631,12 +6657,99 @@ export const ChannelInfo: MessageFns<ChannelInfo> = {
             message.time = reader.uint64() as bigint;
             continue;
           }
+          case 2800: {
+            if (tag !== 22400) {
+              break;
+            }
+
+            message.doubt = reader.uint64() as bigint;
+            continue;
+          }
+          case 2801: {
+            if (tag !== 22408) {
+              break;
+            }
+
+            message.lead = reader.uint64() as bigint;
+            continue;
+          }
+          case 2802: {
+            if (tag !== 22418) {
+              break;
+            }
+
+            message.doubts.push(ChannelInfo_Doubt.decode(reader, reader.uint32()));
+            continue;
+          }
           case 30: {
             if (tag !== 240) {
               break;
             }
 
             message.generation = reader.uint64() as bigint;
+            continue;
+          }
+        }
+        if ((tag & 7) === 4 || tag === 0) {
+          break;
+        }
+        reader.skip(tag & 7);
+      }
+      return message;
+    } finally {
+      (reader as any).__tsProtoDecodeDepth = previousRecursionDepth;
+    }
+  },
+};
+
+function createBaseChannelInfo_Doubt(): ChannelInfo_Doubt {
+  return { until: 0n, width: 0n };
+}
+
+export const ChannelInfo_Doubt: MessageFns<ChannelInfo_Doubt> = {
+  encode(message: ChannelInfo_Doubt, writer: BinaryWriter = new BinaryWriter()): BinaryWriter {
+    if (message.until !== 0n) {
+      if (BigInt.asUintN(64, message.until) !== message.until) {
+        throw new globalThis.Error("value provided for field message.until of type uint64 too large");
+      }
+      writer.uint32(8).uint64(message.until);
+    }
+    if (message.width !== 0n) {
+      if (BigInt.asUintN(64, message.width) !== message.width) {
+        throw new globalThis.Error("value provided for field message.width of type uint64 too large");
+      }
+      writer.uint32(16).uint64(message.width);
+    }
+    return writer;
+  },
+
+  decode(input: BinaryReader | Uint8Array, length?: number): ChannelInfo_Doubt {
+    const reader = input instanceof BinaryReader ? input : new BinaryReader(input);
+    const previousRecursionDepth = (reader as any).__tsProtoDecodeDepth ?? 0;
+    if (previousRecursionDepth >= 100) {
+      throw new globalThis.Error("protobuf decode recursion limit exceeded");
+    }
+    (reader as any).__tsProtoDecodeDepth = previousRecursionDepth + 1;
+    try {
+      const end = length === undefined ? reader.len : reader.pos + length;
+      const message = createBaseChannelInfo_Doubt();
+      while (reader.pos < end) {
+        const tag = reader.uint32();
+        switch (tag >>> 3) {
+          case 1: {
+            if (tag !== 8) {
+              break;
+            }
+
+            message.until = reader.uint64() as bigint;
+            continue;
+          }
+          case 2: {
+            if (tag !== 16) {
+              break;
+            }
+
+            message.width = reader.uint64() as bigint;
             continue;
           }
         }

@@ -46,7 +46,11 @@ const PAGE: Finish<Page> =
     Finish::Reply(|reply| if let Reply::Page(page) = reply { Some(page) } else { None });
 /// The answer's time is left out, so that two inspects of an unchanged channel are equal.
 const CHANNEL: Finish<ChannelInfo> = Finish::Reply(|reply| {
-    if let Reply::Channel(info) = reply { Some(ChannelInfo { time: 0, ..*info }) } else { None }
+    if let Reply::Channel(info) = reply {
+        Some(ChannelInfo { time: 0, doubt: 0, lead: 0, doubts: Vec::new(), ..*info })
+    } else {
+        None
+    }
 });
 const TOPICS: Finish<Vec<Topic>> =
     Finish::Reply(

@@ -83,9 +83,9 @@ async fn a_borrower_appends_without_limit_and_suspends_unless_a_message_has_come
     let stop = Append { messages, ..waking(1, 0, false) };
     stranger.append("chat", stop.clone()).await.unwrap();
 
-    // Without a borrower, the rest of the reserve is left.
+    // Without a borrower, only the reserve is left.
     let _hold = stranger.attach("chat").await.unwrap();
-    for _ in 1..16 {
+    for _ in 0..16 {
         stranger.append("chat", stop.clone()).await.unwrap();
     }
     assert_refused(stranger.append("chat", stop).await, Code::LimitReached);

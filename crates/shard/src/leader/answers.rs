@@ -9,6 +9,7 @@ use runnel_model::config::SLOW_HEARTBEAT;
 use runnel_model::fingerprint::Fingerprint;
 use runnel_model::summary::Summary;
 use runnel_model::time::Instant;
+use runnel_proto::wire::channel_info::Doubt;
 use runnel_proto::wire::{Appended, Empty, Held, Paused, Route, answer, event};
 use runnel_proto::{Code, Error, Position, ShardId, Token};
 
@@ -276,6 +277,10 @@ impl Leading<'_> {
         {
             Some(mut info) => {
                 info.time = self.cx.time();
+                let (clock, doubts) = (&self.cx.view.clock, &self.cx.state.summary.doubts);
+                info.doubt = clock.latest(self.cx.now).saturating_sub(info.time);
+                info.lead = clock.possible_lead(info.time, self.cx.now);
+                info.doubts.extend(doubts.iter().map(|it| Doubt { until: it.until, width: it.width }));
                 self.cx.answer(reply_to.connection, reply_to.number, answer::Kind::Channel(info))
             }
             None => self.cx.refuse(reply_to.connection, reply_to.number, Code::UnknownTopic),

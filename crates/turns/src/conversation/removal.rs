@@ -62,7 +62,11 @@ pub async fn trim(topic: Topic, name: String, older_than: u64) -> Outcome<usize>
     check_conversation(&name)?;
     loop {
         let conversation = Conversation::loaded(&topic, &name, Want::Last(0)).await?;
-        let cutoff = topic.io.time().saturating_sub(older_than);
+        let doubts = topic.io.inspect(conversation.channel()).await?.doubts;
+        let limit = topic.io.time().saturating_sub(older_than);
+        // A record may be younger than its date, but it is not from the future.
+        let doubt = doubts.iter().find(|doubt| doubt.until >= limit && older_than > 0);
+        let cutoff = limit.saturating_sub(doubt.map_or(0, |doubt| doubt.width));
         if let Some(Some(count)) =
             unless(&[Code::WrongPosition], unless(GONE, conversation.trim(cutoff).await))?
         {

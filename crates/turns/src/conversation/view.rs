@@ -76,7 +76,7 @@ impl Conversation {
 
     /// The turn that a worker should be running now.
     pub(super) fn due(&self) -> Option<&Turn> {
-        self.transcript.current().filter(|turn| turn.delay(self.topic.io.time()) == 0)
+        self.transcript.current().filter(|turn| turn.delay(self.topic.io.moment()) == 0)
     }
 
     /// Gives the turns that look different because of it.

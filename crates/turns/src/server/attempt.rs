@@ -17,6 +17,7 @@ use super::{Server, suspects};
 use crate::conversation::{Conversation, Want};
 use crate::io::{Event, outgoing, race, refused, unless};
 use crate::json::{Object, encode};
+use crate::patience::Patience;
 use crate::transcript::Turn;
 use crate::watched::{Watched, lock};
 
@@ -99,13 +100,21 @@ impl Worker<'_> {
         if let Some(error) = problem {
             io.emit(Event::Problem { call: server.call, conversation: name, error });
         }
+        let now = if ending.has_span() { self.latest_time().await? } else { io.time() };
         self.record_answer(
-            ending.to_record(&turn.id, resumed, io.time()),
+            ending.to_record(&turn.id, resumed, now),
             (&answer, kept),
             &usage,
             Append::default(),
         )
         .await
+    }
+
+    /// The latest that it can be now. An earlier reading gives only the earliest, from which a span would end too soon.
+    async fn latest_time(&self) -> Outcome<u64> {
+        let io = &self.server.topic.io;
+        let info = Patience::new(io).repeat(|| io.inspect(self.conversation.channel())).await?;
+        Ok(io.time().max(info.time.saturating_add(info.doubt)))
     }
 
     /// What the host makes a handler's argument of.

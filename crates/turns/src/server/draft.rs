@@ -72,6 +72,10 @@ impl Ending {
         Ending { status, until: None, wait: None, error: (status == Status::Failed).then(Reason::skipped) }
     }
 
+    pub fn has_span(&self) -> bool {
+        matches!(self.until, Some(Due::After(_)))
+    }
+
     pub fn to_record(&self, id: &str, resumed: Option<Resumed>, now: u64) -> Object {
         let until = self.until.map(|due| match due {
             Due::At(time) => time,
@@ -79,6 +83,7 @@ impl Ending {
         });
         (Object::of_type("end").with("id", id).with("status", self.status).with("resumed", resumed))
             .with_some("until", until)
+            .with_flag("time_of_day", matches!(self.until, Some(Due::At(_))))
             .with_some("wait", self.wait.as_ref())
             .with_some("error", self.error.as_ref())
     }

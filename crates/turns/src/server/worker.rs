@@ -235,7 +235,7 @@ impl Worker<'_> {
         let mut races = 0;
         loop {
             let transcript = &self.conversation.transcript;
-            if transcript.current().is_none_or(|turn| turn.delay(topic.io.time()) > 0)
+            if transcript.current().is_none_or(|turn| turn.delay(topic.io.moment()) > 0)
                 || transcript.summary.epoch > token
             {
                 return Ok(None);
@@ -434,7 +434,7 @@ impl Worker<'_> {
             self.commit().await?;
             let transcript = &self.conversation.transcript;
             let (delay, expected_last) =
-                match transcript.current().map_or(0, |turn| turn.delay(self.loan.io.time())) {
+                match transcript.current().map_or(0, |turn| turn.delay(self.loan.io.moment())) {
                     0 => break,
                     delay if races < MAX_RACES => (delay, Some(transcript.position)),
                     delay => (delay.min(SETBACK.as_millis() as u64), None),

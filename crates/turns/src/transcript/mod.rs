@@ -22,7 +22,7 @@ pub use checkpoint::{ARCHIVED_IDS, CHECKPOINT_EVERY, Checkpoint, Hashes, Summary
 pub use cuts::Cuts;
 use runnel_proto::Position;
 use runnel_proto::wire::Message;
-pub use turn::{Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
+pub use turn::{Moment, Reason, Resumed, Status, Turn, Usage, Wait, size_of_message};
 
 use crate::json::{Fields, Json};
 
@@ -288,6 +288,7 @@ impl Transcript {
         let turn = self.record_answer(seq, record);
         (turn.status, turn.resumed, turn.error) = (status, record.get("resumed"), record.get("error"));
         (turn.until, turn.wait) = (record.get("until"), record.get("wait"));
+        turn.is_time_of_day = record.is_true("time_of_day");
         match turn.halt {
             Some(halt) if is_pause => _ = self.halt(seq, halt, time),
             None if is_pause => {}
@@ -315,7 +316,8 @@ impl Transcript {
         let (name, value): (String, Json) = (record.get("name")?, record.get("value")?);
         let (size, turn) = (size_of_message(&value, value.get().len()), self.turn_mut(seq));
         turn.wait.take_if(|wait| wait.name == name)?;
-        turn.replies.insert(name, if turn.delay(time) > 0 { value } else { Json::null() });
+        let now = Moment { time, lead: record.get("lead").unwrap_or(0) };
+        turn.replies.insert(name, if turn.delay(now) > 0 { value } else { Json::null() });
         (turn.status, turn.until) = (Status::Queued, None);
         self.summary.size = self.summary.size.saturating_add(size);
         Some(seq)

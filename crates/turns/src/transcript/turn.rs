@@ -58,6 +58,13 @@ impl Reason {
     }
 }
 
+/// A time of the cluster, and how far that is ahead of the time of day after fast clocks have been set right.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub time: u64,
+    pub lead: u64,
+}
+
 pub type Usage = BTreeMap<String, serde_json::Number>;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -83,6 +90,8 @@ pub struct Turn {
     pub company: BTreeMap<u32, u32>,
     pub resumed: Option<Resumed>,
     pub until: Option<u64>,
+    /// Whether `until` is a time of day that the handler has given, and not the end of a span.
+    pub is_time_of_day: bool,
     pub wait: Option<Wait>,
     /// A wait that has timed out has null.
     pub replies: BTreeMap<String, Json>,
@@ -150,6 +159,7 @@ impl Turn {
             company: BTreeMap::new(),
             resumed: None,
             until: None,
+            is_time_of_day: false,
             wait: None,
             replies: BTreeMap::new(),
             steps: BTreeMap::new(),
@@ -203,7 +213,8 @@ impl Turn {
     }
 
     /// How many milliseconds remain until a postponed or waiting turn is due. It is 0 for any other turn.
-    pub fn delay(&self, now: u64) -> u64 {
+    pub fn delay(&self, Moment { time, lead }: Moment) -> u64 {
+        let now = if self.is_time_of_day { time.saturating_sub(lead) } else { time };
         self.until.map_or(0, |until| until.saturating_sub(now))
     }
 }

@@ -136,7 +136,8 @@ class RecordLog:
         """
         is_start_checked = after is not None
         try:
-            messages = self.client.tail(self.channel, after, generation=ANY_GENERATION, topic=self.topic)
+            generation = None if after is None else ANY_GENERATION
+            messages = self.client.tail(self.channel, after, generation=generation, topic=self.topic)
             async for record in self._records(messages):
                 if not is_start_checked and record.position.seq > 1:
                     await self.check_start()

@@ -355,10 +355,6 @@ async def _cancel(
     if not isinstance(event, TaskStatusUpdateEvent) and prev is not None:
         # The SDK cancels with a whole task if the agent has not, although only the status changes.
         prev = _copy(prev)
-        if task.status.message == prev.status.message:
-            # The SDK has copied it from the stale task. Readers move the latest one to the history.
-            task = _copy(task)
-            task.status.ClearField("message")
         prev.status.CopyFrom(task.status)
         if prev == task:
             event = TaskStatusUpdateEvent(task_id=task.id, context_id=task.context_id, status=task.status)
@@ -381,7 +377,7 @@ async def _cancel_patiently(
     while True:
         try:
             stored = await _load(log) if may_be_stored else None
-            if stored and stored.task.status.state == task.status.state:
+            if stored and stored.task.status == task.status:
                 return _position_of(stored.version)
             return await _cancel(log, expected, task, event, prev)
         except (Refused, Unknown) as error:
@@ -455,13 +451,18 @@ def _apply(task: Task, event: Event | None) -> None:
     if isinstance(event, TaskStatusUpdateEvent):
         # The SDK's own cancel keeps the status's message, which must not go into the history too.
         is_cancel = event.status.state == TaskState.TASK_STATE_CANCELED
-        if task.status.HasField("message") and not (
-            is_cancel and event.status.message == task.status.message
-        ):
+        status = TaskStatus()
+        status.CopyFrom(event.status)
+        if is_cancel and status.message in task.history:
+            # It has copied that from a stale task.
+            status.ClearField("message")
+            if task.status.HasField("message"):
+                status.message.CopyFrom(task.status.message)
+        if task.status.HasField("message") and not (is_cancel and status.message == task.status.message):
             task.history.append(task.status.message)
         if event.metadata:
             task.metadata.MergeFrom(event.metadata)
-        task.status.CopyFrom(event.status)
+        task.status.CopyFrom(status)
     elif isinstance(event, TaskArtifactUpdateEvent):
         artifact = next(
             (each for each in task.artifacts if each.artifact_id == event.artifact.artifact_id), None
