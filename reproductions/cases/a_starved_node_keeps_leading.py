@@ -23,15 +23,15 @@ async def main() -> None:
     client, _ = await connect(cluster)
     for thread in map(int, os.listdir(f"/proc/{cluster.processes[1].pid}/task")):
         os.sched_setaffinity(thread, [crowded])
-        os.setpriority(os.PRIO_PROCESS, thread, 10)
-    for _ in range(0 if CONTROL else 4):
-        os.sched_setaffinity(subprocess.Popen(["sh", "-c", "while :; do :; done"]).pid, [crowded])
+    for _ in range(0 if CONTROL else 30):
+        os.sched_setaffinity(
+            subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True).pid, [crowded]
+        )
 
     end = time.time() + 20
     while (began := time.time()) < end:
         for _ in range(20):
-            await asyncio.gather(*(client.send(f"chat-{n}", "hello", timeout=30) for n in range(50)))
-            await asyncio.sleep(0.02)
+            await asyncio.gather(*(client.send(f"chat-{n}", "hello", timeout=30) for n in range(500)))
         say(f"A round of sends takes {(time.time() - began) * 50:.0f} ms.")
     led = sum(it["leader"] == 1 for it in cluster.status()["shards"])
     says_why = "short of CPU" in open(f"{cluster.root}/log1").read()

@@ -521,7 +521,7 @@ pub struct Health {
     /// How many millionths of the packets are lost on the best of its links.
     #[prost(uint32, tag = "172")]
     pub packet_loss: u32,
-    /// For how much of the time in which its engine has lately wanted a core it had none.
+    /// For how long its engine has lately waited for a core, in percent of the time that it ran.
     #[prost(uint32, tag = "2603")]
     pub core_wait_percent: u32,
 }

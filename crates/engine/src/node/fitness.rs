@@ -53,7 +53,7 @@ pub struct CoreUse {
 
 impl CoreUse {
     fn wait_percent(self) -> u32 {
-        (100 * self.waited.as_micros() / (self.ran + self.waited).as_micros().max(1)) as u32
+        (100 * self.waited.as_micros() / self.ran.as_micros().max(1)).try_into().unwrap_or(u32::MAX)
     }
 
     /// A thread that is merely busy runs more than it waits. Its load would follow it to the next leader.
