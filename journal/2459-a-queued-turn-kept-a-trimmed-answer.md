@@ -15,6 +15,7 @@ It also found a turn that never started, since a quota had no room for its copy.
 | Copies in the `trim` record | It is at the channel's end, so they would outlast their own turns by a whole `keep`. |
 | Copies in another channel | That would need its own expiry and deletion, which earlier libraries do not do. |
 | Cut only where nothing is queued | A conversation that always has a queue would never be trimmed. |
+| Commit a queued message once its `start` has a copy | Skips, wakes and failures all go by the first unread message, and an earlier library would fail the turn as skipped. |
 | The broker blanks single messages | Reads, backups and cold history all rely on positions without holes. |
 
 **Cost.** A queued message is stored twice. A trim that takes anything reads those records twice. A library of `a6452b6b` does not show the carried turns, which have all ended, and were sent before the trim's limit.

@@ -12,6 +12,6 @@
 
 Requiring a name of every run after the first would have been shorter. It would have failed plain sequences of agents, which work, and would not have noticed a run that is first only because another was skipped.
 
-A handler that chooses between runs by something that it has not stored cannot be noticed, just as if it gave two steps one name.
+**Still open** is a handler that skips a run with no wait after it, as after a `Postpone` or a crash (`test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer`). Its calls are those of one that repeats the run. Only requiring a name of every run, even a turn's only one, would refuse it, and that would break every handler in the guide.
 
 **Test.** `test_a_retried_run_keeps_its_approval` and the three tests after it, and `test_a_retry_goes_on_from_the_stored_steps`.

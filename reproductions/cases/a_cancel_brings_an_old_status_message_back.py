@@ -18,7 +18,9 @@ from verdict import judge, require, say
 import runnel
 
 if not find_spec("a2a"):
-    python = os.environ.get("A2A_PYTHON", f"{Path(runnel.__file__).parents[2]}/adapter-tests/.venv/bin/python")
+    python = os.environ.get(
+        "A2A_PYTHON", f"{Path(runnel.__file__).parents[2]}/adapter-tests/.venv/bin/python"
+    )
     require(os.path.exists(python) and python != sys.executable, "Set A2A_PYTHON.")
     os.execv(python, [python, __file__])
 
@@ -45,7 +47,9 @@ async def main() -> None:
     cluster, wrong = Cluster(3, shards=3), 0
     stores = [RunnelTaskStore(await runnel.Client(cluster.servers)) for _ in range(2)]
     card = types.AgentCard(name="Reporter")
-    one, other = (RunnelRequestHandler(Agent(), it, card, event_stream=RunnelTaskEventStream(it)) for it in stores)
+    one, other = (
+        RunnelRequestHandler(Agent(), it, card, event_stream=RunnelTaskEventStream(it)) for it in stores
+    )
     for number in range(30):
         message = types.Message(message_id=str(number), role="ROLE_USER", parts=[types.Part(text="0")])
         request = types.SendMessageRequest(message=message, configuration={"return_immediately": True})

@@ -54,7 +54,9 @@ async def main() -> None:
     await asyncio.sleep(1)
     [turn] = await user.read("42")
     serving.cancel()
-    judge("True" in turn["text"], f"The user approved after {replied_after:.1f} s of {TIMEOUT}. {turn['text']}")
+    judge(
+        "True" in turn["text"], f"The user approved after {replied_after:.1f} s of {TIMEOUT}. {turn['text']}"
+    )
 
 
 asyncio.run(main())

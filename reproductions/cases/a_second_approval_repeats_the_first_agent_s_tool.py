@@ -20,7 +20,9 @@ import runnel
 from runnel.turns import Part, Turn, Turns
 
 if not find_spec("ag_ui"):
-    python = os.environ.get("ADAPTERS_PYTHON", f"{Path(runnel.__file__).parents[2]}/adapter-tests/.venv/bin/python")
+    python = os.environ.get(
+        "ADAPTERS_PYTHON", f"{Path(runnel.__file__).parents[2]}/adapter-tests/.venv/bin/python"
+    )
     require(os.path.exists(python) and python != sys.executable, "Set ADAPTERS_PYTHON.")
     os.execv(python, [python, __file__])
 

@@ -23,7 +23,7 @@ from model_server import Json, StandIn, call, serving
 import runnel
 from runnel.adapters import ag_ui
 from runnel.testing import LocalCluster
-from runnel.turns import Fail, Part, Turn, Turns, TurnState
+from runnel.turns import Fail, Part, Postpone, Turn, Turns, TurnState
 from runnel.turns.fastapi import router
 
 
@@ -558,3 +558,19 @@ async def test_a_later_wait_repeats_no_finished_run(has_names: bool, turns: Turn
     async with answering(turns, answer):
         assert (await approve_all(turns))["text"] == "Hm.Done.Done."
     assert done == ["triage", ("refund", "refund"), ("mail", "mail")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the first run is skipped")
+async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        deed = "cancel" if "state" in turn.steps else "look"
+        async for part in ag_ui.run(partial(asking, deed, done), turn):
+            yield part
+        if deed == "look":
+            await turn.step("state", list)
+            raise Postpone(0.01)
+
+    done: list[Any] = []
+    async with answering(turns, answer):
+        turn = await approve_all(turns)
+    assert turn["status"] == "failed" or done == [("look", "look"), ("cancel", "cancel")]
