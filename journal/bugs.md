@@ -796,3 +796,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2659](2659-senders-waited-for-the-bucket-after-each-race.md) Senders waited for the bucket after each race.
 - [2660](2660-limits-of-clocks-and-buckets-checked.md) The remaining limits of clocks, buckets and counts, checked.
 - [2757](2757-what-pools-cannot-promise.md) What pools cannot promise, and what is only unfixed.
+- [2661](2661-three-gaps-in-the-rule-for-leaps.md) Three gaps in the rule for leaps, of which one is open.

@@ -309,9 +309,9 @@ impl Clock {
         self.walls.behind != 0
     }
 
-    /// If neither this node's wall clock nor most others are ahead of the log's `time`, the time from which every leap ahead has come back.
+    /// If most wall clocks agree with the log's `time`, and this node's is not ahead, the time from which every leap ahead has come back.
     pub fn leaps_refuted_since(&self, time: LogTime, now: Instant) -> Option<LogTime> {
-        let agree = self.walls.ahead == 0 && self.leap_millis() <= 0;
+        let agree = self.walls.are_within && self.leap_millis() <= 0;
         (agree && self.leapt_to <= time && self.doubt(time, now) == 0).then_some(self.steady_since)
     }
 

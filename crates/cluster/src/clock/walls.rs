@@ -46,6 +46,8 @@ pub struct Walls {
     pub(super) ahead: u64,
     /// What that last was, when it was not 0.
     pub(super) last_ahead: u64,
+    /// Whether no clock is out, or most members' are heard to be within their bounds.
+    pub(super) are_within: bool,
 }
 
 impl Walls {
@@ -105,7 +107,8 @@ impl Walls {
         let known = self.all.entry(me).or_default();
         known.heard_at = Some(now);
         let millis = if millis.abs() > NEAR / 1_000 { millis } else { 0 };
-        let is_blurred = unchecked_from.is_some() && millis.abs() < known.millis.abs();
+        let is_blurred =
+            unchecked_from.is_some() && (known.millis.min(0)..=known.millis.max(0)).contains(&millis);
         let millis = if is_blurred { known.millis } else { millis };
         // A version that rises also tells distant nodes that this one is running.
         if millis != known.millis || (self.next_version_at..self.tells_until).contains(&now) {
@@ -118,12 +121,13 @@ impl Walls {
     /// Applies the module's rule. It takes two clocks, unless the node `is_alone`.
     /// Says whether some clocks show a leap that would count if the unheard `members` showed it too.
     pub(super) fn count(&mut self, is_alone: bool, members: usize, now: Instant) -> bool {
-        (self.behind, self.ahead) = (0, 0);
+        (self.behind, self.ahead, self.are_within) = (0, 0, true);
         if self.all.values().all(|it| it.millis == 0) {
             return false;
         }
         self.tells_until = now + HEARD_FOR;
         let is_heard = |it: &Wall| it.heard_at.is_some_and(|at| at >= self.deaf_from && now < at + HEARD_FOR);
+        self.are_within = 2 * self.all.values().filter(|it| it.millis == 0 && is_heard(it)).count() > members;
         let mut is_undecided = false;
         [self.behind, self.ahead] = [-1, 1].map(|sign| {
             let (out, others): (Vec<&Wall>, Vec<&Wall>) =
@@ -139,5 +143,19 @@ impl Walls {
             self.last_ahead = self.ahead;
         }
         is_undecided
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unchecked_bounds_shrink_no_error_but_show_one_in_the_other_direction() {
+        let mut walls = Walls::default();
+        for (measured, told) in [(9_000, 9_000), (0, 9_000), (-1_000, -1_000)] {
+            walls.measure(NodeId(1), measured, 1, Some(Instant::ZERO), Instant::ZERO);
+            assert_eq!(walls.errors()[0].millis, told);
+        }
     }
 }
