@@ -797,3 +797,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2660](2660-limits-of-clocks-and-buckets-checked.md) The remaining limits of clocks, buckets and counts, checked.
 - [2757](2757-what-pools-cannot-promise.md) What pools cannot promise, and what is only unfixed.
 - [2661](2661-three-gaps-in-the-rule-for-leaps.md) Three gaps in the rule for leaps, of which one is open.
+- [2507](2507-a-torn-carry-discarded-a-sound-disk.md) A crash in the middle of a carry made a node discard its sound disk.
+- [2508](2508-a-split-waited-for-its-own-child.md) A split waited for a copy of its own child.
+- [2509](2509-a-removed-replica-kept-its-vote-from-the-child.md) A removed replica kept its vote from its shard's child.

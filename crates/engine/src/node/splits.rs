@@ -55,9 +55,15 @@ impl Node {
     pub(super) fn missed_split(&self) -> Option<(ShardId, ShardId)> {
         let is_missed = |child: &&wire::Shard| {
             let parent = self.workers.shard(ShardId(child.parent)).filter(|_| child.parent != 0);
-            // One that has been moved away gets no more entries.
+            // One that has been moved away gets no more entries, and one that is leaving may have been removed already.
+            // If that has no split in its log, two others have the child's data.
             let stays = |parent: &Shard| {
-                self.view.cluster.shard(parent.shard).is_some_and(|it| it.is_on(self.view.node))
+                let gets_split = |it: &wire::Shard| {
+                    it.is_on(self.view.node)
+                        && (!it.leaving.contains(&self.view.node.0)
+                            || parent.state.has_pending_split(u64::MAX))
+                };
+                self.view.cluster.shard(parent.shard).is_some_and(gets_split)
                     || self.keeps_last_copies_in(parent.shard)
                     || parent.will_split_unaided()
             };

@@ -448,7 +448,7 @@ impl Shard {
         let mut lap = Lap::of(&cx.local.counters);
         // A change of members may commit further entries.
         while let Some(membership) = self.state.apply_next(
-            self.consensus.committed(),
+            self.last_to_apply(cx.read()),
             &mut Watch { leader: self.leader.as_mut(), cx: cx.reborrow() },
         ) {
             if let Some(leader) = &mut self.leader {
@@ -574,7 +574,8 @@ impl Shard {
             if all_fit && bytes <= cx.quotas.room.for_carrying() {
                 cx.quotas.room.count_bytes(bytes);
                 cx.local.counters.entries_carried += 1;
-                self.rewrite_unapplied(log);
+                // A crash that left only the first of them would have a later replay take those for replacements of the rest.
+                log.together(|mut log| self.rewrite_unapplied(&mut log));
             }
         }
         self.state.pending_mut().iter().map(|entry| entry.address).min()

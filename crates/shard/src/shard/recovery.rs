@@ -222,6 +222,47 @@ mod tests {
         }
     }
 
+    /// A log that ends a batch wherever it may, and keeps each batch's number of entries.
+    #[derive(Default)]
+    struct Batches(Vec<usize>);
+
+    impl Log for Batches {
+        fn append_entry(&mut self, _: EntryHeader, _: &[u8]) -> Address {
+            self.0.push(1);
+            Address(100)
+        }
+
+        fn append_note(&mut self, _: &[u8]) -> Address {
+            unreachable!("only entries are carried")
+        }
+
+        fn together(&mut self, append: impl FnOnce(&mut dyn Log)) {
+            let mut batch = Batches::default();
+            append(&mut batch);
+            self.0.push(batch.0.len());
+        }
+    }
+
+    #[test]
+    fn no_crash_parts_the_entries_that_a_stuck_replica_writes_again() {
+        let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 1);
+        let mut fixture = Fixture::new(NodeId(2), cluster, Instant::ZERO);
+        fixture
+            .quotas
+            .room
+            .reported(runnel_model::storage::Room { free_bytes: 1 << 40, ..Default::default() }, 0);
+        let mut replica = Shard::founder(ShardId(1), &mut fixture.context());
+        for index in 2..5 {
+            let header =
+                EntryHeader { space: replica.state.space, index, term: 1, commit: 1, membership: false };
+            replica.state.append(header, Address(index), Bytes::new());
+            replica.consensus.log_mut().push(header, Address(index), Bytes::new());
+        }
+        let mut log = Batches::default();
+        replica.unapplied_from(Address(50), true, &mut fixture.context(), &mut log);
+        assert_eq!(log.0, [3]);
+    }
+
     #[test]
     fn an_intact_session_that_cannot_be_read_is_no_reason_for_distrust() {
         let cluster = runnel_cluster::control::found(1, vec![Member::default(); 3], 1);

@@ -77,10 +77,11 @@ fn is_known_split(first_hash: u32, cx: ReadContext) -> bool {
     cx.view.cluster.shards.binary_search_by_key(&first_hash, |it| it.first_hash).is_ok()
 }
 
-fn splits_in(append: &Message) -> impl Iterator<Item = Split> {
+/// Each comes with its entry's index.
+fn splits_in(append: &Message) -> impl Iterator<Item = (u64, Split)> {
     let changes = append.entries.iter().filter(|entry| entry.entry_type != EntryType::EntryNormal);
     changes.filter_map(|entry| match Membership::decode(&entry.data) {
-        Ok(Membership::Split(split)) => Some(split),
+        Ok(Membership::Split(split)) => Some((entry.index, split)),
         _ => None,
     })
 }
@@ -132,14 +133,32 @@ impl Shard {
 
     /// Whether an append has a split that this replica must not take yet.
     ///
-    /// If only a node survived that has not heard of the child, nobody would own the child's hashes. And a replica that has passed its
-    /// id to the child already would throw the upper half away.
+    /// If only a node survived that has not heard of the child, nobody would own the child's hashes. A split that this replica
+    /// [could not apply](Shard::last_to_apply) is taken only from a leader that needs it for the commit, since the child's copy may depend on that.
     pub(super) fn refuses_split_in(&self, append: &Message, cx: ReadContext) -> bool {
-        splits_in(append).any(|split| {
-            let has_passed_id = !split.is_repeat && split.child.0 <= self.splits.last_child;
+        splits_in(append).any(|(index, split)| {
             cx.view.cluster.shard(split.child).is_none()
-                || has_passed_id && self.must_keep_hashes_from(split.first_hash, cx)
+                || index <= append.commit && self.would_discard_upper_half(split, cx)
         })
+    }
+
+    /// The last committed entry before any split that would throw away an upper half which is still needed.
+    pub(super) fn last_to_apply(&self, cx: ReadContext) -> u64 {
+        let committed = self.consensus.committed();
+        let last_child = cx.view.cluster.shard(ShardId(self.splits.last_child));
+        if !last_child.is_some_and(|it| it.parent != 0 && self.state.summary.covers(it.first_hash)) {
+            return committed;
+        }
+        let mut splits = self.state.pending_splits(committed);
+        splits
+            .find(|&(_, split)| self.would_discard_upper_half(split, cx))
+            .map_or(committed, |(index, _)| index - 1)
+    }
+
+    /// A replica that has passed its id to the child already does not keep the offspring.
+    fn would_discard_upper_half(&self, split: Split, cx: ReadContext) -> bool {
+        let has_passed_id = !split.is_repeat && split.child.0 <= self.splits.last_child;
+        has_passed_id && self.must_keep_hashes_from(split.first_hash, cx)
     }
 
     /// Step 3 is done.

@@ -79,8 +79,16 @@ impl State {
 
     /// Whether a split is among the entries up to `index` that have not been applied.
     pub fn has_pending_split(&self, index: u64) -> bool {
-        let mut changes = self.pending.iter().filter(|it| it.header.membership && it.header.index <= index);
-        changes.any(|it| matches!(Membership::decode(&it.data), Ok(Membership::Split(_))))
+        self.pending_splits(index).next().is_some()
+    }
+
+    /// The splits up to `index` that have not been applied, each with its entry's index.
+    pub fn pending_splits(&self, index: u64) -> impl Iterator<Item = (u64, Split)> {
+        let changes = self.pending.iter().filter(move |it| it.header.membership && it.header.index <= index);
+        changes.filter_map(|it| match Membership::decode(&it.data) {
+            Ok(Membership::Split(split)) => Some((it.header.index, split)),
+            _ => None,
+        })
     }
 
     /// Splits, and goes on as the upper half. Nothing is left of the lower.

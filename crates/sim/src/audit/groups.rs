@@ -30,6 +30,8 @@ struct Group {
     /// The highest index that a leader has called committed, and the first term in which one did.
     committed: (u64, u64),
     deleted: HashSet<ReplicaId>,
+    /// The latest term in which a leader of its parent has proposed to split it off.
+    split_term: u64,
 }
 
 pub struct Groups(Vec<Group>);
@@ -171,7 +173,10 @@ impl Groups {
                 group.learn(copy, header.commit);
                 if header.membership
                     && let Ok(Membership::Split(split)) = Membership::decode(data)
+                    // A node that restarts may recover a split which a later leader has replaced.
+                    && header.term >= self.of(split.child.0).split_term
                 {
+                    self.of(split.child.0).split_term = header.term;
                     self.found_child(shard, split.child, header.index);
                 }
             }

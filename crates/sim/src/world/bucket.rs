@@ -10,7 +10,7 @@ use bytes::Bytes;
 use runnel_archive::{Error, ExtentCache, PackCensus, cold_failure, open_extent, run_cold};
 use runnel_check::history::FaultKind;
 use runnel_model::backup::{MessageRange, Wanted};
-use runnel_model::cold::{ColdExtent, ColdJob, PackId};
+use runnel_model::cold::{ColdExtent, ColdJob, ColdWork, PackId};
 use runnel_model::ids::SpaceId;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, JobId, Missing};
@@ -206,12 +206,15 @@ impl World {
 
     pub(super) fn run_cold_job(&mut self, node: NodeId, id: JobId, job: ColdJob, ticket: Option<Ticket>) {
         let (store, bucket) = (&self.process(node).expect("it is running").storage.store, &self.bucket);
+        // A deposed leader answers no read, and its checkpoint may be older than the one that a prune has gone by.
+        let is_deposed =
+            matches!(&job.work, ColdWork::Fetch(read) if self.has_other_leader(node, read.space));
         let (done, errors) = match ticket.and_then(|ticket| ticket.skipped()) {
             Some(skipped) => (skipped, Vec::new()),
             None if job.folder.is_empty() => (cold_failure(id, &job.work), Vec::new()),
             None => run_cold(id, job.work, store, bucket, &bucket.cache),
         };
-        let is_lost = matches!(done, Done::Fetched(_, Err(Missing::Lost)));
+        let is_lost = matches!(done, Done::Fetched(_, Err(Missing::Lost))) && !is_deposed;
         assert!(!is_lost || bucket.has_lost_packs, "the bucket lacks an extent that is needed: {errors:?}");
         let hangs = !errors.is_empty() && bucket.health == BucketHealth::Hung;
         if hangs {
@@ -252,6 +255,11 @@ impl World {
         let has_all_hashes =
             ranges.iter().all(|&(_, end)| end == 0 || ranges.iter().any(|&(first, _)| first == end));
         has_all_hashes.then_some(census)
+    }
+
+    fn has_other_leader(&self, node: NodeId, space: SpaceId) -> bool {
+        let owner = self.process(node).and_then(|process| process.storage.spaces.owner(space));
+        owner.and_then(|(shard, _)| self.leader(shard)).is_some_and(|leader| leader != node)
     }
 
     fn leaders_checkpoint(&self, shard: ShardId) -> Option<SpaceReader> {

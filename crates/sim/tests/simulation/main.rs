@@ -24,6 +24,7 @@ mod lease_conditions;
 mod log_only;
 mod members;
 mod message_repair;
+mod missed_splits;
 mod old_news;
 mod pipelines;
 mod pools;
