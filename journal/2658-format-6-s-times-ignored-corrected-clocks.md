@@ -11,3 +11,5 @@
 **Tests.** The case `corrected-clocks-expire-an-upgraded-stream-early`, on real folders of that release, and `an_unmarked_suspension_follows_the_lead_once_times_of_day_have_been_marked`.
 
 **Cost.** At an upgraded cluster's first leap back, every topic is counted again, and suspensions for a duration end late by the leap while it lasts.
+
+**Still open.** An independent test showed that this also lengthens durations that were given after the upgrade: `a_duration_keeps_its_length_at_an_upgraded_shard_s_first_lead`. The fix stays, since an early end is worse.
