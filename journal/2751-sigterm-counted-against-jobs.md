@@ -13,3 +13,6 @@ Python lets only the main thread set a handler. Nothing can announce SIGKILL.
 **Tests.** `test_sigterm_ends_a_worker_and_costs_no_attempt`, and "SIGTERM costs no attempt" in TypeScript.
 
 **Cost.** Both languages run handlers between other work. So SIGTERM no longer ends a Node.js worker whose event loop is blocked for good, or a Python one whose main thread never returns from C.
+
+**A bug that this caused.** An independent test found that an application's handler which called the one that it had replaced was cut short (`a-chained-sigterm-handler-is-cut-short`).
+Python's handler now acts only while it is the installed one. A handler that counts on that call to end the process must end it itself.

@@ -65,6 +65,7 @@ func (e *engine) do(ctx context.Context, write func(*call) *Error) (*call, error
 	if c.failure == nil {
 		return c, nil
 	}
+	c.failure.origin = e
 	if code := c.failure.Code; code == "UNAVAILABLE" || code == "DEADLINE" || code == "OVERLOADED" {
 		// The core's alarm can ring just before the context's timer.
 		if c.failure.cause = ctx.Err(); hasDeadline && !time.Now().Before(deadline) {

@@ -30,6 +30,8 @@ type Error struct {
 	RetryAfter time.Duration
 
 	cause error
+	// origin is the engine whose call has ended with the error.
+	origin *engine
 }
 
 func (e *Error) Error() string {

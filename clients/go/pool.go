@@ -159,7 +159,7 @@ func (l *Loan) run(ctx context.Context, handle func(context.Context, *Loan) erro
 	// Whatever becomes of these calls, the uncommitted messages come again.
 	switch err := handle(ctx, l); {
 	case err == nil || ctx.Err() != nil:
-	case isOutage(err):
+	case l.engine.isOutage(err):
 		l.engine.config.Logger.Warn("runnel: the cluster failed a handler", "channel", l.channel, "error", err)
 		l.Suspend(context.WithoutCancel(ctx), outagePause)
 	default:
@@ -172,9 +172,9 @@ func (l *Loan) run(ctx context.Context, handle func(context.Context, *Loan) erro
 const outagePause = time.Second
 
 // isOutage reports whether the cluster is to blame for an error. A quota or an ended context may be the job's own doing.
-func isOutage(err error) bool {
+func (e *engine) isOutage(err error) bool {
 	var failure *Error
-	if !errors.As(err, &failure) || failure.cause != nil {
+	if !errors.As(err, &failure) || failure.origin != e || failure.cause != nil {
 		return false
 	}
 	switch failure.Code {

@@ -479,13 +479,14 @@ async def test_sigterm_ends_a_worker_and_costs_no_attempt(
 
 
 async def test_an_outage_that_a_handler_passes_on_is_no_attempt(client: runnel.Client, topic: str) -> None:
-    errors = [runnel.Unknown(runnel.Code.DEADLINE), runnel.Refused(runnel.Code.QUOTA_EXCEEDED)]
     attempts: list[int] = []
 
     async def handle(loan: runnel.Loan) -> None:
         attempts.append(loan.attempt)
-        if errors:
-            raise errors.pop(0)
+        if len(attempts) == 1:
+            await client.inspect("c", topic=topic, timeout=1e-9)
+        if len(attempts) == 2:
+            raise runnel.Unknown(runnel.Code.DEADLINE, "of another client")
         await loan.commit(await loan.next())
 
     await client.send("c", "hello", topic=topic)

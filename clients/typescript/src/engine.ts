@@ -68,6 +68,8 @@ export class Engine extends Driver implements Events {
   /** The holds and members that the core may still have news of. */
   readonly holds = new Map<number, Holding>();
   readonly members = new Map<number, Member>();
+  /** The errors with which its calls have ended, unless their signals ended them. */
+  readonly ownErrors = new WeakSet<RunnelError>();
   /** The watchers and servers of turns by their calls' ids, and their running attempts. */
   readonly watchers = new Map<number, (data: Uint8Array) => void>();
   readonly servers = new Map<number, TurnServer>();
@@ -369,7 +371,7 @@ export class Engine extends Driver implements Events {
         error instanceof Refused
           ? abortedUnsent(signal)
           : new Unknown("DEADLINE", message, { cause: signal.reason });
-    }
+    } else this.ownErrors.add(error);
     if (promise instanceof SendPromise) this.#failures.watch(call, promise, error);
     markHandled(promise);
     reject(error);

@@ -29,6 +29,10 @@ export class Member {
     if (this.hasLeft) throw this.failure ?? new Refused("CLOSED");
   }
 
+  get ownErrors(): Engine["ownErrors"] {
+    return this.#engine.ownErrors;
+  }
+
   /** The oldest loan that has not ended while it waited for the application. */
   take(): Holding | undefined {
     this.#engine.commands.takeLoan(this.#id);

@@ -93,10 +93,13 @@ function describe(error: unknown): string {
 }
 
 /** Whether the cluster is to blame for an error. A quota or a pace may be the job's own doing. */
-function isOutage(error: unknown): boolean {
+function isOutage(error: unknown, own: WeakSet<RunnelError>): boolean {
   return [error, error instanceof Error && error.cause].some(
     (it) =>
-      it instanceof RunnelError && isTransient(it) && !["QUOTA_EXCEEDED", "LIMIT_REACHED"].includes(it.code),
+      it instanceof RunnelError &&
+      own.has(it) &&
+      isTransient(it) &&
+      !["QUOTA_EXCEEDED", "LIMIT_REACHED"].includes(it.code),
   );
 }
 
@@ -149,7 +152,7 @@ export class Pool implements AsyncIterable<Loan>, AsyncDisposable {
         if (loan.lost?.code === "LOAN_ENDED" && error instanceof RunnelError && ENDINGS.has(error.code))
           return;
         // Whatever becomes of this, the uncommitted messages come again.
-        if (isOutage(error)) await loan.suspend(OUTAGE_PAUSE_MS).catch(ignore);
+        if (isOutage(error, this.#member.ownErrors)) await loan.suspend(OUTAGE_PAUSE_MS).catch(ignore);
         else await loan.countAttempt(this.#client, describe(error)).catch(ignore);
         await onError(error, loan);
       } finally {

@@ -7,7 +7,7 @@ import { once } from "node:events";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { type Hold, type Lease, type Loan, Refused, Unknown } from "../dist/index.js";
+import { type Hold, type Lease, type Loan, Unknown } from "../dist/index.js";
 import { type TurnState, Turns, applyEvent } from "../dist/turns/index.js";
 import { Cluster, PROGRAM, until } from "./cluster.js";
 
@@ -330,11 +330,11 @@ test("an outage that a handler passes on is no attempt", async () => {
   const topic = `attempts-${randomUUID()}`;
   await client.admin.createTopic(topic, { backoff: 50 });
   await client.send("c", "hello", { topic });
-  const errors = [new Unknown("DEADLINE"), new Refused("QUOTA_EXCEEDED")];
   const attempts: number[] = [];
   async function handle(loan: Loan) {
     attempts.push(loan.attempt);
-    if (errors.length) throw errors.shift()!;
+    if (attempts.length === 1) await client.inspect("c", { topic, timeout: 1e-6 });
+    if (attempts.length === 2) throw new Unknown("DEADLINE", "of another client");
     for await (const message of loan) await loan.commit(message);
   }
   const pool = client.join({ topic });

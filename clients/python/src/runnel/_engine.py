@@ -293,6 +293,7 @@ class Engine(TurnEvents, Driver):
             future.set_result(result)
 
     def _fail(self, call: int, error: Error) -> None:
+        error._origin = id(self)
         future, _ = self._calls.pop(call)
         if not future.done():
             future.set_exception(error)

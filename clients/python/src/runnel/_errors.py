@@ -21,6 +21,9 @@ _EXPLANATIONS = {
 class Error(Exception):
     """Has a stable `code` for programs, and a `message` for people."""
 
+    # The `id` of the engine whose call has ended with it.
+    _origin: int | None = None
+
     def __init__(self, code: Code, message: str = "") -> None:
         super().__init__(code, message)
         self.code = code

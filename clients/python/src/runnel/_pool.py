@@ -181,7 +181,7 @@ async def _handle(
         if isinstance(error, Error) and loan.lost is not None and loan._holding.given_up_after is None:
             log.warning("the loan of %r ended before its handler did: %s", loan.channel, loan.lost)
             return
-        if _is_outage(error):
+        if _is_outage(client, error):
             log.warning("putting off %r, since the cluster has failed its handler: %s", loan.channel, error)
             with contextlib.suppress(Error):
                 await loan.suspend(OUTAGE_PAUSE)
@@ -195,10 +195,11 @@ async def _handle(
             await _fail(client, loan, reason)
 
 
-def _is_outage(error: BaseException) -> bool:
-    """Whether the cluster is to blame for an exception. A quota or a pace may be the job's own doing."""
+def _is_outage(client: Client, error: BaseException) -> bool:
+    """Whether the client's cluster is to blame. A quota or a pace may be the job's own doing."""
     return any(
         isinstance(it, (Refused, Unknown))
+        and it._origin == id(client._engine)
         and is_transient(it)
         and it.code not in (Code.QUOTA_EXCEEDED, Code.LIMIT_REACHED)
         for it in (error, error.__cause__)

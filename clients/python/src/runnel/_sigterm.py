@@ -31,6 +31,9 @@ def catch_sigterm() -> None:
 
 
 def _on_sigterm(*_: object) -> None:
+    # The application's own handler may call the one that it has replaced.
+    if signal.getsignal(signal.SIGTERM) is not _on_sigterm:
+        return
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     # No thread can be started once the interpreter is shutting down.
     with contextlib.suppress(RuntimeError):
