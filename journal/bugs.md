@@ -771,7 +771,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2650](2650-one-rule-for-leaps-of-most-clocks.md) Nodes missed, forgot or prolonged a leap of most clocks.
 - [2651](2651-time-jumped-before-its-lead.md) The log's time jumped before it had the lead.
 - [2750](2750-turns-serve-had-its-own-isolation.md) `runnel turns serve` had an isolation of its own.
-- [2751](2751-sigterm-counted-against-jobs.md) SIGTERM counted against a worker's jobs.
+- [2751](2751-sigterm-counted-against-jobs.md) SIGTERM counts against a worker's jobs. A fix was undone.
 - [2752](2752-deaths-after-the-deadline.md) Deaths after a loan's deadline were not counted.
 - [2753](2753-a-head-start-ignored-distance.md) A new member's head start ignored distance.
 - [2754](2754-a-dead-worker-s-loans-lost-their-places.md) A dead worker's loans lost their places.
