@@ -69,3 +69,10 @@ async def test_only_the_reader_of_an_undone_page_is_told(client: runnel.Client) 
         await client.read(name, undone)
     with pytest.raises(runnel.Refused, match="salvage"):
         await anext(client.replay(name, page.end, generation=7))
+
+
+async def test_a_generation_without_a_position_is_ignored(client: runnel.Client) -> None:
+    name = uuid.uuid4().hex
+    await client.send(name, "first")
+    answer = await client.follow(name, generation=runnel.ANY_GENERATION)
+    assert [it.text for it in answer.messages] == ["first"]

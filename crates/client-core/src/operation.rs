@@ -211,9 +211,10 @@ impl Operation {
                 (channel, Kind::Append(append))
             }
             Operation::Follow(channel, mut follow) => {
-                if let Some(wire::follow::Start::After(after)) = follow.start {
-                    follow.generation = generation_to_check(after, follow.generation);
-                }
+                follow.generation = match follow.start {
+                    Some(wire::follow::Start::After(after)) => generation_to_check(after, follow.generation),
+                    _ => None,
+                };
                 (channel, checked_follow(follow)?)
             }
             Operation::Lease(channel, span) => (channel, checked_lease(span)?),
