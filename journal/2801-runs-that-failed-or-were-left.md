@@ -6,9 +6,11 @@
 
 **Fix.**
 
-- Within one attempt a retry needs no guess, since it has the same agent object, input and context, or the same name. It takes the failed run's place, and may use that one's steps and waits again. It yields their parts again, so a model's history leaves out a repeated call.
+- A retry must have the failed run's name. It takes the failed run's place, and may use that one's steps and waits again. It yields their parts again, so a model's history leaves out a repeated call, unless its result differs.
 - Any other run that follows an unfinished or a named one raises unless it has a name. So do all later ones, whose numbers would shift too.
 - A wait of the handler's own stores the end of every run before it. Python closes a generator that was left only later, so the run cannot do that itself.
+
+The first version also took the same agent object for a retry, and dropped every repeated call. An independent test showed that a loop's next order then got a failed one's approval, and that a history lost a newer result (`test_a_loop_s_next_run_gets_no_failed_run_s_approval` and the test after it).
 
 Requiring a name of every run after the first would have been shorter. It would have failed plain sequences of agents, which work, and would not have noticed a run that is first only because another was skipped.
 

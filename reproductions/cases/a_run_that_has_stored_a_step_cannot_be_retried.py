@@ -73,7 +73,7 @@ async def main():
         async def answer(turn):
             for _ in range(3):
                 try:
-                    async for chunk in openai_agents.run(agent, turn):
+                    async for chunk in openai_agents.run(agent, turn, name="support"):
                         yield chunk
                     return
                 except APIError:

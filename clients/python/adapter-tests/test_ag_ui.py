@@ -21,7 +21,7 @@ from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from model_server import Json, StandIn, call, serving
 
 import runnel
-from runnel.adapters import ag_ui
+from runnel.adapters import _parts, ag_ui
 from runnel.testing import LocalCluster
 from runnel.turns import Fail, Part, Postpone, Turn, Turns, TurnState
 from runnel.turns.fastapi import router
@@ -450,7 +450,7 @@ async def test_a_retried_run_keeps_its_approval(turns: Turns) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
         for _ in range(2):
             with contextlib.suppress(OSError):
-                async for part in ag_ui.run(agent, turn):
+                async for part in ag_ui.run(agent, turn, name="refund"):
                     yield part
                 return
 
@@ -574,3 +574,28 @@ async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(turns
     async with answering(turns, answer):
         turn = await approve_all(turns)
     assert turn["status"] == "failed" or done == [("look", "look"), ("cancel", "cancel")]
+
+
+async def test_a_loop_s_next_run_gets_no_failed_run_s_approval(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+            async for event in asking(orders[0], done, input):
+                yield core.RunErrorEvent(message="down") if input.resume else event
+
+        orders = ["7", "8"]
+        while orders:
+            with contextlib.suppress(RuntimeError):
+                async for part in ag_ui.run(agent, turn):
+                    yield part
+            orders.pop(0)
+
+    done: list[Any] = []
+    async with answering(turns, answer):
+        await approve_all(turns)
+    assert done == [("7", "7")]
+
+
+def test_the_history_has_each_result_of_a_reused_id() -> None:
+    poll = _parts.tool_call("1", "status", "{}")
+    parts = [poll, _parts.tool_result("1", "pending"), poll, _parts.tool_result("1", "shipped")]
+    assert _parts.for_model(parts) == parts

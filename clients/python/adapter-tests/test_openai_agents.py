@@ -254,8 +254,7 @@ async def test_a_deploy_that_asks_before_a_waiting_run_does_not_restart_it(
     assert shop.refunds == [7]
 
 
-@pytest.mark.parametrize("name", [None, "shop"])
-async def test_a_retry_goes_on_from_the_stored_steps(name: str | None, model: StandIn, turns: Turns) -> None:
+async def test_a_retry_goes_on_from_the_stored_steps(model: StandIn, turns: Turns) -> None:
     def instructions(_context: object, _agent: object) -> str:
         if shop.refunds and failures:
             raise failures.pop()
@@ -264,7 +263,7 @@ async def test_a_retry_goes_on_from_the_stored_steps(name: str | None, model: St
     async def answer(turn: Turn) -> AsyncIterator[Any]:
         for _ in range(2):
             with contextlib.suppress(OSError):
-                async for chunk in run(shop.agent, turn, name=name):
+                async for chunk in run(shop.agent, turn, name="shop"):
                     yield chunk
                 return
 

@@ -42,7 +42,7 @@ async def run(
         show_results: Lets every reader of the conversation see the tools' results.
         approval_timeout: An interrupt without an `expiresAt` is cancelled after so long.
     """
-    async with Run(turn, "run", name, agent) as own:
+    async with Run(turn, "run", name) as own:
         earlier: list[dict[str, Any]] = []
         for each in turn.history:
             earlier += _messages_of(each["id"], each["content"], _parts.for_model(each["parts"]))

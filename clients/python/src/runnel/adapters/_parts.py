@@ -50,12 +50,16 @@ def for_model(parts: list[Part]) -> list[Part]:
         {part["id"] for part in parts if kind_of(part) == kind} for kind in ("tool_call", "tool_result")
     )
     answered = calls & results
+    given = [part for part in parts if kind_of(part) == "tool_result"]
+    latest = {part["id"]: part["result"] for part in given}
+    # Some models give a later call the same id.
+    reused = {part["id"] for part in given if part["result"] != latest[part["id"]]}
     kept: list[Part] = []
     open_calls: list[str] = []
     for part in parts:
         kind = kind_of(part)
         # A run that is retried yields its stored calls again.
-        if kind == "tool_call" and part["id"] in answered and part not in kept:
+        if kind == "tool_call" and part["id"] in answered and (part["id"] in reused or part not in kept):
             open_calls.append(part["id"])
         elif kind == "tool_result" and part["id"] in open_calls:
             open_calls.remove(part["id"])

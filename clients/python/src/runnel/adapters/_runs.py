@@ -23,11 +23,11 @@ AFTER = "after_waits"
 class Run:
     """One call of an adapter's `run`. Its numbered steps are named for `kind`, and hold objects.
 
-    It retries a run that has raised if it has that one's name, or if neither has one and `task` is equal.
+    It retries a run that has raised if it has that one's name.
     """
 
-    def __init__(self, turn: Turn, kind: str, name: str | None, task: object) -> None:
-        self._turn, self._kind, self._name, self._task = turn, kind, name, task
+    def __init__(self, turn: Turn, kind: str, name: str | None) -> None:
+        self._turn, self._kind, self._name = turn, kind, name
         self._scope = turn._enclosing_names()
         # A step that is tried again has the same name, but another of these.
         self._scope_ends = [turn._begun[step] for step in self._scope]
@@ -114,12 +114,8 @@ class Run:
         return [run for run in self._turn._runs if run._scope == self._scope]
 
     def _retried(self) -> Run | None:
-        if self._name is None:
-            alike = [run for run in self._siblings()[-1:] if run._name is None]
-        else:
-            alike = [run for run in self._turn._runs if run._name == self._name]
-        failed = (run for run in alike if run._to_repeat and run._kind == self._kind)
-        return next((run for run in failed if self._name is not None or run._task == self._task), None)
+        failed = (run for run in self._turn._runs if run._to_repeat and run._kind == self._kind)
+        return next((run for run in failed if self._name is not None and run._name == self._name), None)
 
     def _take_over(self, failed: Run) -> None:
         """Lets this run be given what the failed one has stored, as in a new attempt."""

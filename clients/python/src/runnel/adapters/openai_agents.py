@@ -108,7 +108,7 @@ async def run(
     """
     start: Any = input_of(turn) if input is None else input
     context = turn if context is None else context
-    async with Run(turn, "model", name, (agent, copy.copy(start), context)) as own:
+    async with Run(turn, "model", name) as own:
         steps = _Steps(turn, own)
         agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
         while True:
