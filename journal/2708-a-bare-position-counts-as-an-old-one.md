@@ -10,6 +10,7 @@ The broker is unchanged, because earlier libraries page with bare positions.
 Trusting the positions that one client has been given lost: the server that sends the new messages is the very one that reads from a stored position with the same numbers.
 
 **What failed.** At first a follow without a position sent `ANY_GENERATION` to the broker, which refused it. The tests of A2A showed that, and `test_a_generation_without_a_position_is_ignored` now does.
+An independent test of the fix found that TypeScript's `tail` took no `generation`. `generations.test.ts` has that.
 
 **Cost.** In a channel that has outlived a restore, a program that reads from a new bare position gets `NOT_HELD` until it names a generation.
 The case `an-old-page-refuses-a-read-of-a-new-message` was such a program, and now names one.

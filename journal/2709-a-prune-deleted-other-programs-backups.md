@@ -7,3 +7,5 @@
 **Fix.** Only a name with a number and then a time such as `20270108T131500Z` is a backup's. Every build has written just those.
 
 **Test.** The case `a-prune-deletes-another-program-s-backups`.
+
+**What failed.** The fix at first took an operator's copy `NAME.bak` for a backup, as an independent test of it found. The case now has one.

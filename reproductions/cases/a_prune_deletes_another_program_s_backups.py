@@ -15,6 +15,7 @@ START = "db-" if os.environ.get("CONTROL") else ""
 FOREIGN = [
     f"backups/{START}2026-12-31/postgres.dump",
     f"backups/{START}2027-01-08/etc/passwords.kdbx",
+    "backups/000000-20270108T131500Z-7c1e.bak/copy",
     "photos/cat.jpg",
 ]
 

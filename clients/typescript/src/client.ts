@@ -403,9 +403,15 @@ export class Client implements AsyncDisposable {
    */
   async *tail(
     channel: string,
-    options: Pick<FollowOptions, "after" | "maxBytes" | "awaitCreation"> & ChannelOptions = {},
+    options: Pick<FollowOptions, "after" | "generation" | "maxBytes" | "awaitCreation"> & ChannelOptions = {},
   ): AsyncGenerator<Message, void> {
-    limits.checkOptions(options, [...limits.CHANNEL_OPTIONS, "after", "maxBytes", "awaitCreation"]);
+    limits.checkOptions(options, [
+      ...limits.CHANNEL_OPTIONS,
+      "after",
+      "generation",
+      "maxBytes",
+      "awaitCreation",
+    ]);
     let answer = await this.follow(channel, options);
     for (;;) {
       yield* answer.messages;

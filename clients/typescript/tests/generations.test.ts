@@ -43,3 +43,8 @@ test("only the reader of an undone page is told", async () => {
   await rejects(client.read("paged", { start: undone }), /salvage/);
   await rejects(client.replay("paged", { start: kept, generation: 7 }).next(), /salvage/);
 });
+
+test("a tail takes the generation of its position", async () => {
+  const after = await client.send("tailed", "first");
+  await rejects(client.tail("tailed", { after, generation: 7 }).next(), /restored or salvaged/);
+});

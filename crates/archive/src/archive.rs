@@ -39,7 +39,8 @@ pub struct Archive {
 /// The number that orders the backups, whatever the clocks of the machines that took them. `None` for any name but a backup's,
 /// since other programs may keep theirs in the same folder, and a prune removes whatever has a number.
 pub fn backup_number(name: &str) -> Option<u64> {
-    backup_second(name).and(name.split_once('-')?.0.parse().ok())
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+    backup_second(name).filter(|_| is_plain).and(name.split_once('-')?.0.parse().ok())
 }
 
 /// The second in which a backup was begun, in milliseconds since the Unix epoch. Its name outlasts its manifest.
