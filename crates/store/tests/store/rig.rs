@@ -25,6 +25,7 @@ pub const TOPIC: TopicId = TopicId(1);
 pub const HISTORY: u64 = 10_000;
 pub const IDLE: u64 = 20_000;
 pub const TINY: Options = Options {
+    avoids_old_tables: false,
     segment_bytes: 8 << 10,
     chunk_bytes: 600,
     clock: Duration::default,
