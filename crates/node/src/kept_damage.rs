@@ -110,7 +110,7 @@ impl DamageWatch {
         let findings = self.damage.0.lock();
         for work in &findings.avoided {
             match *work {
-                Work::Replica(space) => broker.handle_done(Done::Damaged(space, findings.why.clone())),
+                Work::Replica(space) => broker.handle_done(Done::Damaged(space, "a read has failed".into())),
                 _ => {
                     tracing::warn!(?work, "this work has met the damage, and waits for a repair or a restart")
                 }
