@@ -800,3 +800,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2507](2507-a-torn-carry-discarded-a-sound-disk.md) A crash in the middle of a carry made a node discard its sound disk.
 - [2508](2508-a-split-waited-for-its-own-child.md) A split waited for a copy of its own child.
 - [2509](2509-a-removed-replica-kept-its-vote-from-the-child.md) A removed replica kept its vote from its shard's child.
+- [2510](2510-fresh-seeds.md) What 18,400 fresh seeds showed.
+- [2511](2511-two-corrections-of-slow-clocks.md) Two corrections of slow clocks still make reads leave out messages.
+- [2512](2512-three-caveats-of-clients-read-again.md) Three caveats of clients were read again.

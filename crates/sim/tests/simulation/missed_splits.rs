@@ -20,9 +20,9 @@ fn subject_in_quarter(quarter: u32) -> Subject {
     Subject::new("default", &name.unwrap())
 }
 
-fn send_to_all_quarters(world: &mut World, client: ClientId, bytes: usize) {
+fn send_to_all_quarters(world: &mut World, client: ClientId) {
     for quarter in 0..4 {
-        let send = world.send(client, &subject_in_quarter(quarter), bytes);
+        let send = world.send(client, &subject_in_quarter(quarter), 100);
         world.outcome(send).unwrap_or_else(|error| panic!("quarter {quarter} does not serve: {error:?}"));
     }
 }
@@ -31,7 +31,12 @@ fn split_without_c(world: &mut World, client: ClientId) {
     world.kill(C);
     world.ask(client, Operation::SplitShard(SHARD)).unwrap();
     world.run_for(seconds(5));
-    send_to_all_quarters(world, client, 100);
+    send_to_all_quarters(world, client);
+    // The upper half then takes longer to copy than the lower.
+    for _ in 0..40 {
+        let send = world.send(client, &subject_in_quarter(2), 512 << 10);
+        world.outcome(send).unwrap();
+    }
 }
 
 #[test]
@@ -62,7 +67,7 @@ fn a_replica_that_has_passed_its_id_on_helps_to_commit_that_split() {
             world.kill(leader);
             world.start(follower);
             world.run_for(seconds(10));
-            send_to_all_quarters(world, client, 100);
+            send_to_all_quarters(world, client);
         },
     );
 }
@@ -74,11 +79,6 @@ fn a_replica_that_was_removed_from_the_lower_half_votes_in_the_upper() {
         |seed| Setup::plain(5, seed),
         |world, client| {
             split_without_c(world, client);
-            // The upper half then takes longer to move.
-            for _ in 0..40 {
-                let send = world.send(client, &subject_in_quarter(3), 512 << 10);
-                world.outcome(send).unwrap();
-            }
             world.set_least_heal_after();
             let remover = |world: &World| {
                 let has_removed = |it: ReplicaStatus| !it.voters.contains(&C.0) && it.going.is_empty();
@@ -89,7 +89,7 @@ fn a_replica_that_was_removed_from_the_lower_half_votes_in_the_upper() {
             world.cut_power(if remover(world) == Some(A) { B } else { A });
             world.start(C);
             world.run_for(seconds(10));
-            send_to_all_quarters(world, client, 100);
+            send_to_all_quarters(world, client);
         },
     );
 }
