@@ -48,7 +48,9 @@ async def main() -> None:
         missed = sum([not (await client.read(name, since)).messages for name in NAMES])
         lags = {round(time.time() - (await client.read(it)).messages[-1].time_ms / 1000) for it in NAMES}
         say(f"{after} s after the ten minutes, {missed} reads miss a message, and dates lag by {lags} s.")
-    judge(not missed and max(lags) < 5, f"{missed} of 24 reads left a later message out. Dates lag by {lags} s.")
+    judge(
+        not missed and max(lags) < 5, f"{missed} of 24 reads left a later message out. Dates lag by {lags} s."
+    )
 
 
 asyncio.run(main())

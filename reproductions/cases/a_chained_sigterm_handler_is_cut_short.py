@@ -43,7 +43,9 @@ async def main() -> None:
     async with runnel.Client(cluster.servers) as client:
         await client.send("c", "job")
         env = {**os.environ, "RUNNEL_SERVERS": cluster.servers}
-        worker = await asyncio.create_subprocess_exec(sys.executable, "-c", WORKER, env=env, stdout=subprocess.PIPE)
+        worker = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", WORKER, env=env, stdout=subprocess.PIPE
+        )
         require(worker.stdout and await worker.stdout.readline(), "The worker got no job.")
         worker.terminate()
         status, unread = await worker.wait(), (await client.inspect("c")).groups["default"].unread

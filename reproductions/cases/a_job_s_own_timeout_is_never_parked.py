@@ -39,7 +39,9 @@ async def main() -> None:
         for name in ("reply", "server"):
             await client.send(name, "job", topic="jobs")
     env = {**os.environ, "RUNNEL_SERVERS": cluster.servers}
-    output = subprocess.check_output(["node", "--input-type=module", "-e", WORKER, LIBRARY], env=env, text=True)
+    output = subprocess.check_output(
+        ["node", "--input-type=module", "-e", WORKER, LIBRARY], env=env, text=True
+    )
     runs = collections.Counter(output.splitlines())
     require(runs, "No job has failed.")
     judge(max(runs.values()) <= 2, f"With max_attempts=2, the failures were {dict(runs)}.")

@@ -45,7 +45,8 @@ async def main() -> None:
         await client.send("chat", "last")
         dates = [it.time_ms / 1000 async for it in client.replay("chat")][1:]
         require(
-            all(abs(a - b) < SLACK for a, b in zip(dates, sent, strict=False)), "The messages' dates are not the true ones."
+            all(abs(a - b) < SLACK for a, b in zip(dates, sent, strict=False)),
+            "The messages' dates are not the true ones.",
         )
         before = await worst_excess(client, sent)
         cluster.kill(*cluster.ids)
