@@ -10,8 +10,9 @@ At `eba81fa4`, 200 seeds of each of 23 families ran plain, with splits, with a b
 | 2000015540048 | A restart recovered a split entry that a later leader had replaced. The audit took it for the real one, and gave the child its parent's later changes of members. | The audit now goes by the latest term. |
 | 4000031540030 | A deposed leader's late fetch met a prune, and its own older checkpoint still named the pack. It answers no client. | The simulator now asserts that unless the shard has another leader. |
 | 2000007540094, 6000007540094 | See below. Only the first was traced. | Open |
-| 6000012540014 | A shard with a majority did not serve. | Not traced here |
-| 22540045, 4000022540045, 6000022540045 | Status did not name a shard that did not serve, or its cause. | Not traced here |
+| 6000012540014 | [A due split kept a hung leader](2606-a-due-split-kept-a-hung-leader.md) | Fixed |
+| 22540045, 4000022540045, 6000022540045 | Status did not name a shard that did not serve, or its cause. | [Open](2604-waits-that-are-still-open.md) |
+| 6000013540075 | A damaged message was not repaired while a node was down. | Not traced |
 | 23540117 | A suspension was 402 ms late on a single node whose only clock leapt during a pause. The documents allow that, and the judge does not. | Unchanged |
 
 ## A half with one copy

@@ -630,22 +630,27 @@ fn commits_go_on_if_a_full_node_that_has_missed_a_split_restarts_just_as_another
 
 /// This bug is open, and is among the known issues.
 #[test]
-#[should_panic(expected = "waited in vain until the cluster is whole")]
+#[should_panic(expected = "waited in vain until the upper half has a leader")]
 fn a_half_that_was_split_off_beside_a_log_only_replica_outlives_the_leaders_disk() {
     play(|world, crowd| {
         let reader = leave_c_behind(world, crowd);
+        // B must not get the split's entry.
+        world.slow_link(A, B, seconds(1) / 10);
         world.administer(reader.client, Operation::SplitShard(SHARD));
-        world.run_until("the split is due", seconds(10), |world| world.cluster().shard(ShardId(2)).is_some());
-        world.kill(B);
+        let upper = ShardId(2);
+        world.run_until("the split is due", seconds(10), |world| world.cluster().shard(upper).is_some());
+        world.cut_power(B);
         world.run_until("A has split", seconds(30), |world| world.counter(A, "splits") == 1);
-        world.leave_free(C, DISK);
-        world.slow_link(A, C, seconds(1) / 10);
+        assert_eq!(world.counter(C, "copies_discarded"), 1);
+        // That is room for one half.
+        world.leave_free(C, RESERVE + DISK * 3 / 5);
         world.run_until("C has the lower half", seconds(60), |world| world.voters(C).len() == 3);
         world.kill(A);
         world.start(B);
         world.run_for(seconds(1));
         assert!(world.wipe(A));
         world.start(A);
-        world.await_whole();
+        world.leave_free(C, DISK);
+        world.run_until("the upper half has a leader", seconds(60), |world| world.leader(upper).is_some());
     });
 }
