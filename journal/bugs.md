@@ -803,3 +803,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2510](2510-fresh-seeds.md) What 18,400 fresh seeds showed.
 - [2511](2511-two-corrections-of-slow-clocks.md) Two corrections of slow clocks still make reads leave out messages.
 - [2512](2512-three-caveats-of-clients-read-again.md) Three caveats of clients were read again.
+- [2513](2513-a-late-suspension-and-a-weak-plant.md) A suspension is late in a drawn seed, and the audit missed a plant.

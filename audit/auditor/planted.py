@@ -5,7 +5,7 @@ Each plant changes the events in place and returns a true value, or returns noth
 
 import copy
 
-from .channel import Channel, Tally, ok
+from .channel import Channel, Tally, ok, possible
 from .holds import suspended_until
 from .judge import judge_channel
 
@@ -127,7 +127,9 @@ def expire_early(events, channel):
 
 def expire_late(events, channel):
     looks = [look for look in ok(channel.all("inspect")) if not look["exists"]]
-    if looks and "/passing-" in looks[0]["channel"]:
+    # A call whose outcome is unknown may take effect at any later time, so the channel could rightly exist.
+    calls = channel.all("send", "commit", "attach", "suspend", "resume")
+    if looks and "/passing-" in looks[0]["channel"] and possible(calls) == ok(calls):
         late = max(event["at"] for event in events) + 60
         events.append({**looks[0], "id": 0, "start": late, "end": late, "at": late, "exists": True})
         return looks
