@@ -127,9 +127,9 @@ def expire_early(events, channel):
 
 def expire_late(events, channel):
     looks = [look for look in ok(channel.all("inspect")) if not look["exists"]]
-    # A call whose outcome is unknown may take effect at any later time, so the channel could rightly exist.
+    # A call whose outcome is unknown may take effect at any later time, and without any call the judge has no idle time.
     calls = channel.all("send", "commit", "attach", "suspend", "resume")
-    if looks and "/passing-" in looks[0]["channel"] and possible(calls) == ok(calls):
+    if looks and "/passing-" in looks[0]["channel"] and possible(calls) == ok(calls) != []:
         late = max(event["at"] for event in events) + 60
         events.append({**looks[0], "id": 0, "start": late, "end": late, "at": late, "exists": True})
         return looks

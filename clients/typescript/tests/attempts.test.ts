@@ -312,7 +312,8 @@ test("an outage that a handler passes on is no attempt", async () => {
   const attempts: number[] = [];
   async function handle(loan: Loan) {
     attempts.push(loan.attempt);
-    if (attempts.length === 1) await client.inspect("c", { topic, timeout: 1e-6 });
+    // An answer can beat even this deadline.
+    while (attempts.length === 1) await client.inspect("c", { topic, timeout: 1e-6 });
     if (attempts.length === 2) throw new Unknown("DEADLINE", "of another client");
     for await (const message of loan) await loan.commit(message);
   }
