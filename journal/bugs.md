@@ -804,3 +804,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [2511](2511-two-corrections-of-slow-clocks.md) Two corrections of slow clocks still make reads leave out messages.
 - [2512](2512-three-caveats-of-clients-read-again.md) Three caveats of clients were read again.
 - [2513](2513-a-late-suspension-and-a-weak-plant.md) A suspension is late in a drawn seed, and the audit missed a plant.
+- [3000](3000-the-audit-saw-no-channel-exist.md) The audit saw no channel exist.

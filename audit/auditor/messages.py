@@ -108,6 +108,8 @@ def looks(channel, require):
             require(call["operation"], "the last position is never stale", call["last"] >= newest, witness, call)
         if channel.finished:
             require(call["operation"], "the last position was sent", call["last"] <= sends.before(call["end"])[0], call)
+        if "exists" in call:
+            require("inspect", "a channel with a last position exists", call["exists"] == (call["last"] != (0, 0)), call)
         for state in call.get("groups", {}).values():
             unread = call["last"][1] - state["committed"][1]
             require("inspect", "unread is the last position less the committed", state["unread"] == unread, call)

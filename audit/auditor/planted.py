@@ -127,12 +127,16 @@ def expire_early(events, channel):
 
 def expire_late(events, channel):
     looks = [look for look in ok(channel.all("inspect")) if not look["exists"]]
-    # A call whose outcome is unknown may take effect at any later time, and without any call the judge has no idle time.
+    # A call whose outcome is unknown may take effect at any later time, and the judge counts idle time from a call.
     calls = channel.all("send", "commit", "attach", "suspend", "resume")
     if looks and "/passing-" in looks[0]["channel"] and possible(calls) == ok(calls) != []:
         late = max(event["at"] for event in events) + 60
         events.append({**looks[0], "id": 0, "start": late, "end": late, "at": late, "exists": True})
         return looks
+
+
+def deny_existence(events, channel):
+    return change(first(look for look in ok(channel.all("inspect")) if look["exists"]), exists=False)
 
 
 def overrun_window(events, channel):
@@ -182,6 +186,7 @@ PLANTS = [
     (overrun_window, "nothing is delivered past the window"),
     (damage, "a message is, bit for bit, one that was sent to that channel"),
     (stale_inspect, "the last position is never stale"),
+    (deny_existence, "a channel with a last position exists"),
     (hole_in_page, "a page starts where it was asked to and has no holes"),
     (shorten_backoff, "nothing is delivered while backing off or parked"),
 ]

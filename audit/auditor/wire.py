@@ -18,10 +18,17 @@ _SOURCE = re.sub(r"//.*", "", "".join(path.read_text() for path in sorted(_FOLDE
 
 def _messages():
     """Each message's fields as (number, name, type, repeated). Maps are left out, and so skipped on the wire."""
-    found = {}
-    for name, body in re.findall(r"message (\w+) \{((?:[^{}]|\{[^{}]*\})*)\}", _SOURCE):
-        fields = re.findall(r"(repeated )?(\w+) (\w+) = (\d+);", body)
-        found[name] = [(int(number), field, kind, bool(many)) for many, kind, field, number in fields]
+    found, around = {}, []
+    for token in re.finditer(r"(\w+) (\w+) \{|\}|(repeated )?(\w+) (\w+) = (\d+);", _SOURCE):
+        block, name, many, kind, field, number = token.groups()
+        if block:
+            # A oneof's fields are its message's. Those of a nested message are its own.
+            around.append(found.setdefault(name, []) if block == "message" else around[-1] if block == "oneof" else [])
+        elif field:
+            assert all(int(number) != other[0] for other in around[-1]), f"{field} has another field's number"
+            around[-1].append((int(number), field, kind, bool(many)))
+        else:
+            around.pop()
     return found
 
 
