@@ -13,11 +13,11 @@ from typing import Any
 import pytest
 from cluster import PROGRAM, Cluster, until
 from fastapi import FastAPI
-from turns_kit import Device, Gate, Spawn, echo, serving
+from turns_kit import Device, Gate, Spawn, echo, serving, statuses
 
 import runnel
 from runnel._connection import Connection
-from runnel.turns import Turn, Turns, TurnState
+from runnel.turns import NotWaiting, Turn, Turns, TurnState
 from runnel.turns.fastapi import router
 
 
@@ -543,3 +543,31 @@ async def test_a_trim_writes_nothing_into_the_name_s_next_conversation(
     gate.before(b'"type":"trim"', replace)
     await gate.turns.trim("c", 0)
     assert b"secret" not in await stored(client, topic, "c")
+
+
+@pytest.mark.parametrize("kind", ["reply", "stop"])
+async def test_a_late_reply_or_stop_leaves_the_name_s_next_conversation_alone(
+    kind: str, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn, gate: Gate
+) -> None:
+    async def ask(turn: Turn) -> AsyncIterator[str]:
+        yield await turn.wait("approval")
+
+    async def is_waiting() -> bool:
+        return await statuses(turns) == ["waiting"]
+
+    async def begin_anew() -> None:
+        await turns.delete("c")
+        await turns.send("c", "?", id="a")
+        await until(is_waiting)
+
+    spawn(turns.serve(ask))
+    await begin_anew()
+    record = f'"type":"{kind}"'.encode()
+    gate.before(record, begin_anew)
+    if kind == "stop":
+        await gate.turns.stop("c", id="a")
+    else:
+        with pytest.raises(NotWaiting):
+            await gate.turns.reply("c", "a", "yes")
+    assert not gate.unmet and record not in await stored(client, topic, "c")
+    assert await is_waiting()

@@ -123,6 +123,13 @@ impl Conversation {
         let effects = Some(Effects { group: Some(effects::Group::Wake(wake)), trim_through: None });
         Append { messages: skips.chain(record).collect(), effects, ..Append::default() }
     }
+
+    /// Appends to the conversation that was read, and says no if that is gone. Its name may have passed to somebody else.
+    async fn append_unless_deleted(&self, append: Append) -> Outcome<bool> {
+        let append =
+            Append { mode: Mode::Existing.into(), expected_life: self.transcript.position.life, ..append };
+        Ok(unless(&[Code::NoSuchChannel, Code::WrongPosition], self.append(append).await)?.is_some())
+    }
 }
 
 /// Only the old records can say whether a write is repeated, and a repeat must not clear a later turn's failures.
@@ -304,11 +311,8 @@ pub async fn stop(topic: Topic, Stop { conversation: name, id, key }: Stop) -> O
             return Ok(());
         }
     }
-    let append = Append {
-        mode: Mode::Existing.into(),
-        ..conversation.waking(is_needed.then(|| outgoing(record)), wake)
-    };
-    unless(&[Code::NoSuchChannel], conversation.append(append).await).map(drop)
+    let append = conversation.waking(is_needed.then(|| outgoing(record)), wake);
+    conversation.append_unless_deleted(append).await.map(drop)
 }
 
 /// Refused with `NOT_AVAILABLE` unless this reply, or an equal one, is what the handler gets.
@@ -333,7 +337,9 @@ pub async fn reply(topic: Topic, Reply { conversation, id, name, value }: Reply)
         let record = record.with_some("lead", Some(topic.io.moment().lead).filter(|&lead| lead > 0));
         let append = conversation
             .waking(Some(outgoing(record)), Wake { through: turn.seq, also: 0, keeps_failures: true });
-        conversation.append(Append { mode: Mode::Existing.into(), ..append }).await?;
+        if !conversation.append_unless_deleted(append).await? {
+            return Err(not_waiting());
+        }
         conversation.catch_up().await.map_err(|failure| Failure::Unknown(failure.error().clone()))?;
     }
     let taken = conversation.transcript.find(&id).and_then(|turn| turn.replies.get(&name));
