@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import json
 import uuid
 from collections.abc import AsyncIterator
@@ -560,20 +561,86 @@ async def test_a_later_wait_repeats_no_finished_run(has_names: bool, turns: Turn
     assert done == ["triage", ("refund", "refund"), ("mail", "mail")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the first run is skipped")
-async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(turns: Turns) -> None:
+@pytest.mark.parametrize("cause", ["step", "reply"])
+async def test_a_run_that_is_skipped_after_a_postponement_keeps_its_answer(
+    cause: str, turns: Turns, caplog: pytest.LogCaptureFixture
+) -> None:
     async def answer(turn: Turn) -> AsyncIterator[Part]:
-        deed = "cancel" if "state" in turn.steps else "look"
+        deed = "cancel" if "state" in turn.steps or turn.replies.get("next") else "look"
         async for part in ag_ui.run(partial(asking, deed, done), turn):
             yield part
-        if deed == "look":
+        if deed == "look" and cause == "step":
             await turn.step("state", list)
             raise Postpone(0.01)
+        await turn.wait("next", {"reason": "go on"})
 
+    done: list[Any] = []
+    async with answering(turns, answer):
+        assert (await approve_all(turns))["status"] == "failed"
+    assert done == [("look", "look")] and "give each a `name`" in caplog.text
+
+
+async def test_a_step_that_was_stored_before_a_run_makes_it_need_no_name(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        if "plan" not in turn.steps:
+            await turn.step("plan", list)
+        async for part in ag_ui.run(agent, turn):
+            yield part
+        if "state" not in turn.steps:
+            await turn.step("state", list)
+        await turn.wait("next", {"reason": "go on"})
+
+    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.TextMessageChunkEvent(message_id="m", delta=texts.pop())
+        yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+    texts = ["Again.", "Once."]
+    async with answering(turns, answer):
+        turn = await approve_all(turns)
+    assert (turn["status"], turn["text"]) == ("completed", "Once.")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the first run is skipped")
+async def test_a_run_that_is_skipped_for_an_outside_cause_keeps_its_answer(turns: Turns) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        async for part in ag_ui.run(partial(asking, deeds[0], done), turn):
+            yield part
+        if deeds.pop(0) == "look":
+            raise Postpone(0.01)
+
+    deeds = ["look", "cancel"]
     done: list[Any] = []
     async with answering(turns, answer):
         turn = await approve_all(turns)
     assert turn["status"] == "failed" or done == [("look", "look"), ("cancel", "cancel")]
+
+
+async def test_a_retry_stores_no_piece_of_the_failed_run_s_answer(
+    turns: Turns, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.TextMessageChunkEvent(message_id="m", delta=letters.pop(0) * 600_000)
+        yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+    async def time_out_at_the_second(turn: Turn, name: str, function: Any) -> Any:
+        if next(steps) == 2:
+            raise TimeoutError
+        return await step(turn, name, function)
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for _ in range(2):
+            with contextlib.suppress(TimeoutError):
+                parts = [part async for part in ag_ui.run(agent, turn, name="essay")]
+                break
+        await turn.wait("next", {"reason": "go on"})
+        for part in parts:
+            yield part
+
+    letters, steps, step = ["a", "b"], itertools.count(1), Turn.step
+    monkeypatch.setattr(Turn, "step", time_out_at_the_second)
+    async with answering(turns, answer):
+        text = (await approve_all(turns))["text"]
+    assert (set(text), len(text)) == ({"b"}, 600_000)
 
 
 async def test_a_loop_s_next_run_gets_no_failed_run_s_approval(turns: Turns) -> None:

@@ -16,6 +16,7 @@ from .._limits import Duration
 from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT
 from . import _parts
+from ._records import digest
 from ._runs import Run
 
 Agent = Callable[[RunAgentInput], AsyncIterator[BaseEvent]]
@@ -50,7 +51,7 @@ async def run(
         resume: list[dict[str, Any]] = []
         for number in itertools.count(1):
             name = own.step_name(number)
-            if name in turn.steps:
+            if name in turn._steps:
                 for part in _stored_parts(turn, name):
                     yield part if show_results else await own.conceal(part)
             else:
@@ -77,33 +78,35 @@ async def run(
                     await own.store_last(store)
                     return
                 await store()
-            if not turn.steps[name]["interrupts"]:
+            if not turn._steps[name]["interrupts"]:
                 return
             parts += _stored_parts(turn, name)
             resume = [
                 await _resolve(own, f"interrupt-{own.prefix}{number}-{index}", interrupt, approval_timeout)
-                for index, interrupt in enumerate(turn.steps[name]["interrupts"], 1)
+                for index, interrupt in enumerate(turn._steps[name]["interrupts"], 1)
             ]
 
 
 async def _store_run(own: Run, turn: Turn, name: str, reader: _Reader) -> None:
-    """Large parts go ahead in pieces. Those name their attempt, since one that dies may leave some behind."""
+    """Large parts go ahead in pieces. Each is named for its text, since a failed try leaves some behind."""
     stored: dict[str, Any] = {"interrupts": reader.interrupts, **own.mark()}
     text = json.dumps(parts := reader.merged_parts())
     if len(text) <= PIECE_CHARACTERS:
         stored["parts"] = parts
     else:
         for start in range(0, len(text), PIECE_CHARACTERS):
-            stored.setdefault("pieces", []).append(piece := f"{name}-{turn.attempt}-{start}")
-            await turn.step(piece, partial(str, text[start : start + PIECE_CHARACTERS]))
+            piece = text[start : start + PIECE_CHARACTERS]
+            stored.setdefault("pieces", []).append(step := f"{name}-{digest(piece)}")
+            if step not in turn._steps:
+                await turn.step(step, partial(str, piece))
     await turn.step(name, lambda: stored)
 
 
 def _stored_parts(turn: Turn, name: str) -> list[Part]:
-    stored = turn.steps[name]
+    stored = turn._steps[name]
     if "parts" in stored:
         return list(stored["parts"])
-    return list(json.loads("".join(turn.steps[piece] for piece in stored["pieces"])))
+    return list(json.loads("".join(turn._steps[piece] for piece in stored["pieces"])))
 
 
 async def _resolve(own: Run, name: str, interrupt: dict[str, Any], timeout: Duration) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 A run without a name is known by its order, within the step that it is inside of. A later attempt may skip a
 run, though. If a wait lies between that one and the next, the waits that each has followed tell them apart.
 Wherever else the order may differ in a later attempt, a run must have a name before it uses stored steps.
+So must one whose handler has found a step or a reply that it lacked before the stored run.
 """
 
 from __future__ import annotations
@@ -15,9 +16,12 @@ from typing import Any
 from .._limits import Duration
 from ..turns import Part, Turn
 from ..turns._link import encode
+from ..turns._lookups import lookups_in
 
 # In the result of a run's first step: the handler's waits that came before the run.
 AFTER = "after_waits"
+# In the step that says that a run has ended: what the handler had looked for in vain before the run.
+LACKED_STEPS, LACKED_REPLIES = "lacked_steps", "lacked_replies"
 
 
 class Run:
@@ -41,12 +45,16 @@ class Run:
         self._results: int = 0
         self._unstored: Callable[[], Awaitable[None]] | None = None
         self._needs_name: bool = False
+        self._lacked = {
+            LACKED_STEPS: sorted(_lacked_in(turn.steps).difference(turn._begun)),
+            LACKED_REPLIES: sorted(_lacked_in(turn.replies)),
+        }
         self.prefix: str
         if failed := self._retried():
             self._take_over(failed)
         else:
             self.prefix = self._next_prefix() if name is None else _prefix_of(name)
-        if self.step_name(1) in turn.steps:
+        if self.step_name(1) in turn._steps:
             self.mark()
         self._steps_before, self._waits_before = set(turn._begun), set(turn._waits)
         turn._runs.append(self)
@@ -86,13 +94,13 @@ class Run:
             # An earlier attempt may have had other results, or these in another order.
             self._results += 1
             name = f"result-{self.prefix}{self._results}"
-            if name not in turn._begun and encode(turn.steps.get(name, result)) == encode(result):
+            if name not in turn._begun and encode(turn._steps.get(name, result)) == encode(result):
                 await turn.step(name, lambda: result)
                 return {**part, "result_step": name}
 
     async def store_last(self, store: Callable[[], Awaitable[None]]) -> None:
         """Has its last step stored. If that would make the next run need a name, it waits for a wait."""
-        if self._name is not None or self.step_name(1) in self._turn.steps:
+        if self._name is not None or self.step_name(1) in self._turn._steps:
             await store()
         else:
             self._unstored = store
@@ -107,8 +115,8 @@ class Run:
 
     async def _store_end(self) -> None:
         turn, name = self._turn, f"{self._kind}-{self.prefix}ended"
-        if self._number and self.step_name(1) in turn.steps and name not in turn._begun:
-            await turn.step(name, dict)
+        if self._number and self.step_name(1) in turn._steps and name not in turn._begun:
+            await turn.step(name, lambda: self._lacked)
 
     def _siblings(self) -> list[Run]:
         return [run for run in self._turn._runs if run._scope == self._scope]
@@ -124,13 +132,13 @@ class Run:
         self.prefix, self._number = failed.prefix, failed._number
         self._after, self._needs_name = failed._after, failed._needs_name
         turn._runs.remove(failed)
-        for step in steps.intersection(turn.steps):
+        for step in steps.intersection(turn._steps):
             turn._begun.pop(step, None)
-        for wait in waits.intersection(turn.replies):
+        for wait in waits.intersection(turn._replies):
             turn._waits.pop(wait, None)
 
     def _next_prefix(self) -> str:
-        steps, earlier = self._turn.steps, self._siblings()
+        steps, earlier = self._turn._steps, self._siblings()
         if earlier:
             last, begun = earlier[-1], set(self._turn._begun)
             self._number = max(run._number for run in earlier)
@@ -148,9 +156,15 @@ class Run:
             place = [*self._scope, self._number]
             prefix = "" if place == [1] else _prefix_of(place)
             stored = steps.get(f"{self._kind}-{prefix}1", {})
-            has_ended = f"{self._kind}-{prefix}ended" in steps
-            if not has_ended or self._after.issubset(stored.get(AFTER, self._after)):
+            end = steps.get(f"{self._kind}-{prefix}ended")
+            if end is None or self._after.issubset(stored.get(AFTER, self._after)):
+                self._needs_name |= end is not None and self._may_have_skipped(end)
                 return prefix
+
+    def _may_have_skipped(self, end: dict[str, list[str]]) -> bool:
+        """Whether the handler has since found something that it lacked before the run with this end."""
+        sources = {LACKED_STEPS: self._turn.steps, LACKED_REPLIES: self._turn.replies}
+        return any(lookups_in(sources[kind]).get(name) for kind in sources for name in end.get(kind, []))
 
     def _can_count(self, earlier: Run) -> bool:
         """Whether a run has no name, and has ended with no failure that a later attempt may be spared."""
@@ -160,3 +174,7 @@ class Run:
 
 def _prefix_of(identity: object) -> str:
     return f"{hashlib.sha256(encode(identity)).hexdigest()[:16]}-"
+
+
+def _lacked_in(entries: dict[str, Any]) -> set[str]:
+    return {name for name, was_there in lookups_in(entries).items() if not was_there}

@@ -227,16 +227,16 @@ class _Steps:
                     _is_in_tool.reset(outside)
 
             name = self._name_for("tool", context.tool_call_id)
-            if name not in self._turn.steps and self._next_response in self._turn.steps:
+            if name not in self._turn._steps and self._next_response in self._turn._steps:
                 # An earlier attempt went on without it, as after a guardrail's refusal.
                 return "The tool was not run."
             return await self._turn.step(name, call)
 
         async def needs_approval(context: RunContextWrapper[Any], arguments: Any, call_id: str) -> bool:
             # What has been decided stands, even if the policy has changed since.
-            if self._name_for("approval", call_id) in self._turn.replies:
+            if self._name_for("approval", call_id) in self._turn._replies:
                 return True
-            if self._name_for("tool", call_id) in self._turn.steps:
+            if self._name_for("tool", call_id) in self._turn._steps:
                 return False
             # The SDK asks a person if a default or a coercion would change what the policy has seen.
             verdict = await evaluate_function_tool_approval(tool, context, _parts.as_text(arguments), call_id)

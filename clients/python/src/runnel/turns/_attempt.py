@@ -16,6 +16,7 @@ from .. import _limits as limits
 from .. import _records as records
 from . import _tracing as tracing
 from ._link import Link, encode
+from ._lookups import NotingDict
 from ._states import Part, TurnState, decode, with_parts
 
 if TYPE_CHECKING:
@@ -96,6 +97,14 @@ class Turn:
     _runs: list[Run] = field(default_factory=list, init=False, repr=False)
     # The waits that it has begun, each with the ends of the steps that it is inside of.
     _waits: dict[str, tuple[asyncio.Event, ...]] = field(default_factory=dict, init=False, repr=False)
+    # `steps` and `replies` for the library's own use, whose lookups are not the handler's.
+    _steps: dict[str, Any] = field(init=False, repr=False)
+    _replies: dict[str, Any] = field(init=False, repr=False)
+
+    def __post_init__(self) -> None:
+        self._steps, self._replies = self.steps, self.replies
+        if self._attempt:
+            self.steps, self.replies = NotingDict(self.steps), NotingDict(self.replies)
 
     def resume(self) -> str:
         """Keeps the answer so far, and returns its text. Call it before any `yield`."""
@@ -126,7 +135,7 @@ class Turn:
         ended = self._begun[name] = asyncio.Event()
         inside = _enclosing_steps.set((*_enclosing_steps.get(), ended))
         try:
-            if name not in self.steps and name not in self._storing:
+            if name not in self._steps and name not in self._storing:
                 await self._ask({"begin_step": name})
                 result = await value if inspect.isawaitable(value := function()) else value
                 storing = asyncio.ensure_future(self._ask({"end_step": {"name": name, "result": result}}))
@@ -134,10 +143,10 @@ class Turn:
                 storing.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
                 # Every attempt gets the same, such as a list for a tuple, even if the original changes now.
                 self._storing[name] = storing, decode(encode(result).decode())
-            if name not in self.steps:
+            if name not in self._steps:
                 await asyncio.shield(self._storing[name][0])
-                self.steps[name] = self._storing.pop(name)[1]
-            return self.steps[name]
+                self.steps[name] = self._steps[name] = self._storing.pop(name)[1]
+            return self._steps[name]
         except BaseException as error:
             if isinstance(error, Exception):
                 self._storing.pop(name, None)
@@ -161,7 +170,7 @@ class Turn:
         if name in self._waits:
             raise ValueError(f"the turn has a wait named {name!r} already; give each its own name")
         self._waits[name] = _enclosing_steps.get()
-        if name not in self.replies:
+        if name not in self._replies:
             note = {"wait": {"wait": {"name": name, "prompt": prompt}, "until": _due_of(timeout)}}
             if self._attempt is None:
                 raise LookupError(f"this turn was made without a reply named {name!r}")
@@ -173,7 +182,7 @@ class Turn:
                 await run.before_wait(name)
             await self._ask(note)
             await asyncio.Event().wait()
-        return self.replies[name]
+        return self._replies[name]
 
     def _enclosing_names(self) -> list[str]:
         """Those of the steps that the running code is inside of."""
