@@ -26,7 +26,7 @@ try:
 except ImportError as error:
     require(False, f"This needs the adapters' packages. Set ADAPTERS_PATH. {error}")
 
-done = []
+done, errors = [], []
 
 
 def agent_that_asks(deed):
@@ -62,8 +62,12 @@ async def answer(turn):
             yield part
     except OSError:
         yield "I can't change orders just now. "
-    async for part in ag_ui.run(agent_that_asks("open a ticket"), turn):
-        yield part
+    try:
+        async for part in ag_ui.run(agent_that_asks("open a ticket"), turn):
+            yield part
+    except Exception as error:
+        errors.append(error)
+        raise
 
 
 async def main():
@@ -79,8 +83,10 @@ async def main():
         while (found := await until(at_rest, 30)) and (wait := found[0]["wait"]):
             asked.append(wait["prompt"]["message"])
             await turns.reply("c", "a", asked[-1] != "cancel the order", name=wait["name"])
-        # Without names, the second run may be refused.
         require(found, "The turn did not end.")
+        # Without names, the second run may be refused.
+        is_refused = [(type(it), "give each a `name`" in str(it)) for it in errors] == [(ValueError, True)]
+        require(found[0]["status"] == "completed" or is_refused, f"The turn has failed of {errors}.")
         judge(
             "cancel the order" not in done,
             f"The user was asked {asked}, and the agents did {sorted(set(done))}.",

@@ -31,16 +31,19 @@ async def main() -> None:
     result = await asyncio.to_thread(salvage, cluster, 1, 2)
     require(not result.returncode, f"The salvage failed: {result.stderr}")
     other, refusals = await runnel.Client(cluster.servers, timeout=30), []
+
+    async def replay(position: runnel.Position, generation: int, text: str) -> None:
+        try:
+            messages = client.replay("chat", start=position, generation=generation)
+            require([it.text async for it in messages] == [text], "?")
+        except runnel.Refused as error:
+            refusals.append(f"{position}: {error}")
+
     for n in range(100):
         position = await other.send("chat", f"new {n}")
-        generation = (await other.read("chat", last=1)).generation
-        for _ in range(3):
-            try:
-                messages = client.replay("chat", start=position, generation=generation)
-                require([it.text async for it in messages] == [f"new {n}"], "?")
-                break
-            except runnel.Refused as error:
-                refusals.append(f"{position}: {error}")
+        # No other call comes between the send and the first read, which only the library's own memory can refuse.
+        await replay(position, runnel.ANY_GENERATION, f"new {n}")
+        await replay(position, (await other.read("chat", last=1)).generation, f"new {n}")
     judge(not refusals, f"{len(refusals)} reads of held messages were refused. {refusals[:1]}")
 
 

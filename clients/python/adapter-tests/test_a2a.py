@@ -690,3 +690,25 @@ async def test_a_stale_cancel_repeats_no_status_message(store: RunnelTaskStore) 
     await store.save(cancelled, event=event, prev=prev, prev_version=stale, context=CONTEXT)
     stored = (await store.get("task", CONTEXT)).task
     assert stored == saying(CANCELED, second, first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a running task and its caller wait for ever")
+async def test_a_message_that_a_quota_keeps_out_is_answered_by_the_deadline(
+    runnel_cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse(*_: Any, **__: Any) -> None:
+        raise runnel.Refused(runnel.Code.QUOTA_EXCEEDED)
+
+    async with runnel.Client(runnel_cluster.servers, timeout=PATIENCE) as client:
+        store = RunnelTaskStore(client, prefix=uuid.uuid4().hex)
+        events = RunnelTaskEventStream(store)
+        handler = RunnelRequestHandler(CountingAgent(), store, agent_card(""), event_stream=events)
+        async with contextlib.aclosing(handler):
+            # This is how each append ends once the client's timeout has passed.
+            monkeypatch.setattr(RecordLog, "append", refuse)
+            request = SendMessageRequest(message=message("1"))
+            call = asyncio.create_task(handler.on_message_send(request, ServerCallContext()))
+            ended, _ = await asyncio.wait([call], timeout=5)
+            monkeypatch.undo()
+            await asyncio.gather(call, return_exceptions=True)
+    assert ended

@@ -808,3 +808,12 @@ async def test_a_given_up_result_of_a_parallel_call_goes_ahead_of_the_next_batch
     await give_up(store, client, [first])
     await store.append(KEY, rest := [second, message("answer", "result 2")])
     assert await store.load(KEY) == [*calls, first, *rest]
+
+
+@pytest.mark.xfail(strict=True, raises=runnel.Refused, reason="its batch equals an expired session's rest")
+async def test_a_fork_that_shows_no_sign_of_being_one_is_stored(client: runnel.Client) -> None:
+    store, other = (RunnelSessionStore(client, prefix="plain fork") for _ in range(2))
+    fork = [message("2") | {"logicalParentUuid": "1"}, message("summary", "2")]
+    await other.append(KEY | {"session_id": "original"}, [message("1"), *fork])
+    await store.append(KEY, fork)
+    assert await other.load(KEY) == fork

@@ -151,9 +151,9 @@ async def test_a_server_without_admin_protects_the_topics_of_an_earlier_release(
     assert "could not mark" not in caplog.text
 
 
-def client_of_turns(cluster: Cluster, flags: str) -> runnel.Client:
+def client_of_turns(cluster: Cluster, flags: str, timeout: float = PATIENCE) -> runnel.Client:
     token = command(f"token create {flags} --topic turns --topic turns.output")
-    return runnel.Client(cluster.servers, token=token, timeout=PATIENCE)
+    return runnel.Client(cluster.servers, token=token, timeout=timeout)
 
 
 async def completed(turns: Turns, name: str, count: int = 1) -> None:
@@ -278,6 +278,36 @@ async def test_a_stop_reaches_a_handler_whose_step_waits_for_a_quota(
         await until(has_result.is_set)
         await turns.stop("c")
         await until(is_cancelled.is_set)
+
+
+@pytest.mark.xfail(strict=True, reason="a step waits for as long as its record is refused")
+async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(guarded: Cluster, clean_loop: None) -> None:
+    has_result, is_refused = asyncio.Event(), asyncio.Event()
+
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        try:
+            yield await turn.step("fill", fill_quota)
+        except runnel.Refused as error:
+            if error.code == Code.QUOTA_EXCEEDED:
+                is_refused.set()
+
+    async def fill_quota() -> str:
+        with pytest.raises(runnel.Refused, match="QUOTA_EXCEEDED"):
+            for _ in range(1000):
+                await agent.send("c", "x" * 10_000, topic="turns")
+        has_result.set()
+        return "x" * 10_000
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-stored-bytes 50KiB", 5) as agent,
+        background() as spawn,
+    ):
+        await (await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await until(has_result.is_set)
+        await asyncio.wait_for(is_refused.wait(), 7)
 
 
 async def test_a_record_that_is_too_large_for_a_quota_is_split(guarded: Cluster, clean_loop: None) -> None:

@@ -351,6 +351,36 @@ async def test_a_turn_that_waits_to_run_alone_holds_up_neither_its_stop_nor_new_
         assert names.count("broken") == (2 if end == "parked" else 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an attempt that runs alone can park it")
+async def test_a_last_attempt_that_fails_beside_a_sound_turn_drains_no_server(
+    cluster: Cluster, client: runnel.Client, topic: str
+) -> None:
+    turns, may_end = await Turns.open(client, topic, max_attempts=1), asyncio.Event()
+    names: list[str] = []
+
+    async def handle(request: web.BaseRequest) -> web.Response:
+        names.append(name := (await request.json())["conversation"])
+        if name == "sound":
+            await may_end.wait()
+        return web.Response(text="" if name == "broken" else DONE)
+
+    async def failure() -> runnel.Paused | None:
+        paused = (await client.inspect("broken", topic=topic)).groups["default"].paused
+        return paused if paused.attempts else None
+
+    async with RawTestServer(handle) as handler, command(cluster, topic, f"http://127.0.0.1:{handler.port}"):
+        await turns.send("sound", "?")
+        await until(lambda: names)
+        await turns.send("broken", "?")
+        try:
+            await until(failure)
+            paused = await failure()
+        finally:
+            may_end.set()
+        # Otherwise its next attempt drains a server.
+        assert paused and paused.parked
+
+
 async def test_a_handler_s_death_parks_only_a_turn_that_had_it_to_itself(
     cluster: Cluster, client: runnel.Client, topic: str
 ) -> None:
