@@ -489,7 +489,8 @@ async def test_an_outage_that_a_handler_passes_on_is_no_attempt(client: runnel.C
 
     async def handle(loan: runnel.Loan) -> None:
         attempts.append(loan.attempt)
-        if len(attempts) == 1:
+        # An answer can beat even this deadline.
+        while len(attempts) == 1:
             await client.inspect("c", topic=topic, timeout=1e-9)
         if len(attempts) == 2:
             raise runnel.Unknown(runnel.Code.DEADLINE, "of another client")
