@@ -810,3 +810,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3252](3252-a-skipped-run-is-noticed-by-its-lookups.md) A run that is skipped for a stored step or a reply no longer gives its answer away.
 - [3253](3253-a-retry-mixed-two-answers.md) An AG-UI retry mixed two large answers.
 - [3254](3254-open-bugs-of-turns-read-again.md) Open bugs of turns were read again, and three got a row and a test.
+- [3300](3300-the-console-kept-a-deleted-conversation.md) The console kept showing a deleted conversation.

@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import asyncio
 import re
+import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
 from cluster import PATIENCE, PROGRAM
-from playwright.async_api import Page, expect
+from playwright.async_api import Page, Route, expect
 from test_console import card, find, page
 from turns_kit import background
 
@@ -158,6 +159,62 @@ async def test_a_conversation_is_shown_as_its_turns(
     await expect(rows.locator("pre")).to_have_text(["0", 409 * "long " + "lon…"])
     await turns.delete("ada/42")
     await expect(rows).to_have_count(0)
+
+
+async def echo(turn: Turn) -> AsyncIterator[str]:
+    yield f"about {turn.content}"
+
+
+async def test_an_answer_that_the_node_shares_hides_no_later_change(
+    nodes: LocalCluster, client: runnel.Client, page: Page
+) -> None:
+    answers: dict[str, object] = {}
+
+    async def share_for_ever(route: Route) -> None:
+        """A node repeats an answer for a second, which a test cannot be sure to hit."""
+        if (url := route.request.url) not in answers:
+            response = await route.fetch()
+            if not response.ok:
+                return await route.fulfill(response=response)
+            answers[url] = await response.json()
+        await route.fulfill(json=answers[url])
+
+    await page.route("**/api/turns?*", share_for_ever)
+    turns, questions = await Turns.open(client), card(page, "Turns").locator(".question")
+    await page.goto(f"{nodes.urls[0]}/#channel?topic=turns&name=c")
+    await expect(card(page, "Turns")).to_contain_text("There are no turns here.")
+    async with background() as spawn:
+        spawn(turns.serve(echo))
+        for contents in (["first"], ["second", "first"]):
+            await turns.send("c", contents[0])
+            await expect(questions).to_have_text(contents)
+            await expect(card(page, "Turns").locator(".pill")).to_have_text(len(contents) * ["completed"])
+    await turns.delete("c")
+    await expect(questions).to_have_count(0)
+    await page.unroute_all(behavior="ignoreErrors")
+
+
+@pytest.mark.parametrize("route", ["turns", "messages"])
+async def test_who_has_seen_a_change_shares_no_answer_from_before_it(
+    nodes: LocalCluster, client: runnel.Client, page: Page, route: str
+) -> None:
+    turns = await Turns.open(client)
+    for count in range(1, 4):
+        await turns.send("c", "?")
+        url = f"{nodes.urls[0]}/api/{route}?topic=turns&name=c&seen={count}"
+        answer = await (await page.request.get(url, headers={"Runnel-Console": "1"})).json()
+        assert len(answer[route]) == count
+
+
+async def test_a_deleted_topic_s_words_are_no_longer_shown(
+    nodes: LocalCluster, client: runnel.Client, page: Page
+) -> None:
+    await (await Turns.open(client)).send("c", "a secret")
+    await page.goto(f"{nodes.urls[0]}/#channel?topic=turns&name=c")
+    for title in ("Turns", "Messages"):
+        await expect(card(page, title)).to_contain_text("a secret")
+    subprocess.run([PROGRAM, "topic", "delete", "turns", "--yes", "-s", nodes.servers], check=True)
+    await expect(page.locator("main")).not_to_contain_text("a secret")
 
 
 async def test_a_folder_s_index_is_no_conversation_and_a_wait_is_no_suspension(

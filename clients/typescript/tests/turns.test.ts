@@ -1114,6 +1114,35 @@ test("a page loads its history in pages, edits a turn, and resumes from where it
   );
 });
 
+test("a page does not show earlier turns that were trimmed on their way", async (t) => {
+  const { turns, serve, sees } = await setUp(t);
+  async function* answer() {
+    yield "!";
+  }
+  const stop = serve(answer, LONG);
+  await turns.send("c", "old", { id: "old" });
+  await sees("old", { status: "completed" });
+  await stop();
+  await turns.send("c", "kept");
+  const handle = fetchHandler(turns, OPEN);
+  async function fetch(url: string, init: RequestInit): Promise<Response> {
+    const response = await handle(new Request(`http://app${url}`, init));
+    if (url.includes("before=") && page.hasEarlier) {
+      await until(() => turns.trim("c", 0));
+      await until(() => !page.hasEarlier);
+    }
+    return response;
+  }
+  const page: Conversation<string> = new Conversation("/c", () => {}, { last: 1, fetch, onError() {} });
+  t.after(() => page.close());
+  await until(() => page.hasEarlier);
+  await page.loadEarlier();
+  deepEqual(
+    page.turns.map(({ content }) => content),
+    ["kept"],
+  );
+});
+
 test("conversations are listed, renamed, trimmed and deleted", async (t) => {
   const { turns } = await setUp(t);
   const titles = async () => (await turns.list("ada/")).map(({ title }) => title);

@@ -110,8 +110,18 @@ export function channel(main, query) {
     if (confirm(`The group ${group} will never get message ${message}. Skip it?`)) act("skip", () => "Skipped.", { group, message });
   }
 
+  async function showDeletedTopic() {
+    const absent = { exists: false, groups: [] };
+    fill(summary);
+    readers.hidden = true;
+    await Promise.all([showMessages(absent), showTurns(absent)]);
+  }
+
   async function look() {
-    const info = await get("channel", query);
+    const info = await get("channel", query).catch(async (error) => {
+      if (error.status === 404) await showDeletedTopic();
+      throw error;
+    });
     fill(summary, origin(info), figures(info, now));
     fill(standing, groups(info, now, skip, paused));
     fill(group, h("option", { value: "" }, "Every group"), info.groups.map(({ name }) => h("option", { value: name }, name)));

@@ -62,7 +62,7 @@ export function messages(parent, query, refresh) {
     let fitting = PAGE;
     for (let wanted = missing(); wanted.length && from === asked && parent.isConnected; wanted = missing()) {
       const seq = wanted.slice(0, fitting).at(-1);
-      const { messages } = await get("messages", { ...query, from: position({ ...channel.last, seq }) });
+      const { messages } = await get("messages", { ...query, from: position({ ...channel.last, seq }), seen: lineage });
       for (const it of messages) if (it.position.life === channel.last.life) loaded.set(it.position.seq, it);
       // The channel has been deleted meanwhile, which the next look will show.
       if (!loaded.has(seq)) return;

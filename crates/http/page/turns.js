@@ -63,13 +63,21 @@ export function turns(parent, query, refresh) {
   }
 
   return async (channel) => {
-    if (!isConversation(channel)) return void fill(parent);
     const current = `${channel.last?.life} ${channel.generation}`;
     if (current !== lineage) [cursors, lineage] = [[], current];
-    // Finished turns change only by a new record.
-    const state = `${lineage} ${channel.last?.seq} ${cursors}`;
+    // Finished turns change only when the channel gains or loses a record.
+    const seen = `${lineage} ${channel.first?.seq} ${channel.last?.seq}`;
+    const state = `${seen} ${cursors}`;
     if (state === settled) return;
-    const page = await get("turns", cursors.length ? { ...query, before: cursors.at(-1) } : query);
+    settled = null;
+    if (!isConversation(channel)) return void fill(parent);
+    // A read might find a conversation that has begun since, and nothing would show if that were deleted too.
+    if (!channel.last) return void draw({ turns: [], more: false });
+    const page = await get("turns", { ...query, seen, ...(cursors.length && { before: cursors.at(-1) }) }).catch((error) => {
+      // The conversation has lost its start, so what is shown is no longer stored.
+      if (error.status === 400) fill(parent);
+      throw error;
+    });
     settled = page.turns.every((turn) => turn.ended_at) ? state : null;
     draw(page);
     return page.turns;

@@ -207,6 +207,8 @@ export class Conversation<Content = unknown> {
   readonly #options: ConversationOptions;
   readonly #fetch: NonNullable<ConversationOptions["fetch"]>;
   #stream: AbortController | undefined;
+  /** Counts the snapshots that may stand for a trim. Earlier turns that were read before one may no longer be stored. */
+  #possibleTrims = 0;
   /** Requests are made one after another, so that they keep their order through retries. */
   #lastRequest: Promise<unknown> = Promise.resolve();
   /** The end of this page's latest stop of each turn, by the turn's id. */
@@ -262,12 +264,14 @@ export class Conversation<Content = unknown> {
   async loadEarlier(count = 50): Promise<void> {
     const cursor = this.turns[0]?.cursor;
     if (!this.hasEarlier || !cursor) return;
+    const possibleTrims = this.#possibleTrims;
     const response = await this.#request(`turns?before=${cursor}&last=${count}`, {
       signal: AbortSignal.timeout(REPEAT_FOR_MS),
     });
     const { turns, more } = (await response.json()) as TurnPage<Content>;
     // Another call or a new snapshot may have come first.
     if (this.turns[0]?.cursor !== cursor || this.#isClosed) return;
+    if (this.#possibleTrims !== possibleTrims) return this.loadEarlier(count);
     [this.turns, this.hasEarlier] = [[...turns, ...this.turns], more];
     this.#onChange(this.turns);
   }
@@ -414,8 +418,11 @@ export class Conversation<Content = unknown> {
           isRenewal = events[events.length - 1]?.type === "reconnect";
           const before = this.turns;
           this.turns = events.reduce(applyEvent, before);
-          for (const event of events)
-            if (event.type === "snapshot" && !event.resumes) this.hasEarlier = !!event.more;
+          for (const event of events) {
+            if (event.type !== "snapshot") continue;
+            if (!event.resumes) this.hasEarlier = !!event.more;
+            if (!event.resumes || event.first) this.#possibleTrims++;
+          }
           this.#setConnection("connected");
           // A message that was sent and is not in a new snapshot is either about to follow, or has been deleted.
           const isNew = events[0]?.type === "snapshot";

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use axum::{Extension, Json};
 use futures_util::future::join_all;
 use runnel_client::{ANY_GENERATION, Channel, ChannelInfo, Failure, Position, ShardId, Start};
@@ -24,7 +24,7 @@ const NAMES_PER_SHARD: usize = 20;
 const STEP_PER_NODE: usize = 4;
 const MAX_STEP: usize = 32;
 
-#[derive(Debug, Deserialize)]
+#[derive(Deserialize)]
 pub struct Named {
     topic: String,
     name: String,
@@ -54,8 +54,12 @@ impl Named {
     }
 }
 
-pub async fn inspect(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
-    let (poller, question) = (pollers.visit()?, format!("inspect {named:?}"));
+pub async fn inspect(
+    State(pollers): State<Pollers>,
+    question: Uri,
+    Query(named): Query<Named>,
+) -> Result<Written, Problem> {
+    let poller = pollers.visit()?;
     let own = poller.clone();
     let find = async move {
         let channel = own.paced(named.shard(&own), |client| client.inspect(named.channel())).await?;
@@ -64,14 +68,18 @@ pub async fn inspect(State(pollers): State<Pollers>, Query(named): Query<Named>)
     poller.recent.answer(question, find).await
 }
 
-pub async fn read(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
+pub async fn read(
+    State(pollers): State<Pollers>,
+    question: Uri,
+    Query(named): Query<Named>,
+) -> Result<Written, Problem> {
     let from = named.from.as_deref().map(str::parse::<Position>).transpose();
     let from = from.map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
     let start = from.map_or(Start::Last(MESSAGES.into()), |position| Start::Next {
         position,
         generation: ANY_GENERATION,
     });
-    let (poller, question) = (pollers.visit()?, format!("read {named:?}"));
+    let poller = pollers.visit()?;
     let own = poller.clone();
     let find = async move {
         let page =
@@ -82,8 +90,12 @@ pub async fn read(State(pollers): State<Pollers>, Query(named): Query<Named>) ->
 }
 
 /// Names are spread over all shards, so a search goes in steps, for as long as the browser asks for the next.
-pub async fn search(State(pollers): State<Pollers>, Query(named): Query<Named>) -> Result<Written, Problem> {
-    let (poller, question) = (pollers.visit()?, format!("search {named:?}"));
+pub async fn search(
+    State(pollers): State<Pollers>,
+    question: Uri,
+    Query(named): Query<Named>,
+) -> Result<Written, Problem> {
+    let poller = pollers.visit()?;
     let own = poller.clone();
     let find = async move {
         let (picture, cluster) = (own.picture().await?, own.client.ready().await?);

@@ -1,9 +1,12 @@
 //! Answers that are on their way or only just given, so that all who ask the same share one call.
+//!
+//! An answer may thus be older than another that its asker already has. A page that will keep an answer therefore adds
+//! the state of the channel that it has `seen` to the URI, and shares only a call that began after that state.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, Uri};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -18,12 +21,12 @@ const MAX_QUESTIONS: usize = 128;
 type Answer = Shared<BoxFuture<'static, (Instant, Result<Written, Problem>)>>;
 
 #[derive(Default)]
-pub struct Recent(Mutex<HashMap<String, Answer>>);
+pub struct Recent(Mutex<HashMap<Uri, Answer>>);
 
 impl Recent {
     pub async fn answer(
         &self,
-        question: String,
+        question: Uri,
         find: impl Future<Output = Result<Written, Problem>> + Send + 'static,
     ) -> Result<Written, Problem> {
         let answer = {

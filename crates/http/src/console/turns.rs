@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::extract::{Query, State};
+use axum::http::Uri;
 use runnel_client::Channel;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -15,7 +16,7 @@ use crate::Problem;
 const TURNS: u32 = 10;
 const SHOWN_PARTS: usize = 50;
 
-#[derive(Debug, Deserialize)]
+#[derive(Deserialize)]
 pub struct Asked {
     topic: String,
     name: String,
@@ -32,8 +33,12 @@ struct Page<'a> {
     more: bool,
 }
 
-pub async fn read(State(pollers): State<Pollers>, Query(asked): Query<Asked>) -> Result<Written, Problem> {
-    let (poller, question) = (pollers.visit()?, format!("turns {asked:?}"));
+pub async fn read(
+    State(pollers): State<Pollers>,
+    question: Uri,
+    Query(asked): Query<Asked>,
+) -> Result<Written, Problem> {
+    let poller = pollers.visit()?;
     let own = poller.clone();
     let find = async move {
         let channel = Channel::new(asked.name.clone()).in_topic(asked.topic.clone());
