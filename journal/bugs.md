@@ -811,3 +811,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3253](3253-a-retry-mixed-two-answers.md) An AG-UI retry mixed two large answers.
 - [3254](3254-open-bugs-of-turns-read-again.md) Open bugs of turns were read again, and three got a row and a test.
 - [3300](3300-the-console-kept-a-deleted-conversation.md) The console kept showing a deleted conversation.
+- [3100](3100-a-log-only-replica-committed-a-split.md) A log-only replica helped to commit a split.
+- [3101](3101-status-flickered-in-a-stall.md) Status called a stalled shard serving for half a second.
+- [3102](3102-four-seeds-that-the-simulator-misjudged.md) The simulator misjudged four seeds.
+- [3103](3103-which-waits-are-assumptions.md) Which waits are assumptions.

@@ -135,10 +135,14 @@ impl Shard {
     ///
     /// If only a node survived that has not heard of the child, nobody would own the child's hashes. A split that this replica
     /// [could not apply](Shard::last_to_apply) is taken only from a leader that needs it for the commit, since the child's copy may depend on that.
+    /// A log-only replica never helps to commit one. It could not make the child, which would then begin with a single copy.
     pub(super) fn refuses_split_in(&self, append: &Message, cx: ReadContext) -> bool {
         splits_in(append).any(|(index, split)| {
             cx.view.cluster.shard(split.child).is_none()
-                || index <= append.commit && self.would_discard_upper_half(split, cx)
+                || match index <= append.commit {
+                    true => self.would_discard_upper_half(split, cx),
+                    false => self.is_log_only(),
+                }
         })
     }
 

@@ -628,29 +628,53 @@ fn commits_go_on_if_a_full_node_that_has_missed_a_split_restarts_just_as_another
     });
 }
 
-/// This bug is open, and is among the known issues.
+const UPPER: ShardId = ShardId(2);
+
+/// Has B fail before it gets a split's entry, so that only C could help to commit that.
+fn until_a_split_needs_a_log_only_replica(world: &mut World, crowd: &mut Crowd) -> Reader {
+    let reader = leave_c_behind(world, crowd);
+    world.slow_link(A, B, seconds(1) / 10);
+    world.administer(reader.client, Operation::SplitShard(SHARD));
+    world.run_until("the split is due", seconds(10), |world| world.cluster().shard(UPPER).is_some());
+    world.cut_power(B);
+    world.run_for(seconds(30));
+    assert_eq!(world.counter(C, "copies_discarded"), 1);
+    reader
+}
+
 #[test]
-#[should_panic(expected = "waited in vain until the upper half has a leader")]
 fn a_half_that_was_split_off_beside_a_log_only_replica_outlives_the_leaders_disk() {
-    play(|world, crowd| {
-        let reader = leave_c_behind(world, crowd);
-        // B must not get the split's entry.
-        world.slow_link(A, B, seconds(1) / 10);
-        world.administer(reader.client, Operation::SplitShard(SHARD));
-        let upper = ShardId(2);
-        world.run_until("the split is due", seconds(10), |world| world.cluster().shard(upper).is_some());
-        world.cut_power(B);
-        world.run_until("A has split", seconds(30), |world| world.counter(A, "splits") == 1);
-        assert_eq!(world.counter(C, "copies_discarded"), 1);
-        // That is room for one half.
-        world.leave_free(C, RESERVE + DISK * 3 / 5);
-        world.run_until("C has the lower half", seconds(60), |world| world.voters(C).len() == 3);
-        world.kill(A);
-        world.start(B);
-        world.run_for(seconds(1));
-        assert!(world.wipe(A));
-        world.start(A);
-        world.leave_free(C, DISK);
-        world.run_until("the upper half has a leader", seconds(60), |world| world.leader(upper).is_some());
-    });
+    // The first is room for one half.
+    for room in [RESERVE + DISK * 3 / 5, DISK] {
+        play(|world, crowd| {
+            until_a_split_needs_a_log_only_replica(world, crowd);
+            world.leave_free(C, room);
+            world.run_for(seconds(60));
+            world.kill(A);
+            world.start(B);
+            world.run_for(seconds(1));
+            assert!(world.wipe(A));
+            world.start(A);
+            world.leave_free(C, DISK);
+            world.run_until("the upper half has a leader", seconds(60), |it| it.leader(UPPER).is_some());
+        });
+    }
+}
+
+#[test]
+fn a_split_that_needs_a_log_only_replica_says_why_it_waits_and_ends_with_room_or_the_absent_node() {
+    for returns in [false, true] {
+        play(|world, crowd| {
+            let mut reader = until_a_split_needs_a_log_only_replica(world, crowd);
+            assert_eq!(world.counter(A, "splits"), 0);
+            assert_status_blames_c_and(world, B, SHARD);
+            match returns {
+                true => world.start(B),
+                false => world.leave_free(C, 2 * DISK),
+            }
+            world.run_until("the upper half has a leader", seconds(20), |it| it.leader(UPPER).is_some());
+            reader.commit_one(world);
+            reader.assert_commits_are_kept(world);
+        });
+    }
 }
