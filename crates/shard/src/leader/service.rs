@@ -34,7 +34,7 @@ pub struct Progress {
     applied_index: u64,
     applied_at: Option<Instant>,
     awaited: Option<Awaited>,
-    /// The entry that was applied last had stalled. That is no evidence that the next one will not.
+    /// An awaited entry has stalled, and no later one has been applied in time. Progress short of that proves nothing.
     was_late: bool,
     /// Since when every sample has found a committed entry that is not applied.
     behind_commit_since: Option<Instant>,
@@ -52,7 +52,8 @@ impl Progress {
     pub fn sample(&mut self, applied_index: u64, wanted_index: u64, now: Instant) {
         if std::mem::replace(&mut self.applied_index, applied_index) != applied_index {
             self.applied_at = Some(now);
-            self.was_late = self.awaited.is_some_and(|it| now >= it.since + STALL);
+            let is_late = |it: Awaited| now >= it.since + STALL || self.was_late && it.index > applied_index;
+            self.was_late = self.awaited.is_some_and(is_late);
         }
         // A new leader may have cut the awaited entry from the log.
         let awaited = self.awaited.map(|it| Awaited { index: it.index.min(wanted_index), ..it });

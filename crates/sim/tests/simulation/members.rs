@@ -378,10 +378,18 @@ fn a_single_node_can_be_lost_as_soon_as_its_shard_has_three_voters() {
 /// The other two cannot know that A and C, a majority of the old voters, have not gone on by themselves. See journal 2605.
 #[test]
 fn a_shard_that_loses_two_old_voters_in_an_exchange_says_why_it_waits_and_needs_only_one_back() {
-    [A, C].into_iter().for_each(lose_two_old_voters_in_an_exchange);
+    for returning in [A, C] {
+        lose_two_old_voters_in_an_exchange(World::pause, |world| world.unpause(returning));
+        lose_two_old_voters_in_an_exchange(World::isolate, |world| {
+            for other in world.node_ids().into_iter().filter(|node| ![A, C].contains(node)) {
+                world.mend(returning, other);
+                world.mend(other, returning);
+            }
+        });
+    }
 }
 
-fn lose_two_old_voters_in_an_exchange(returning: NodeId) {
+fn lose_two_old_voters_in_an_exchange(lose: impl Fn(&mut World, NodeId), bring_back: impl Fn(&mut World)) {
     let mut world = World::ready(Setup::plain(6, 0));
     let client = world.add_client();
     world.sent(client);
@@ -392,14 +400,14 @@ fn lose_two_old_voters_in_an_exchange(returning: NodeId) {
             replicas.iter().any(|replica| replica.shard == SHARD.0 && replica.coming == [node])
         })
     });
-    [A, C].into_iter().for_each(|node| world.pause(node));
+    [A, C].into_iter().for_each(|node| lose(&mut world, node));
     world.run_for(seconds(10));
     let others = world.node_ids().into_iter().filter(|node| ![A, C].contains(node));
     let statuses = Vec::from_iter(others.filter_map(|node| world.status(node)));
     let diagnosis = Diagnosis::new(world.cluster(), &statuses);
     assert_eq!(diagnosis.problem_of(SHARD.0).unwrap().causes[&Cause::Down], [A.0, C.0].into());
 
-    world.unpause(returning);
+    bring_back(&mut world);
     let began = world.now();
     world.sent(client);
     assert!(world.now() < began + seconds(10));

@@ -71,6 +71,29 @@ fn a_slow_leader_keeps_a_shard_that_cannot_do_without_it() {
     });
 }
 
+/// A known issue: the steps of a failover take two syncs each, however slow those are.
+#[test]
+#[should_panic(expected = "nothing is delivered for 10 s with syncs of 2.5s")]
+fn a_killed_leader_is_replaced_in_time_beside_a_very_slow_disk() {
+    for sync in [seconds(1), Duration::from_millis(2_500)] {
+        let setup = |seed| Setup { options: Options::default(), ..Setup::plain(3, seed) };
+        play_so_often(1, setup, |world, client| {
+            world.sent(client);
+            world.slow_syncs(B, sync);
+            load_for(world, client, seconds(5));
+            world.kill(A);
+
+            let end = world.now() + seconds(10);
+            let (_, hold) = world.attach(client, &chat(), GROUP);
+            world.send(client, &chat(), 100);
+            while world.hold(hold).taken.len() < 2 {
+                assert!(world.now() < end, "nothing is delivered for 10 s with syncs of {sync:?}");
+                load_for(world, client, STEP);
+            }
+        });
+    }
+}
+
 /// Promise 12 has no bound on the disks' speed.
 #[test]
 fn status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover() {
@@ -100,8 +123,7 @@ fn status_names_a_shard_for_as_long_as_a_very_slow_disk_holds_up_its_failover() 
                 unexplained += 10 * STEP;
             }
         }
-        // The seeds allow as much, since a shard is back before its client knows.
-        assert!(unexplained <= seconds(2), "{unexplained:?} are unexplained with syncs of {sync} ms");
+        assert_eq!(unexplained, Duration::ZERO, "with syncs of {sync} ms");
     }
 }
 
