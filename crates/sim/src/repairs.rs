@@ -61,6 +61,12 @@ impl World {
         }
         self.run_for(chance.span(micros(100)..millis(12_000)));
 
+        // A thrifty leader leaves one follower behind too, so the last sends may have gone only to the other.
+        let lacks_entries = self.cluster().shards.iter().map(|it| ShardId(it.id)).any(|shard| {
+            let replicas = self.replica(good, shard).zip(self.replica(damaged, shard));
+            replicas.is_some_and(|(good, damaged)| good.last_index < damaged.last_index)
+        });
+
         let damage = chance.pick(&[Damage::Flip, Damage::BadSector, Damage::Index]);
         let is_one_replica = damage == Damage::Index && chance.one_in(2);
         let earlier_places = self.places_of(damaged, &body);
@@ -112,10 +118,10 @@ impl World {
                 self.await_whole();
                 return subjects;
             }
-            // A sector of a kept segment may also hold later messages, which the isolated replica has never had.
+            // A sector of a kept segment may also hold later messages, which the other replica has never had.
             let may_stay_missing = |world: &mut World| {
                 let has_new_copy = |it: &(String, u64)| !earlier_places.contains(it);
-                is_behind
+                (is_behind || lacks_entries)
                     && damage == Damage::BadSector
                     && world.gauge(good, "missing_messages") > 0
                     && world.places_of(damaged, &body).iter().any(has_new_copy)

@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use runnel_proto::NodeId;
+use runnel_proto::wire::Cluster;
 
 /// Everything that has been done to a cluster and not undone, as one client is affected by it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -68,16 +69,17 @@ impl Conditions {
         self.delays.keys().any(|&(from, to)| from == node || to == node)
     }
 
-    /// The running nodes that the client can ask, directly or through up to two relays.
-    pub fn reachable(&self) -> BTreeSet<NodeId> {
+    /// The running nodes that the client can ask, directly or through up to two relays. A second relay shares a shard
+    /// with its target.
+    pub fn reachable(&self, cluster: &Cluster) -> BTreeSet<NodeId> {
         let near = self.machines.iter().filter(|(_, machine)| machine.runs && machine.is_near_client);
-        let mut reached: BTreeSet<NodeId> = near.map(|(&node, _)| node).collect();
-        for _relay in 0..2 {
-            let is_next =
-                |&node: &NodeId| reached.iter().any(|&relay| self.added_round_trip(relay, node).is_some());
-            reached = self.machines.keys().copied().filter(is_next).collect();
-        }
-        reached
+        let is_linked = |one: NodeId, other: NodeId| self.added_round_trip(one, other).is_some();
+        let is_one_relay_away = |node: NodeId| near.clone().any(|(&relay, _)| is_linked(relay, node));
+        let is_reached = |&node: &NodeId| {
+            let mut second_relays = cluster.shards_on(node).flat_map(|shard| shard.all_node_ids());
+            is_one_relay_away(node) || second_relays.any(|it| is_one_relay_away(it) && is_linked(it, node))
+        };
+        self.machines.keys().copied().filter(is_reached).collect()
     }
 }
 

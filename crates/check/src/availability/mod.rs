@@ -234,7 +234,7 @@ impl Judge {
     /// What is wrong with the reasons that status gives for a shard that does not serve.
     fn flaw_in(&self, problem: &Problem) -> Option<&'static str> {
         let conditions = self.conditions();
-        let reachable = conditions.reachable();
+        let reachable = conditions.reachable(&self.cluster);
         let is_true = |cause: Cause, node: NodeId| {
             let machine = conditions.machine(node);
             match cause {

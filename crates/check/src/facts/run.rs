@@ -25,6 +25,8 @@ pub struct Run {
     leaps_ahead: Vec<(Span, Micros)>,
     /// The same for [`Header::round_trip_us`].
     round_trips: Vec<(Span, Micros)>,
+    /// The same for [`Header::unmeasured_us`].
+    unmeasured: Vec<(Span, Micros)>,
     pub patience: Micros,
     /// Until when progress is required, if it is.
     pub end: Option<Micros>,
@@ -125,6 +127,7 @@ impl Run {
             leaps_back: leaps(|header| header.leap_back_us),
             leaps_ahead: leaps(|header| header.leap_ahead_us),
             round_trips: leaps(|header| header.round_trip_us),
+            unmeasured: leaps(|header| header.unmeasured_us),
             patience: largest(|header| header.patience_us),
             end: ends.into_iter().min(),
             first_fault: first(|_| true),
@@ -150,14 +153,14 @@ impl Run {
         moment(time) + self.clock_tolerance
     }
 
-    /// By how much very slow links may lengthen a suspension or a back-off that begins in this span.
+    /// By how much very slow links, or a pause that no clock has measured, may lengthen a suspension or a back-off that begins in this span.
     pub fn lateness(&self, span: Span) -> Micros {
-        largest_in(&self.round_trips, span)
+        largest_in(&self.round_trips, span) + largest_in(&self.unmeasured, span)
     }
 
     /// By how much the nodes may doubt the time of a message that is sent in this span.
     pub fn doubt(&self, span: Span) -> Micros {
-        self.lateness(span) + largest_in(&self.leaps_ahead, span)
+        largest_in(&self.round_trips, span) + largest_in(&self.leaps_ahead, span)
     }
 
     pub fn settings(&self, topic: &str) -> Option<&Settings> {

@@ -97,7 +97,10 @@ pub struct Header {
     /// The round trip between nodes, while it is very long. A span that begins meanwhile may end so much later, and reads as above.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub round_trip_us: Option<u64>,
-    /// From when those three hold, until the next header that has this field. Without it they excuse nothing.
+    /// How much of a lone node's pause or restart nothing could measure, since its clock had leapt. A span that begins meanwhile may end so much later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmeasured_us: Option<u64>,
+    /// From when those four hold, until the next header that has this field. Without it they excuse nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leap_at: Option<Time>,
 }
@@ -113,6 +116,7 @@ impl Header {
             leap_back_us: None,
             leap_ahead_us: None,
             round_trip_us: None,
+            unmeasured_us: None,
             leap_at: None,
         }
     }

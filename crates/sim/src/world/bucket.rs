@@ -14,6 +14,7 @@ use runnel_model::cold::{ColdExtent, ColdJob, ColdWork, PackId};
 use runnel_model::ids::SpaceId;
 use runnel_model::read_queue::Ticket;
 use runnel_model::storage::{Done, JobId, Missing};
+use runnel_proto::wire::replica_status::Role;
 use runnel_proto::{NodeId, ShardId};
 use runnel_store::SpaceReader;
 
@@ -206,9 +207,9 @@ impl World {
 
     pub(super) fn run_cold_job(&mut self, node: NodeId, id: JobId, job: ColdJob, ticket: Option<Ticket>) {
         let (store, bucket) = (&self.process(node).expect("it is running").storage.store, &self.bucket);
-        // A deposed leader answers no read, and its checkpoint may be older than the one that a prune has gone by.
+        // A leader that has stepped down has dropped its reads. Its checkpoint may be older than the one that a prune went by.
         let is_deposed =
-            matches!(&job.work, ColdWork::Fetch(read) if self.has_other_leader(node, read.space));
+            matches!(&job.work, ColdWork::Fetch(read) if self.has_stepped_down(node, read.space));
         let (done, errors) = match ticket.and_then(|ticket| ticket.skipped()) {
             Some(skipped) => (skipped, Vec::new()),
             None if job.folder.is_empty() => (cold_failure(id, &job.work), Vec::new()),
@@ -226,7 +227,7 @@ impl World {
         self.disk_later(node, delay, DiskEvent::Report(Work::Read, vec![done]));
     }
 
-    /// Does what `runnel cluster prune-bucket` does, by the leaders' last checkpoints, unless some shard has no leader.
+    /// Does what `runnel cluster prune-bucket` does, by the leaders' last checkpoints, unless some shard has no leader or two.
     pub fn prune_bucket(&mut self) {
         if let Some(census) = self.take_census() {
             let pruned =
@@ -257,13 +258,21 @@ impl World {
         has_all_hashes.then_some(census)
     }
 
-    fn has_other_leader(&self, node: NodeId, space: SpaceId) -> bool {
+    fn is_free_of_lead(&self, node: NodeId, shard: ShardId) -> bool {
+        self.replica(node, shard).is_none_or(|it| it.role() != Role::Leader)
+    }
+
+    fn has_stepped_down(&self, node: NodeId, space: SpaceId) -> bool {
         let owner = self.process(node).and_then(|process| process.storage.spaces.owner(space));
-        owner.and_then(|(shard, _)| self.leader(shard)).is_some_and(|leader| leader != node)
+        owner.is_some_and(|(shard, _)| self.is_free_of_lead(node, shard))
     }
 
     fn leaders_checkpoint(&self, shard: ShardId) -> Option<SpaceReader> {
         let leader = self.leader(shard)?;
+        // The command waits for every replica to catch up, which a deposed leader does only after it has stepped down.
+        if self.node_ids().into_iter().any(|node| node != leader && !self.is_free_of_lead(node, shard)) {
+            return None;
+        }
         let (storage, &space) = (&self.process(leader)?.storage, self.bucket.spaces.get(&(leader, shard))?);
         storage
             .store

@@ -81,6 +81,10 @@ pub struct Node {
     /// How far its wall clock is out when it is healthy, and how far it has been stepped, in milliseconds.
     skew: i64,
     pub step: i64,
+    /// Since when it has been paused or down.
+    pub stopped_at: Option<Moment>,
+    /// For how long it has been so, in stops that ended since its wall clock was last right.
+    pub unmeasured: Duration,
     /// How many hundredths of the time that passes its wall clock gains, and since when. That comes on top of `step`.
     pub creep: (i64, Moment),
     /// Of its monotonic clock, in millionths: at present, and when it does not drift.
@@ -163,6 +167,8 @@ impl Node {
             starts: 0,
             skew: chance.within(0..2 * skew + 1) as i64 - skew as i64,
             step: 0,
+            stopped_at: None,
+            unmeasured: Duration::ZERO,
             creep: (0, Moment::ZERO),
             rate: chance.within(setup.rate.clone()),
             usual_rate: 0,
@@ -258,6 +264,7 @@ impl World {
             return;
         }
         let _span = tracing::info_span!("node", id = id.0, at = ?self.now).entered();
+        self.note_end_of_stop(id);
         if !std::mem::replace(&mut self.node(id).has_power, true) {
             self.node(id).reboots += 1;
         }
@@ -316,6 +323,7 @@ impl World {
     /// Ends a node's process. If the machine keeps its power, its connections are closed.
     pub(crate) fn end_process(&mut self, id: NodeId) {
         let Some(process) = self.node(id).process.take() else { return };
+        self.note_stop(id);
         for (name, count) in process.broker.counters().named() {
             self.coverage.add("broker", name, count);
         }

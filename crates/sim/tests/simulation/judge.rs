@@ -59,3 +59,13 @@ fn the_upper_half_of_a_split_shard_must_serve_within_ten_seconds_of_its_parents_
     });
     assert_eq!(objects_at, Some(15));
 }
+
+#[test]
+fn a_client_reaches_a_node_through_a_second_relay_only_if_that_shares_a_shard_with_it() {
+    let mut cluster = World::ready(Setup::plain(3, 0)).cluster().clone();
+    let mut conditions = Conditions { cuts: [(C, A)].into(), ..whole() };
+    conditions.machines.iter_mut().for_each(|(&node, machine)| machine.is_near_client = node == A);
+    assert_eq!(conditions.reachable(&cluster), [A, B, C].into());
+    cluster.shards.iter_mut().for_each(|shard| shard.nodes.retain(|&node| node != B.0));
+    assert_eq!(conditions.reachable(&cluster), [A, B].into());
+}
