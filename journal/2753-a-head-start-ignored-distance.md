@@ -12,3 +12,7 @@ The first try took the distance from the session's `Open`. The far node still go
 so no fair pool could pass it. With the fix, each of that node's 20 channels got some of 2,641 loans.
 
 **Cost.** A new member whose first shard's leader has just frozen waits for the failover, for up to 5 s.
+
+**A second reading.** The longer run would have let the far node wait for two minutes, so the case now also judges the first 25 s, by that node's share of the workers' first loans.
+The old verdict is still not met at 25 s: 39 workers had 390 loans, and 12 of the 20 far channels got none. A worker takes one far loan if it draws that node, so 13 are expected, and the verdict needs 15 different ones.
+Over 150 s a far channel got 3.7 loans and a near one 57. So none starves, but shares are not equal.
