@@ -815,3 +815,8 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3101](3101-status-flickered-in-a-stall.md) Status called a stalled shard serving for half a second.
 - [3102](3102-four-seeds-that-the-simulator-misjudged.md) The simulator misjudged four seeds.
 - [3103](3103-which-waits-are-assumptions.md) Which waits are assumptions.
+- [3150](3150-a-minority-returned-before-the-corrected-clocks.md) The uncorrected nodes returned first, and ended streams early.
+- [3151](3151-a-late-reading-stretched-the-bounds.md) A late reading stretched the bounds by all of its blur.
+- [3152](3152-the-first-follower-left-the-majority.md) The first node to follow a leap left its majority.
+- [3153](3153-a-false-return-dropped-a-correction-s-dates.md) A false return of the clocks dropped a correction's dates.
+- [3154](3154-new-durations-passed-for-format-6-s.md) Durations from after an upgrade passed for format 6's times of day.

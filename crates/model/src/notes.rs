@@ -96,6 +96,26 @@ pub struct SavedClock {
     /// From this time on, the node's bounds have not moved towards wall clocks that were ahead.
     #[prost(uint64, tag = "12")]
     pub steady_since: u64,
+    /// The present or the last leap ahead of most wall clocks.
+    #[prost(message, optional, tag = "13")]
+    pub leap_ahead: Option<LeapAhead>,
+}
+
+/// A period in which most wall clocks were ahead of a node's bounds.
+#[derive(Clone, Copy, PartialEq, Eq, Message)]
+pub struct LeapAhead {
+    /// The cluster's time when the node first saw that.
+    #[prost(uint64, tag = "1")]
+    pub from: u64,
+    /// The cluster's time when the node last saw it.
+    #[prost(uint64, tag = "2")]
+    pub until: u64,
+    /// By how many milliseconds they were then ahead of the latest bound.
+    #[prost(uint64, tag = "3")]
+    pub least: u64,
+    /// By how many they were ahead of the earliest.
+    #[prost(uint64, tag = "4")]
+    pub most: u64,
 }
 
 /// A node's word on how far its wall clock is outside its bounds on the time of day.
@@ -110,6 +130,9 @@ pub struct WallError {
     /// Negative if the clock is behind.
     #[prost(sint64, tag = "3")]
     pub millis: i64,
+    /// Whether the clock went back while its node heard no other, and has yet to be outvoted by half of the members.
+    #[prost(bool, tag = "4")]
+    pub was_set_unseen: bool,
 }
 
 /// This node's replica of a shard.

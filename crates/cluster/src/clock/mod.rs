@@ -26,8 +26,8 @@ use drift_line::DriftLine;
 pub use reading::{Reading, drift};
 use runnel_model::config::Boot;
 use runnel_model::ids::LogTime;
-use runnel_model::notes::Reckoning;
 use runnel_model::notes::SavedClock;
+use runnel_model::notes::{LeapAhead, Reckoning};
 use runnel_model::time::Instant;
 use runnel_proto::NodeId;
 pub use walls::Walls;
@@ -69,6 +69,15 @@ const QUARANTINE: Duration = Duration::from_secs(10 * 60);
 /// How far outside `bounds` a wall clock may be without having leapt, while no sound clock has a vote.
 fn leap_margin(bounds: Interval) -> Micros {
     (SMALLEST_LEAP - bounds.width() / 2).clamp(0, NEAR)
+}
+
+/// Joins two leaps ahead if they go to the same time, and the break between them was itself only a short leap.
+fn continued(last: Option<LeapAhead>, next: LeapAhead) -> LeapAhead {
+    let is_same = |last: &LeapAhead| {
+        next.from <= last.until + QUARANTINE.as_millis() as u64
+            && last.least.max(next.least) <= last.most.min(next.most) + SMALLEST_LEAP as u64 / 1_000
+    };
+    LeapAhead { from: last.filter(is_same).unwrap_or(next).from, ..next }
 }
 
 /// A disagreement between a node's wall clock and its bounds.
@@ -140,6 +149,8 @@ pub struct Clock {
     pub walls: Walls,
     /// Since when the vote has waited for more clocks. See [`Clock::count_walls`].
     awaits_walls_since: Option<Instant>,
+    /// Whether the bounds are a peer's, and the wall clock has yet to be measured against them.
+    has_no_past: bool,
     /// Whether the last saved bounds are from another boot.
     has_rebooted: bool,
     /// When the cluster last had to take the time from wall clocks alone, because all its machines had rebooted, or 0. It only
@@ -151,6 +162,8 @@ pub struct Clock {
     follows_leap: bool,
     /// From this time on, the bounds have not moved towards wall clocks that were ahead.
     steady_since: LogTime,
+    /// The present or the last leap ahead of most wall clocks.
+    leap_ahead: Option<LeapAhead>,
 }
 
 impl Clock {
@@ -185,6 +198,7 @@ impl Clock {
             powered_on_at,
             leapt_to,
             steady_since,
+            leap_ahead: saved.leap_ahead,
             ..Clock::default()
         }
     }
@@ -205,6 +219,7 @@ impl Clock {
             powered_on_at: self.powered_on_at,
             leapt_to: self.leapt_to,
             steady_since: self.steady_since,
+            leap_ahead: self.leap_ahead,
         })
     }
 
@@ -281,15 +296,34 @@ impl Clock {
     /// Measures this node's wall clock against its bounds, and works out whether most clocks have leapt. `members` counts the
     /// whole cluster. Says whether the next vote should wait for more of them: after a gap it lets the log's time jump, which
     /// ends whatever was due meanwhile. `hears_peer` says whether there could be a vote.
-    pub fn count_walls(&mut self, me: NodeId, is_alone: bool, members: usize, hears_peer: bool) -> bool {
+    pub fn count_walls(&mut self, me: NodeId, witnesses: usize, members: usize, hears_peer: bool) -> bool {
         let Some(bounds) = self.bounds else { return false };
         let moment = |at: Micros| Instant::from_micros(at.max(0) as u64);
         let now = moment(self.own.at);
         let unchecked_from = (!self.is_confirmed(now)).then(|| moment(bounds.updated_at));
-        self.walls.measure(me, self.wall_error(bounds), self.earliest(now), unchecked_from, now);
-        let waits = self.walls.count(is_alone, members, now) && unchecked_from.is_some() && hears_peer;
+        let (step, jumped_at) = self.last_jump;
+        let is_set_unseen = std::mem::take(&mut self.has_no_past)
+            || unchecked_from.is_some() && step < 0 && jumped_at > bounds.updated_at;
+        self.walls.measure(
+            me,
+            self.wall_error(bounds),
+            self.earliest(now),
+            unchecked_from,
+            is_set_unseen,
+            now,
+        );
+        let is_undecided = self.walls.count(me, witnesses == 0, members, now);
+        if self.walls.ahead != 0 {
+            let (time, least) = (self.confirmed(now), self.walls.ahead);
+            let most = least + (self.latest(now) - self.earliest(now));
+            self.leap_ahead =
+                Some(continued(self.leap_ahead, LeapAhead { from: time, until: time, least, most }));
+        }
+        // With fewer peers than half of its witnesses, a node could confirm no write anyway.
+        let hears_too_few = unchecked_from.is_some() && 2 * self.walls.heard(now) <= witnesses + 1;
+        let waits = is_undecided && unchecked_from.is_some() && hears_peer && !hears_too_few;
         self.awaits_walls_since = waits.then(|| self.awaits_walls_since.unwrap_or(now));
-        self.awaits_walls_since.is_some_and(|since| now < since + ROLL_CALL)
+        hears_too_few || self.awaits_walls_since.is_some_and(|since| now < since + ROLL_CALL)
     }
 
     /// Whether a peer's reading still has a vote. A starting node keeps older readings too.
@@ -301,6 +335,11 @@ impl Clock {
     #[inline]
     pub fn possible_lag(&self, time: LogTime, now: Instant) -> u64 {
         if self.walls.ahead == 0 { 0 } else { (self.latest(now) + self.walls.ahead).saturating_sub(time) }
+    }
+
+    /// Since when [`Clock::possible_lag`] may have applied. Clocks that have been set right can show their old time again for a while.
+    pub fn lags_since(&self) -> LogTime {
+        self.leap_ahead.map_or(0, |it| it.from).max(self.steady_since)
     }
 
     /// Whether most wall clocks have leapt back.
@@ -444,12 +483,24 @@ impl Clock {
         self.bounds.is_some_and(|bounds| !bounds.at(self.own.at).agrees_with(theirs))
     }
 
+    /// Whether a peer's vote lies outside the bounds, and is not known to be wrong, so that they might be stretched to take it in.
+    pub fn is_contradicted_by(&self, reading: Reading) -> bool {
+        let vote = match reading.trust {
+            Trust::Right | Trust::Unknown => Some(reading),
+            Trust::Quarantined => reading.to_vote(),
+            Trust::Wrong => None,
+        };
+        vote.zip(self.bounds)
+            .is_some_and(|(it, bounds)| !bounds.at(it.at).widened(JUMP).overlaps(it.interval))
+    }
+
     /// Sets a starting node's clock from the bounds that a running peer had at some moment between `since` and now.
     pub fn start_from(&mut self, earliest: LogTime, latest: LogTime, since: Instant) {
         if !self.is_set {
-            let before = self.bounds.take();
+            let (before, has_no_past) = (self.bounds.take(), self.has_no_past);
             let own = before.filter(|_| self.can_reckon()).map(|_| self.reckoning);
             self.start_provisionally_from(earliest, latest, since);
+            self.has_no_past = has_no_past || before.is_none();
             self.note_step(before);
             // A reckoning that only copies the peer's bounds would give a peer that drifts a second vote.
             let theirs = self.reckoning;
@@ -464,7 +515,7 @@ impl Clock {
         let interval = Interval::between(earliest, latest, micros(since), updated_at);
         if self.bounds.is_none() {
             self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
-            self.reckoning = interval;
+            (self.reckoning, self.has_no_past) = (interval, true);
         }
     }
 
@@ -541,7 +592,14 @@ impl Clock {
         let unsuspected = voters.iter().filter(|it| it.trust != Trust::Wrong).count();
         // A vote outside the bounds counts in two cases only. Either most clocks are outside and have served their
         // quarantine, or the clock has never jumped, so that this node's monotonic clock may be at fault.
-        let dissenters = voters.iter().filter(|it| it.trust == Trust::Wrong && !fits(it)).count();
+        let outside = || voters.iter().filter(|it| !fits(it));
+        let has_served = |it: &Reading| it.trust == Trust::Wrong;
+        // A node that has already followed the leap trusts its clock again, which is still one of those that show it.
+        let has_followed = |it: &Reading| {
+            is_sound(it)
+                && outside().any(|other| has_served(other) && other.interval.agrees_with(it.interval))
+        };
+        let dissenters = outside().filter(|it| has_served(it) || has_followed(it)).count();
         self.follows_leap = self.has_bounds() && 2 * dissenters > heard;
         if self.has_bounds() && !self.follows_leap {
             voters.retain(|reading| reading.trust == Trust::Right || is_sound(reading) || fits(reading));

@@ -122,12 +122,16 @@ impl Node {
             let has_kept_time = heartbeat.health.serving
                 || heartbeat.earliest != 0
                     && self.view.clock.rules_out(heartbeat.earliest, heartbeat.latest, since);
-            self.view.peers.all.entry(from).or_default().wall = Some(match is_quarantined {
+            let reading = match is_quarantined {
                 true => Reading::quarantined(heartbeat.earliest, heartbeat.latest, since, now)
                     .reckoning(heartbeat.reckoning, since)
                     .serving(heartbeat.is_clock_set),
                 false => Reading::new(heartbeat.wall, heartbeat.trust(), since, now).serving(has_kept_time),
-            });
+            };
+            // The bounds would take in all of its blur, and spans would end late by that. A timely one is soon to follow.
+            if is_timely || !self.view.clock.is_contradicted_by(reading) {
+                self.view.peers.all.entry(from).or_default().wall = Some(reading);
+            }
         }
         // A starting node cannot tell by itself whether its wall clock is wrong, so it begins with a peer's bounds.
         match heartbeat.earliest {
@@ -150,9 +154,9 @@ impl Node {
         let witnesses = self.view.cluster.member(self.view.node).map_or(0, |member| member.witnesses.len());
         let (clock, me, members) = (&mut self.view.clock, self.view.node, self.view.cluster.members.len());
         let hears_peer = walls.clone().any(|reading| clock.is_current(&reading));
-        let waits = clock.count_walls(me, witnesses == 0, members, hears_peer);
+        let waits = clock.count_walls(me, witnesses, members, hears_peer);
         clock.check(walls.filter(|_| !waits), witnesses + 1);
-        clock.count_walls(me, witnesses == 0, members, hears_peer);
+        clock.count_walls(me, witnesses, members, hears_peer);
         self.report_leap();
     }
 

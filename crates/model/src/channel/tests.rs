@@ -539,16 +539,3 @@ fn an_unmarked_suspension_follows_the_lead_once_times_of_day_have_been_marked() 
         assert_eq!(shard.record().is_suspended(), is_suspended);
     }
 }
-
-/// A known issue. An upgraded shard marks its times of day only before its first lead.
-#[test]
-#[should_panic(expected = "a duration waits for the lead")]
-fn a_duration_keeps_its_length_at_an_upgraded_shard_s_first_lead() {
-    let mut shard = Shard::new();
-    let (now, lead) = (shard.now, super::Lead { millis: 50, shrinks_from: 0 });
-    shard.act("suspend_all", [now + 10, 0, 0]).unwrap();
-    shard.eras.begin_era_marking_times(now);
-    shard.eras.begin_era_with(shard.eras.topic().clone(), Some(lead), now);
-    shard.now = now + 10;
-    assert!(!shard.record().is_suspended(), "a duration waits for the lead");
-}

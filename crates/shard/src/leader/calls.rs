@@ -247,6 +247,8 @@ impl Leading<'_> {
         }
         if let Change::SuspendUntil(_) | Change::CommitAndSuspend { is_time: true, .. } = change {
             self.parts.leaps.expect_time_of_day(target.key.topic, &mut self.cx);
+        } else if let Change::SuspendFor(_) | Change::CommitAndSuspend { .. } = change {
+            super::leaps::mark_times_of_day(&mut self.cx);
         }
         let is_loan = matches!(change, Change::Borrow { .. });
         if is_loan && self.has_or_expects_holder(target, token) {

@@ -19,6 +19,8 @@ const REPEAT_GAP: Duration = Duration::from_secs(1);
 pub struct Leaps {
     proposed_lead: Option<Lead>,
     has_proposed_leap: bool,
+    /// Whether most wall clocks were ahead at the last review.
+    has_seen_lag: bool,
     may_repeat_at: Instant,
 }
 
@@ -43,11 +45,15 @@ impl Leaps {
             let shrinks = millis != 0 && (millis..millis + 2 * LEAD_TOLERANCE).contains(&expected);
             let lead =
                 *self.proposed_lead.insert(Lead { millis, shrinks_from: if shrinks { time } else { 0 } });
-            if !cx.state.summary.marks_times_of_day {
-                cx.proposals.push(Command::MarkTimesOfDay, cx.now);
-            }
+            mark_times_of_day(cx);
             cx.proposals.push(Command::Lead(lead), cx.now);
         }
+        // If the clocks are ahead again, it was their return that was false, and the dates that it dropped are needed.
+        let (lag, since) = (cx.view.clock.possible_lag(time, cx.now), cx.view.clock.lags_since());
+        if lag != 0 && !self.has_seen_lag && time > since + LEAD_TOLERANCE {
+            cx.proposals.push(Command::DatedInLeap(since, lag), cx.now);
+        }
+        self.has_seen_lag = lag != 0;
         if cx.now >= self.may_repeat_at
             && let Some(since) = cx.view.clock.leaps_refuted_since(time, cx.now)
             && cx.state.summary.leap_dates.iter().any(|it| it.from >= since || it.is_refuted_at(time))
@@ -64,5 +70,13 @@ impl Leaps {
         if !cx.state.summary.eras(topic).is_some_and(|eras| eras.has_times_of_day) {
             cx.proposals.push(Command::TimesOfDay(topic), cx.now);
         }
+    }
+}
+
+/// Has all that format 6 has suspended count as suspended until a time of day, since its records do not tell. Call before logging a
+/// lead, or a suspension for a duration, which must not be taken for one of those.
+pub fn mark_times_of_day(cx: &mut LeaderContext) {
+    if !cx.state.summary.marks_times_of_day {
+        cx.proposals.push(Command::MarkTimesOfDay, cx.now);
     }
 }

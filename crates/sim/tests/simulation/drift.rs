@@ -37,18 +37,8 @@ fn new_message_ahead_by(world: &mut World, client: ClientId) -> i64 {
 
 #[test]
 fn drawn_seeds_with_a_drifting_clock_keep_every_promise() {
-    let campaign = simulate_all(&[DRIFTING..LATE_SUSPENSION, LATE_SUSPENSION + 1..DRIFTING + 100]);
+    let campaign = simulate_all(std::slice::from_ref(&(DRIFTING..DRIFTING + 100)));
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
-}
-
-/// Put this seed back among the others when its bug is fixed.
-const LATE_SUSPENSION: u64 = DRIFTING + 39;
-
-/// This bug is open, and is among the known issues.
-#[test]
-#[should_panic(expected = "a suspension has a resume time that nobody asked for")]
-fn a_suspension_ends_on_time_beside_a_drifting_clock_and_cut_links() {
-    runnel_sim::simulate(LATE_SUSPENSION);
 }
 
 #[test]

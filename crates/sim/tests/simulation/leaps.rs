@@ -659,6 +659,133 @@ fn clocks_that_are_set_right_while_no_node_runs_end_nothing_that_was_due_meanwhi
 }
 
 #[test]
+fn clocks_that_are_set_right_in_a_gap_end_nothing_although_the_other_nodes_return_long_before() {
+    [3, 5].into_iter().for_each(assert_awaits_corrected_clocks);
+}
+
+/// A known issue. Three of seven nodes can have enough witnesses, and nothing shows them that any clock has been set.
+#[test]
+#[should_panic(expected = "it is early")]
+fn a_minority_that_can_serve_awaits_clocks_that_were_set_right_in_a_gap() {
+    assert_awaits_corrected_clocks(7);
+}
+
+fn assert_awaits_corrected_clocks(nodes: u32) {
+    type Step = fn(&mut World, NodeId);
+    let gaps: [(Step, Step); 3] =
+        [(World::kill, World::start), (World::pause, World::unpause), (World::isolate, World::rejoin)];
+    let reboot: (Step, Step) = (World::cut_power, World::start);
+    for (early, late) in gaps.map(|it| (it, it)).into_iter().chain([(gaps[1], reboot)]) {
+        unjudged(nodes, |world, client| {
+            let (message, ends) = (world.sent(client), world.now() + seconds(10));
+            suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+            let (hold, all) = (world.attached(client), world.node_ids());
+            let (uncorrected, corrected) = all.split_at(all.len() / 2);
+            uncorrected.iter().for_each(|&node| early.0(world, node));
+            corrected.iter().for_each(|&node| late.0(world, node));
+            world.run_for(seconds(2));
+            step_clocks(world, corrected, -200_000);
+            world.run_for(seconds(14));
+            for node in all.iter().copied() {
+                if corrected.contains(&node) {
+                    late.1(world, node)
+                } else {
+                    early.1(world, node)
+                }
+                world.run_for(seconds(20));
+            }
+            // The time for which no vote was possible blurs the size of the leap.
+            world.run_for(ends + seconds(185) - world.now());
+            assert_eq!(world.hold(hold).taken, [], "it is early");
+            world.run_for(seconds(30));
+            assert_eq!(world.hold(hold).taken, [message]);
+        });
+    }
+}
+
+#[test]
+fn one_clock_that_went_back_in_a_gap_holds_nothing_up_once_it_has_been_outvoted() {
+    assert_ignores_a_clock_that_went_back_in_a_gap(&ALL);
+}
+
+/// A known issue. The two nodes can't tell this from a run in which the absent one's clock has been set too.
+#[test]
+#[should_panic(expected = "it is late")]
+fn one_clock_that_went_back_in_a_gap_holds_nothing_up_while_a_node_stays_away() {
+    assert_ignores_a_clock_that_went_back_in_a_gap(&[A, B]);
+}
+
+fn assert_ignores_a_clock_that_went_back_in_a_gap(returning: &[NodeId]) {
+    unjudged(3, |world, client| {
+        let (message, ends) = (world.sent(client), world.now() + seconds(20));
+        suspend(world, client, &chat(), Suspension::Until(EPOCH + ends));
+        let hold = world.attached(client);
+        ALL.into_iter().for_each(|node| world.pause(node));
+        world.run_for(seconds(2));
+        world.step_clock(B, -DAY_MS);
+        for &node in returning {
+            world.unpause(node);
+            world.run_for(seconds(2));
+        }
+        world.kill(C);
+        assert_comes_at(world, ends, |world| world.hold(hold).taken == [message]);
+    });
+}
+
+#[test]
+fn every_node_follows_the_leap_of_a_bare_majority() {
+    assert_follows_a_bare_majority(5);
+}
+
+/// A known issue. A node votes only with those that it hears, and the leader hears too few of the clocks that have leapt.
+#[test]
+#[should_panic(expected = "the log's time is out by")]
+fn a_node_follows_the_leap_of_a_majority_that_it_does_not_hear() {
+    assert_follows_a_bare_majority(7);
+}
+
+fn assert_follows_a_bare_majority(nodes: u32) {
+    for seed in 0..3 {
+        let mut world = World::ready(Setup::plain(nodes, seed));
+        let (client, all) = (world.add_client(), world.node_ids());
+        for &node in &all[all.len() / 2..] {
+            world.step_clock(node, DAY_MS);
+            world.run_for(seconds(seed));
+        }
+        world.run_for(seconds(605));
+        assert_log_error(&mut world, client, DAY_MS);
+    }
+}
+
+#[test]
+fn a_read_since_a_time_leaves_nothing_out_after_corrected_clocks_have_briefly_shown_their_old_time() {
+    for (leap, restarts) in [(2_000, false), (300_000, false), (300_000, true)] {
+        unjudged(3, |world, client| {
+            step_clocks(world, &ALL, leap);
+            world.run_for(seconds(2));
+            let since = Start::Since((EPOCH + world.now()).as_millis() as u64 + leap as u64);
+            world.run_for(Duration::from_millis(TOLERANCE_MS as u64));
+            let first = world.sent(client);
+            world.run_for(seconds(5));
+            step_clocks(world, &ALL, 0);
+            world.run_for(seconds(2));
+            let second = world.sent(client);
+            if restarts {
+                ALL.into_iter().for_each(|node| world.kill(node));
+                ALL.into_iter().for_each(|node| world.start(node));
+                world.run_for(seconds(3));
+            }
+            step_clocks(world, &ALL, leap);
+            world.run_for(seconds(2));
+
+            let read = world.call(client, &chat(), None, |it| Operation::Read(it, since, 9));
+            let Ok(Reply::Page(page)) = world.outcome(read) else { panic!("a read has failed") };
+            assert_eq!(Vec::from_iter(page.messages.iter().map(|it| it.position)), [first, second]);
+        });
+    }
+}
+
+#[test]
 fn spans_keep_their_lengths_when_a_leap_ahead_is_followed() {
     for (nodes, leaping) in [(1, &ALL[..1]), (3, &ALL[1..]), (3, &ALL[..])] {
         unjudged(nodes, |world, client| {

@@ -1,0 +1,12 @@
+# 3152. The first node to follow a leap left its majority
+
+**Found by** an independent test of clocks ([2511](2511-two-corrections-of-slow-clocks.md)). Three of five slow clocks were set right, and most shards stayed behind after the ten minutes.
+
+**Cause.** A node that has followed a leap trusts its clock again. The others counted only clocks that were distrusted, and so found two of five.
+
+**Fix.** A trusted clock outside the bounds counts too, if it agrees with one that has served its quarantine.
+
+**Still open.** A node votes only with its witnesses and the nodes that share its shards. Of seven nodes with few shards, one may hear only a minority of corrected clocks: `a_node_follows_the_leap_of_a_majority_that_it_does_not_hear`.
+To follow a peer's word would last only ten minutes, after which the slow clocks nearby would outvote it again. To go on widening that node's reads would have no end if its clocks were later slewed. A fix needs a vote among all members.
+
+**Tests.** `leaps::every_node_follows_the_leap_of_a_bare_majority`, and the case `a-bare-majority-s-leap-ahead-is-not-followed`.
