@@ -820,3 +820,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3152](3152-the-first-follower-left-the-majority.md) The first node to follow a leap left its majority.
 - [3153](3153-a-false-return-dropped-a-correction-s-dates.md) A false return of the clocks dropped a correction's dates.
 - [3154](3154-new-durations-passed-for-format-6-s.md) Durations from after an upgrade passed for format 6's times of day.
+- [3001](3001-a-change-from-events-loses-part-of-a-character.md) A change from events to plain reads loses part of a character.
