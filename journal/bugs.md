@@ -821,3 +821,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3153](3153-a-false-return-dropped-a-correction-s-dates.md) A false return of the clocks dropped a correction's dates.
 - [3154](3154-new-durations-passed-for-format-6-s.md) Durations from after an upgrade passed for format 6's times of day.
 - [3001](3001-a-change-from-events-loses-part-of-a-character.md) A change from events to plain reads loses part of a character.
+- [3255](3255-a-wait-cut-a-step-short.md) A wait after a run cut a step short.
+- [3256](3256-a-model-s-history-had-wrong-results.md) A model's history had another call's result, and images as text.
+- [3257](3257-a-page-applied-a-delta-twice.md) An AG-UI page applied a delta twice. One that attaches again still does.
+- [3258](3258-keep-never-freed-a-full-conversation.md) `keep` never freed a full conversation. It still does not for a sender that serves no turns.

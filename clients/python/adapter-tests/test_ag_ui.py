@@ -666,3 +666,83 @@ def test_the_history_has_each_result_of_a_reused_id() -> None:
     poll = _parts.tool_call("1", "status", "{}")
     parts = [poll, _parts.tool_result("1", "pending"), poll, _parts.tool_result("1", "shipped")]
     assert _parts.for_model(parts) == parts
+
+
+def test_the_history_gives_no_unanswered_call_a_namesake_s_result() -> None:
+    look, refund = (_parts.tool_call("0", name, "{}") for name in ("look", "refund"))
+    result = _parts.tool_result("0", "fine")
+    assert _parts.for_model([look, result, refund]) == [look, result]
+    assert _parts.for_model([refund, look, result]) == [look, result]
+
+
+async def test_a_tool_s_image_stays_one_in_the_history() -> None:
+    async def agent(input: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        given.extend(it.model_dump(mode="json")["content"] for it in input.messages if it.role == "tool")
+        yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+    given: list[Any] = []
+    parts: list[Part] = []
+    for id, result in {
+        "1": [{"type": "image", "source": {"type": "url", "value": "a.png"}}],
+        "2": [7],
+    }.items():
+        parts += [_parts.tool_call(id, "look", "{}"), _parts.tool_result(id, result)]
+    history: Any = [{"id": "a", "content": "Look", "parts": parts}]
+    assert [it async for it in ag_ui.run(agent, Turn("c", "b", "And?", {}, history, 1, ""))] == []
+    assert (given[0][0]["type"], given[1]) == ("image", "[7]")
+
+
+async def test_a_wait_after_a_run_lets_a_step_beside_it_end(turns: Turns) -> None:
+    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        async def mail() -> None:
+            mails.append(turn.attempt)
+            await asyncio.sleep(1)
+
+        async for part in ag_ui.run(agent, turn):
+            yield part
+        await asyncio.gather(turn.wait("next", {"reason": "go on"}), turn.step("mail", mail))
+
+    mails: list[int] = []
+    async with answering(turns, answer):
+        assert (await approve_all(turns))["status"] == "completed"
+    assert mails == [1]
+
+
+ATTACH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what the page has had")
+
+
+@pytest.mark.parametrize("way", ["approval", "restart", pytest.param("attach", marks=ATTACH)])
+async def test_a_page_applies_each_change_of_state_once(way: str, turns: Turns, page: FrontEnd) -> None:
+    def adding(path: str, value: Any) -> Part:
+        delta = [{"op": "add", "path": path, "value": value}]
+        return {"type": "ag_ui", "event": {"type": "STATE_DELTA", "delta": delta}}
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        if turn.content == "Hello":
+            yield adding("/cart", [])
+            return
+        yield adding("/cart/-", "book")
+        if way == "approval":
+            await turn.wait("pay")
+        elif way == "restart" and turn.attempt == 1:
+            await has_book.wait()
+            raise Postpone(0.01)
+        yield adding("/cart/-", "pen")
+
+    has_book = asyncio.Event()
+    async with answering(turns, answer):
+        page.start(message="Hello")
+        await page.gets("result")
+        page.start(message="Buy")
+        await page.gets("STATE_DELTA")
+        has_book.set()
+        outcome = (await page.gets("RUN_FINISHED")).get("outcome") or {}
+        result = await page.gets("result")
+        if way != "restart":
+            ids = [it["id"] for it in outcome.get("interrupts", [])]
+            page.start(resume=[{"interruptId": id, "status": "resolved", "payload": True} for id in ids])
+            result = await page.gets("result")
+    assert result["state"] == {"cart": ["book", "pen"]}

@@ -9,7 +9,15 @@ from functools import partial
 from typing import Any
 
 import pytest
-from agents import Agent, LocalShellTool, OpenAIChatCompletionsModel, RunConfig, function_tool, handoff
+from agents import (
+    Agent,
+    LocalShellTool,
+    OpenAIChatCompletionsModel,
+    RunConfig,
+    ToolOutputImage,
+    function_tool,
+    handoff,
+)
 from conftest import PATIENCE, Spawn, answering, latest, until
 from model_server import HANG, StandIn, call
 from openai import AsyncOpenAI
@@ -136,11 +144,12 @@ async def test_the_history_has_no_call_without_a_result(turns: Turns, model: Sta
         await latest(turns, status="waiting")
         await turns.send("c", [{"role": "system"}], when_busy="interrupt")
         await latest(turns, status="completed")
+    id = model.requests[1]["input"][2]["call_id"]
     assert model.requests[1]["input"] == [
         {"role": "user", "content": "Refund them"},
         {"role": "assistant", "content": "Well. "},
-        {"type": "function_call", "call_id": "1", "name": "refund", "arguments": '{"order": 1}'},
-        {"type": "function_call_output", "call_id": "1", "output": "{'receipt': 1}"},
+        {"type": "function_call", "call_id": id, "name": "refund", "arguments": '{"order": 1}'},
+        {"type": "function_call_output", "call_id": id, "output": "{'receipt': 1}"},
         {"role": "user", "content": '[{"role": "system"}]'},
     ]
 
@@ -295,3 +304,20 @@ async def test_by_default_only_the_model_sees_a_tool_s_result(
     readable = [each for each in records if not each.startswith(b'{"type":"step"')]
     assert ("receipt" in str(readable)) == ("receipt" in str(await turns.read("c"))) == bool(options)
     assert "receipt" in str(model.requests[2]["input"])
+
+
+async def test_a_later_turn_has_each_image_of_calls_with_one_id(turns: Turns, model: StandIn) -> None:
+    @function_tool
+    async def screenshot(screen: int) -> ToolOutputImage:
+        return ToolOutputImage(image_url=f"data:image/png;base64,AAA{screen}")
+
+    agent: Agent[Any] = Agent(name="helper", tools=[screenshot])
+    model.script = [step for n in range(3) for step in ([call("0", "screenshot", screen=n)], ["Seen."])]
+    async with answering(turns, partial(run, agent)):
+        for _ in range(3):
+            await latest(turns, id=await turns.send("c", "Look"), status="completed")
+    items = [item for item in model.requests[-1]["input"] if "call_id" in item]
+    calls, outputs = items[::2], items[1::2]
+    assert [it["arguments"] for it in calls] == [f'{{"screen": {n}}}' for n in range(3)]
+    assert [it["call_id"] for it in calls] == [it["call_id"] for it in outputs]
+    assert [it["output"][0]["image_url"][-1] for it in outputs] == ["0", "1", "2"]

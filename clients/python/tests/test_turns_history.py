@@ -571,3 +571,28 @@ async def test_a_late_reply_or_stop_leaves_the_name_s_next_conversation_alone(
             await gate.turns.reply("c", "a", "yes")
     assert not gate.unmet and record not in await stored(client, topic, "c")
     assert await is_waiting()
+
+
+@pytest.mark.parametrize(
+    "sender",
+    ["server", pytest.param("other", marks=pytest.mark.xfail(strict=True, reason="it knows of no `keep`"))],
+)
+async def test_keep_makes_room_in_a_full_conversation(
+    sender: str, cluster: Cluster, client: runnel.Client, topic: str, turns: Turns, spawn: Spawn
+) -> None:
+    await store_turns(client, topic, range(5))
+    await turns.send("begun", "?")
+    # The hold keeps the server from answering, and so from trimming.
+    hold = await client.attach("c", topic=topic)
+    await hold.commit((await client.follow("c", topic=topic)).messages[-1])
+    spawn(turns.serve(echo, keep=0.001))
+    await settle(client, topic, "begun")
+    async with cluster.client("other") as other:
+        small = await Turns.open(client if sender == "server" else other, topic, max_bytes=4_000)
+        # A client's estimate of the cluster's time may lag.
+        for _ in range(10):
+            await asyncio.sleep(0.5)
+            with contextlib.suppress(runnel.Refused):
+                await small.send("c", "new", id="new")
+                break
+    assert await ids(turns) == ["new"]

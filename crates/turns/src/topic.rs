@@ -32,6 +32,8 @@ pub struct Registry {
     pub writes: BTreeMap<(String, String), (u64, oneshot::Receiver<()>)>,
     pub watched: BTreeMap<(String, String), Weak<Shared>>,
     pub suspects: Suspects,
+    /// By topic, the `keep` of the server that has begun last.
+    pub keep: BTreeMap<String, Option<u64>>,
     /// By topic.
     metrics: BTreeMap<String, Metrics>,
 }

@@ -15,7 +15,7 @@ use runnel_proto::{Code, Position};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{Conversation, GONE, Want, index};
+use super::{Conversation, GONE, Want, index, removal};
 use crate::io::{outgoing, refused, unless};
 use crate::json::{Json, Object};
 use crate::topic::{Topic, check_conversation, check_label};
@@ -202,6 +202,16 @@ impl Message {
     }
 }
 
+/// Applies the `keep` of this client's server, and says whether that has taken a turn. A server trims only after an
+/// answer, which a full conversation would never get.
+async fn trim_for_room(topic: &Topic, name: &str) -> bool {
+    let Some(keep) = lock(&topic.registry).keep.get(&topic.name).copied().flatten() else { return false };
+    let trimmed = removal::trim(topic.clone(), name.to_owned(), keep).await;
+    trimmed
+        .inspect_err(|failure| tracing::warn!("could not trim the conversation {name:?}: {failure}"))
+        .is_ok_and(|count| count > 0)
+}
+
 /// A message that `reject` keeps out is refused with `NOT_AVAILABLE`.
 pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
     check_label("a turn's id", &message.id)?;
@@ -241,7 +251,13 @@ pub async fn send(topic: Topic, message: Message) -> Outcome<()> {
             return Ok(());
         }
         let position = conversation.transcript.position;
-        match unless(GONE, message.check(&conversation).await)? {
+        let checked = message.check(&conversation).await;
+        if checked.as_ref().is_err_and(|it| it.code() == Code::MessageTooLarge)
+            && trim_for_room(&topic, &message.conversation).await
+        {
+            continue;
+        }
+        match unless(GONE, checked)? {
             None => continue,
             Some(false) => break (position, Some(conversation.listing().map_or(0, |it| it.time))),
             Some(true) => {}

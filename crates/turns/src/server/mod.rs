@@ -20,7 +20,7 @@ use serde::Deserialize;
 use crate::io::race;
 use crate::request::Control;
 use crate::topic::Topic;
-use crate::watched::Watched;
+use crate::watched::{Watched, lock};
 
 #[derive(Deserialize)]
 pub struct Serve {
@@ -57,6 +57,7 @@ impl Server {
 pub async fn serve(topic: Topic, call: u64, control: Watched<Control>, settings: Serve) -> Outcome<()> {
     let server = &Server { topic, call, settings };
     let Topic { io, name, .. } = &server.topic;
+    lock(&server.topic.registry).keep.insert(name.clone(), server.settings.keep);
     // A loan must deliver a stop, however many records come before it.
     let pool = Pool::new().in_topic(name.clone()).room(server.settings.concurrency).turn(u32::MAX);
     let member = io.join(pool.deadline(server.deadline()).keeping_alive());

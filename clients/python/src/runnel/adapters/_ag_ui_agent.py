@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
@@ -9,8 +10,8 @@ from datetime import datetime
 from functools import partial
 from typing import Any
 
-from ag_ui.core import BaseEvent, RunAgentInput
-from pydantic import TypeAdapter
+from ag_ui.core import BaseEvent, RunAgentInput, ToolMessage
+from pydantic import TypeAdapter, ValidationError
 
 from .._limits import Duration
 from ..turns import Part, Turn
@@ -123,8 +124,7 @@ def _messages_of(id: str, content: Any, parts: list[Part]) -> list[dict[str, Any
     for index, part in enumerate(parts):
         kind, own_id = _parts.kind_of(part), f"{id}-{index}"
         if kind == "tool_result":
-            result = _parts.as_text(part["result"])
-            messages.append({"id": own_id, "role": "tool", "toolCallId": part["id"], "content": result})
+            messages.append(_tool_message(own_id, part))
         elif kind in ("text", "tool_call"):
             # Calls that were made together must be in one message, which their results follow.
             if messages[-1]["role"] != "assistant":
@@ -135,6 +135,17 @@ def _messages_of(id: str, content: Any, parts: list[Part]) -> list[dict[str, Any
                 function = {"name": part["name"], "arguments": _parts.as_text(part["arguments"])}
                 messages[-1].setdefault("toolCalls", []).append({"id": part["id"], "function": function})
     return messages
+
+
+def _tool_message(id: str, part: Part) -> dict[str, Any]:
+    """A result that is a list of AG-UI's own content, such as images, stays one. Any other becomes text."""
+    text = _parts.as_text(part["result"])
+    message: dict[str, Any] = {"id": id, "role": "tool", "toolCallId": part["id"], "content": text}
+    if isinstance(part["result"], list) and part["result"]:
+        with contextlib.suppress(ValidationError):
+            ToolMessage.model_validate(with_content := message | {"content": json.loads(text)})
+            return with_content
+    return message
 
 
 class _Reader:

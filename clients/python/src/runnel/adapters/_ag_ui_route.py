@@ -46,7 +46,7 @@ async def respond(
 
     run = _Run(input, asked[-1])
     if access is None or access.is_open:
-        await _store(turns, conversation, input, message, when_busy)
+        await _store(turns, conversation, input, message, when_busy, run)
     if access is None:
         events = _stream(turns, conversation, run, [])
         return StreamingResponse(events, media_type="text/event-stream", headers=_EVENT_HEADERS)
@@ -58,7 +58,7 @@ async def respond(
         if check := await login_check(request, access.route, conversation):
             checks.append(check)
         if not access.is_open:
-            await _store(turns, conversation, input, message, when_busy)
+            await _store(turns, conversation, input, message, when_busy, run)
         return _stream(turns, conversation, run, checks)
 
     return _DeferredResponse(begin_if_allowed)
@@ -78,9 +78,18 @@ class _DeferredResponse(StreamingResponse):
 
 
 async def _store(
-    turns: Turns, conversation: str, input: core.RunAgentInput, message: dict[str, Any], when_busy: WhenBusy
+    turns: Turns,
+    conversation: str,
+    input: core.RunAgentInput,
+    message: dict[str, Any],
+    when_busy: WhenBusy,
+    run: _Run,
 ) -> None:
     with _http_errors():
+        if input.resume:
+            run.resume(
+                run.find(await turns.read(conversation, last=1)) or run.find(await turns.read(conversation))
+            )
         for entry in input.resume or []:
             id, _, name = entry.interrupt_id.partition("/")
             if entry.status == "cancelled":
@@ -125,6 +134,13 @@ async def _stream(turns: Turns, conversation: str, run: _Run, checks: list[_Chec
         yield _encode(core.RunErrorEvent(message=str(error.detail), code="forbidden"))
 
 
+def _changes_state(part: Part) -> bool:
+    match part:
+        case {"type": "ag_ui", "event": {"type": "STATE_SNAPSHOT" | "STATE_DELTA"}}:
+            return True
+    return False
+
+
 class _Run:
     """Makes one run's events of one turn's. Each part is a message."""
 
@@ -138,6 +154,16 @@ class _Run:
         self._reasoning_ids = {message.id for message in answer if message.role == "reasoning"}
         self._shown: list[Part] = []
         self._created_at: int | None = None
+        # The client's state when it began this run, and the answer's changes of state that are in that.
+        self._state = {} if input.state is None else input.state
+        self._applied: list[Part] = []
+        # How many changes of state are among the shown parts, and whether any of those has been sent.
+        self._changes, self._has_sent_change = 0, False
+
+    def resume(self, turn: TurnState | None) -> None:
+        """A client that answers a wait has had all that came before it."""
+        if turn and turn["wait"]:
+            self._applied = list(filter(_changes_state, turn["parts"]))
 
     def find(self, turns: list[TurnState]) -> TurnState | None:
         """Passes over a later conversation's turn that has the same id."""
@@ -174,7 +200,10 @@ class _Run:
             # A client keeps the reasoning that a snapshot leaves out.
             emptied = [core.ReasoningMessage(id=id, content="") for id in sorted(self._reasoning_ids)]
             yield core.MessagesSnapshotEvent(messages=[*self._before, *emptied])
+        if self._has_sent_change:
+            yield core.StateSnapshotEvent(snapshot=self._state)
         self._shown, self._is_stale = [], False
+        self._changes, self._has_sent_change = 0, False
         for part in parts:
             yield from self._add(part)
 
@@ -200,6 +229,11 @@ class _Run:
             case "tool_result":
                 result = "" if "result_step" in part else _parts.as_text(part["result"])
                 yield core.ToolCallResultEvent(message_id=id, tool_call_id=part["id"], content=result)
+            case _ if _changes_state(part):
+                self._changes += 1
+                if self._has_sent_change or self._applied[self._changes - 1 : self._changes] != [part]:
+                    self._has_sent_change = True
+                    yield _ANY_EVENT.validate_python(part["event"])
             case _ if part["type"] == "ag_ui":
                 yield _ANY_EVENT.validate_python(part["event"])
             case _:

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import itertools
 import json
+from collections.abc import Iterator
 from typing import Any
 
 from ..turns import Part
@@ -46,24 +48,29 @@ def kind_of(part: Part) -> str | None:
 
 def for_model(parts: list[Part]) -> list[Part]:
     """An earlier answer's text and tool calls. Models refuse a call without a result, as a stop leaves."""
-    calls, results = (
-        {part["id"] for part in parts if kind_of(part) == kind} for kind in ("tool_call", "tool_result")
-    )
-    answered = calls & results
-    given = [part for part in parts if kind_of(part) == "tool_result"]
-    latest = {part["id"]: part["result"] for part in given}
-    # Some models give a later call the same id.
-    reused = {part["id"] for part in given if part["result"] != latest[part["id"]]}
-    kept: list[Part] = []
-    open_calls: list[str] = []
-    for part in parts:
-        kind = kind_of(part)
-        # A run that is retried yields its stored calls again.
-        if kind == "tool_call" and part["id"] in answered and (part["id"] in reused or part not in kept):
-            open_calls.append(part["id"])
-        elif kind == "tool_result" and part["id"] in open_calls:
-            open_calls.remove(part["id"])
-        elif kind != "text":
-            continue
-        kept.append(part)
-    return kept
+    kept = {index for index, part in enumerate(parts) if kind_of(part) == "text"}
+    kept.update(itertools.chain.from_iterable(answered_calls(parts)))
+    return [parts[index] for index in sorted(kept)]
+
+
+def answered_calls(parts: list[Part]) -> Iterator[tuple[int, int]]:
+    """The indexes of each call and its result. Some models give a later call the same id."""
+    by_id: dict[str, list[int]] = {}
+    for index, part in enumerate(parts):
+        if kind_of(part) in ("tool_call", "tool_result"):
+            by_id.setdefault(part["id"], []).append(index)
+    for indexes in by_id.values():
+        pairs: list[tuple[int, int]] = []
+        calls: list[int] = []
+        for kind, group in itertools.groupby(indexes, lambda index: parts[index]["type"]):
+            if kind == "tool_call":
+                calls = list(group)
+            else:
+                # If there are fewer results, the earlier calls were cut short.
+                results = list(group)
+                pairs += zip(calls[-len(results) :], results, strict=False)
+        has_one_result = all(parts[result]["result"] == parts[pairs[0][1]]["result"] for _, result in pairs)
+        for number, (call, result) in enumerate(pairs):
+            # A run that is retried yields its stored calls again.
+            if not (has_one_result and any(parts[it] == parts[call] for it, _ in pairs[:number])):
+                yield call, result

@@ -50,12 +50,14 @@ from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT
 from ..turns._states import decode
 from . import _parts
+from ._records import digest
 from ._runs import Run
 
 __all__ = ["input_of", "run"]
 
 _TEXT_DELTAS = ("response.output_text.delta", "response.refusal.delta")
 _REASONING_DELTAS = ("response.reasoning_summary_text.delta", "response.reasoning_text.delta")
+_CONTENT_TYPES = ("input_text", "input_image", "input_file")
 _LOCAL_TOOLS = (ApplyPatchTool, ComputerTool, CustomTool, LocalShellTool)
 # A tool is one step, with whatever models it calls.
 _is_in_tool = contextvars.ContextVar("is_in_tool", default=False)
@@ -66,7 +68,13 @@ def input_of(turn: Turn) -> list[TResponseInputItem]:
     items: list[Any] = []
     for earlier in turn.history:
         items.append({"role": "user", "content": _parts.as_text(earlier["content"])})
-        items += map(_item_of, _parts.for_model(earlier["parts"]))
+        parts = _parts.for_model(earlier["parts"])
+        for pair in list(_parts.answered_calls(parts)):
+            # The SDK merges calls that have one id, and some models reuse theirs. Others want 9 characters.
+            id = digest(f"{earlier['id']}/{pair[0]}")[:9]
+            for index in pair:
+                parts[index] = {**parts[index], "id": id}
+        items += map(_item_of, parts)
     return [*items, {"role": "user", "content": _parts.as_text(turn.content)}]
 
 
@@ -77,10 +85,18 @@ def _item_of(part: Part) -> dict[str, Any]:
         return {
             "type": "function_call_output",
             "call_id": part["id"],
-            "output": _parts.as_text(part["result"]),
+            "output": _output_of(part["result"]),
         }
     arguments = _parts.as_text(part["arguments"])
     return {"type": "function_call", "call_id": part["id"], "name": part["name"], "arguments": arguments}
+
+
+def _output_of(result: Any) -> Any:
+    """A tool's images and files stay what they are."""
+    text = _parts.as_text(result)
+    items = result if isinstance(result, list) else []
+    is_content = items and all(isinstance(it, dict) and it.get("type") in _CONTENT_TYPES for it in items)
+    return decode(text) if is_content else text
 
 
 async def run(

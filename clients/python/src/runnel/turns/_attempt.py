@@ -176,13 +176,18 @@ class Turn:
                 raise LookupError(f"this turn was made without a reply named {name!r}")
             for own in _enclosing_steps.get():
                 own.set()
-            while running := [ended for ended in self._begun.values() if not ended.is_set()]:
-                await running[0].wait()
+            await self._await_steps()
             for run in list(self._runs):
                 await run.before_wait(name)
+            # More may have begun meanwhile.
+            await self._await_steps()
             await self._ask(note)
             await asyncio.Event().wait()
         return self._replies[name]
+
+    async def _await_steps(self) -> None:
+        while running := [ended for ended in self._begun.values() if not ended.is_set()]:
+            await running[0].wait()
 
     def _enclosing_names(self) -> list[str]:
         """Those of the steps that the running code is inside of."""
