@@ -1,9 +1,13 @@
 /** The protocol's own suite, as it is published. Successive requests go to different nodes. */
 
 import { runConformanceTests } from "@durable-streams/server-conformance-tests";
-import { afterAll } from "vitest";
+import { afterAll, vi } from "vitest";
 
 import { Cluster } from "./cluster.js";
+
+// The suite's property tests make hundreds of synced appends in a row, and Vitest's 5 s would judge the disk's speed.
+// A test that judges a time has its own limit.
+vi.setConfig({ testTimeout: 60_000, hookTimeout: 60_000 });
 
 const cluster = await Cluster.start();
 afterAll(() => cluster.stop());

@@ -825,3 +825,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3256](3256-a-model-s-history-had-wrong-results.md) A model's history had another call's result, and images as text.
 - [3257](3257-a-page-applied-a-delta-twice.md) An AG-UI page applied a delta twice. One that attaches again still does.
 - [3258](3258-keep-never-freed-a-full-conversation.md) `keep` never freed a full conversation. It still does not for a sender that serves no turns.
+- [3301](3301-the-conformance-suite-timed-the-disk.md) The conformance suite timed the disk.
