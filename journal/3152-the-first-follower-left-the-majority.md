@@ -7,6 +7,6 @@
 **Fix.** A trusted clock outside the bounds counts too, if it agrees with one that has served its quarantine.
 
 **Still open.** A node votes only with its witnesses and the nodes that share its shards. Of seven nodes with few shards, one may hear only a minority of corrected clocks: `a_node_follows_the_leap_of_a_majority_that_it_does_not_hear`.
-To follow a peer's word would last only ten minutes, after which the slow clocks nearby would outvote it again. To go on widening that node's reads would have no end if its clocks were later slewed. A fix needs a vote among all members.
+If it took a peer's word, the slow clocks nearby would outvote it again. To bar clocks that show less than a followed time would stop a cluster that reboots after a false leap. To go on widening that node's reads would have no end if its clocks were later slewed. A fix needs a vote among all members.
 
 **Tests.** `leaps::every_node_follows_the_leap_of_a_bare_majority`, and the case `a-bare-majority-s-leap-ahead-is-not-followed`.

@@ -826,3 +826,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3257](3257-a-page-applied-a-delta-twice.md) An AG-UI page applied a delta twice. One that attaches again still does.
 - [3258](3258-keep-never-freed-a-full-conversation.md) `keep` never freed a full conversation. It still does not for a sender that serves no turns.
 - [3301](3301-the-conformance-suite-timed-the-disk.md) The conformance suite timed the disk.
+- [3155](3155-a-cut-let-a-minority-of-clocks-win.md) A cut let a minority of wrong clocks win.
+- [3156](3156-a-step-of-the-bounds-went-unnoted.md) A step of the bounds went unnoted, and a correction's dates were dropped.
+- [3157](3157-an-operator-s-time-hid-a-holder-s-span.md) An operator's time of day hid a holder's span from a leap.
+- [3158](3158-a-future-cutoff-passed-for-an-erase.md) A cutoff in the future passed for an erase.

@@ -264,6 +264,8 @@ pub struct ErasureOrder {
     pub is_reached: bool,
     /// Some replica stays behind, so a pass is to erase what the others know of, and claim nothing.
     pub is_partial: bool,
+    /// The store has a cutoff in the future, from clocks that were fast. It says nothing of what has died since.
+    pub voids_cutoffs: bool,
     /// Holds until the next checkpoint.
     pub pace: ErasurePace,
 }

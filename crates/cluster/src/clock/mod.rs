@@ -522,8 +522,9 @@ impl Clock {
     /// Updates the bounds from this node's wall clock and its peers'. `members` counts the node and its witnesses.
     pub fn check(&mut self, peers: impl Iterator<Item = Reading>, members: usize) {
         let now = Instant::from_micros(self.own.at.max(0) as u64);
-        let before = self.earliest(now);
+        let (before, bounds_before) = (self.earliest(now), self.bounds);
         self.vote(peers, members);
+        self.note_step(bounds_before);
         if std::mem::take(&mut self.follows_leap) && self.earliest(now) > before + NEAR as u64 / 1_000 {
             self.leapt_to = self.leapt_to.max(self.earliest(now));
         }
@@ -600,7 +601,10 @@ impl Clock {
                 && outside().any(|other| has_served(other) && other.interval.agrees_with(it.interval))
         };
         let dissenters = outside().filter(|it| has_served(it) || has_followed(it)).count();
-        self.follows_leap = self.has_bounds() && 2 * dissenters > heard;
+        // During a cut, a minority of the members' clocks can be most of those that are heard.
+        let is_of_most_members =
+            outside().filter(|it| has_followed(it)).count() >= self.walls.short_of_majority;
+        self.follows_leap = self.has_bounds() && 2 * dissenters > heard && is_of_most_members;
         if self.has_bounds() && !self.follows_leap {
             voters.retain(|reading| reading.trust == Trust::Right || is_sound(reading) || fits(reading));
         }
@@ -817,12 +821,11 @@ impl Clock {
             self.powered_on_at = self.wall().max(self.powered_on_at.saturating_add(1));
         }
         let (updated_at, wall_offset) = (self.own.at, self.wall_offset());
-        let before = self.bounds.replace(Bounds { interval, updated_at, wall_offset, is_backed: false });
+        self.bounds = Some(Bounds { interval, updated_at, wall_offset, is_backed: false });
         (self.is_set, self.has_stalled) = (true, false);
-        self.note_step(before);
     }
 
-    /// Call when the bounds have changed. A step that makes up most of a leap ends it, although no clock has come back.
+    /// Call when the bounds may have changed. A step that makes up most of a leap ends it, although no clock has come back.
     fn note_step(&mut self, before: Option<Bounds>) {
         let [before, after] =
             [before, self.bounds].map(|it| it.map_or(0, |it| time(it.at(self.own.at).least, self.own.at)));

@@ -51,6 +51,8 @@ pub struct Walls {
     pub(super) ahead: u64,
     /// What that last was, when it was not 0.
     pub(super) last_ahead: u64,
+    /// How many more clocks would have to be out in one direction, for those to be most of the members'.
+    pub(super) short_of_majority: usize,
     /// Whether no clock is out, or most members' are heard to be within their bounds.
     pub(super) are_within: bool,
 }
@@ -153,7 +155,10 @@ impl Walls {
     /// Says whether some clocks show a leap that would count if the unheard `members` showed it too.
     pub(super) fn count(&mut self, me: NodeId, is_alone: bool, members: usize, now: Instant) -> bool {
         (self.behind, self.ahead, self.are_within) = (0, 0, true);
-        if self.all.values().all(|it| it.millis == 0) {
+        let out = |side: i64| self.all.values().filter(|it| it.millis.signum() == side).count();
+        let most_out = out(-1).max(out(1));
+        self.short_of_majority = (members / 2 + 1).saturating_sub(most_out);
+        if most_out == 0 {
             return false;
         }
         self.tells_until = now + HEARD_FOR;

@@ -25,6 +25,8 @@ const GRACE_DIVISOR: u64 = 12;
 const HURRY_DIVISOR: u64 = 6;
 /// For so many milliseconds after a cutoff, the node waits for all of its replicas. Then it erases for those that have reached it.
 const REPLICA_PATIENCE: u64 = 10_000;
+/// By so many milliseconds the time may seem to go back at a reboot, although the clocks are right.
+const CLOCK_ERROR: u64 = 400;
 
 /// What the node and its store have last told each other about erasure.
 #[derive(Default)]
@@ -62,6 +64,9 @@ impl Node {
     /// Whether the store needs a checkpoint in order to begin erasing, or to go on. Call it at each heartbeat.
     pub(super) fn erasure_needs_checkpoint(&mut self) -> bool {
         self.erasure.request = self.erasure_request();
+        if self.has_future_cutoff() {
+            return !self.erasure.order.voids_cutoffs || self.now >= self.erasure.retry_at;
+        }
         let Some(report) = self.erasure.report.filter(|it| it.erased_before < self.erasure_cutoff()) else {
             return false;
         };
@@ -97,6 +102,13 @@ impl Node {
         self.view.cluster.erasure_cutoff(self.erasure_request(), self.view.clock.earliest(self.now))
     }
 
+    /// Whether the store has gone by clocks that were fast before a reboot. A new request would then seem to have been dealt with.
+    fn has_future_cutoff(&self) -> bool {
+        let (clock, report) = (&self.view.clock, self.erasure.report.unwrap_or_default());
+        clock.is_set()
+            && report.accepted_cutoff.max(report.passed_cutoff) > clock.latest(self.now) + CLOCK_ERROR
+    }
+
     /// A shard whose replica here may not know of every death before `cutoff`. The control group has no channels.
     fn shard_behind(&self, cutoff: LogTime) -> Option<ShardId> {
         let mut replicas = self.workers.shards().filter(|it| it.shard != ShardId::CONTROL);
@@ -123,7 +135,7 @@ impl Node {
         };
         let is_reached = self.shard_behind(cutoff).is_none();
         let is_partial = !is_reached && now - cutoff >= REPLICA_PATIENCE.min(limit / GRACE_DIVISOR);
-        ErasureOrder { cutoff, is_reached, is_partial, pace }
+        ErasureOrder { cutoff, is_reached, is_partial, voids_cutoffs: self.has_future_cutoff(), pace }
     }
 
     pub(super) fn erasure_status(&self) -> Option<ErasureStatus> {
@@ -131,9 +143,10 @@ impl Node {
         let (cutoff, limit) = (self.erasure_cutoff(), self.view.cluster.erasure_limit());
         let behind = self.shard_behind(cutoff).filter(|_| report.accepted_cutoff < cutoff);
         let obstacle = behind.map_or(report.obstacle, |_| Obstacle::ReplicaBehind);
-        let age = self.view.clock.earliest(self.now).saturating_sub(report.erased_before);
+        let erased_before = if self.has_future_cutoff() { 0 } else { report.erased_before };
+        let age = self.view.clock.earliest(self.now).saturating_sub(erased_before);
         Some(ErasureStatus {
-            erased_before: report.erased_before,
+            erased_before,
             is_overdue: limit != NEVER && age > limit,
             has_set_aside: self.erasure.has_set_aside,
             stage: report.stage.into(),

@@ -30,7 +30,7 @@ impl Record {
         };
         let mut after = before;
         after.wake(wake);
-        (after.parked, after.suspended_until) != (before.parked, before.suspended_until)
+        (after.parked, after.paused().suspended_until) != (before.parked, before.paused().suspended_until)
     }
 
     /// Has the effects of an append whose messages have been pushed.

@@ -55,13 +55,13 @@ impl Record {
     pub(super) fn put_spans_off(&mut self, leap: u64) {
         let put_off = |time: &mut LogTime| *time = if *time == 0 { 0 } else { time.saturating_add(leap) };
         for cursor in &mut self.cursors {
-            if cursor.suspended_until > cursor.until_time {
+            if cursor.suspended_until != cursor.until_time {
                 put_off(&mut cursor.suspended_until);
             }
             if !cursor.is_operator_s_time {
                 put_off(&mut cursor.operator_suspended_until);
+                cursor.suspended_until = cursor.suspended_until.max(cursor.operator_suspended_until);
             }
-            cursor.suspended_until = cursor.suspended_until.max(cursor.operator_suspended_until);
             put_off(&mut cursor.retry_at);
             if let Some(Owner { tenure: Tenure::Lease(lease), .. }) = &mut cursor.owner {
                 put_off(&mut lease.lapses_at);

@@ -114,7 +114,8 @@ pub struct Cursor {
     /// Whether the holder may still be working on an unread message that an operator took from it. Until a commit
     /// or a round shows that it has moved on, a `fail` without a round could be about either message.
     pub may_fail_late: bool,
-    /// The end of the latest suspension.
+    /// The end of the latest suspension. A holder's span keeps its own end under an operator's later time of day, since a leap
+    /// of the log's time puts only the span off.
     pub suspended_until: LogTime,
     /// The latest time of day until which the holder or an operator has suspended it, or 0 if both gave durations.
     pub until_time: u64,
@@ -122,8 +123,7 @@ pub struct Cursor {
     pub overtime: u64,
     /// Whether the operator gave a time of day.
     pub is_operator_s_time: bool,
-    /// The end of an operator's suspension, or 0 if there is none. A holder cannot bring
-    /// `suspended_until` forward to before this time.
+    /// The end of an operator's suspension, or 0 if there is none. A holder cannot end its own before this time.
     pub operator_suspended_until: LogTime,
     /// Whether that suspension was for every group, so that a group which is added while it lasts has it too.
     pub suspends_new_groups: bool,
@@ -390,7 +390,7 @@ impl Cursor {
 
     /// What clients are told of it.
     pub fn paused(&self) -> wire::Paused {
-        let Cursor { suspended_until, retry_at, attempts, parked, .. } = *self;
-        wire::Paused { suspended_until, retry_at, attempts, parked }
+        let Cursor { suspended_until, until_time, retry_at, attempts, parked, .. } = *self;
+        wire::Paused { suspended_until: suspended_until.max(until_time), retry_at, attempts, parked }
     }
 }

@@ -516,6 +516,7 @@ impl Cursor {
     /// Says that the suspension which has just been made is until a time of day.
     pub fn note_time_of_day(&mut self, by: Requester, until: u64) {
         self.until_time = self.until_time.max(until);
+        self.suspended_until = self.suspended_until.max(self.until_time);
         self.is_operator_s_time |= by == Requester::Operator && until != 0;
     }
 
@@ -527,7 +528,11 @@ impl Cursor {
             self.is_operator_s_time = false;
         }
         self.end_holder_s_suspension();
-        self.suspended_until = until.max(self.operator_suspended_until);
+        self.suspended_until = if self.is_operator_s_time && until != 0 {
+            until
+        } else {
+            until.max(self.operator_suspended_until)
+        };
         self.hand_back();
     }
 

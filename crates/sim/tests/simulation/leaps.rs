@@ -786,6 +786,56 @@ fn a_read_since_a_time_leaves_nothing_out_after_corrected_clocks_have_briefly_sh
 }
 
 #[test]
+fn a_minority_of_wrong_clocks_is_not_followed_while_right_ones_are_cut_off() {
+    for (nodes, error) in [(5, HOUR_MS), (5, -HOUR_MS), (6, HOUR_MS)] {
+        unjudged(nodes, |world, client| {
+            let all = world.node_ids();
+            step_clocks(world, &[A, B], error);
+            world.run_for(seconds(605));
+            all[3..].iter().for_each(|&node| world.isolate(node));
+            world.run_for(seconds(8));
+            all[3..].iter().for_each(|&node| world.rejoin(node));
+            assert_log_error(world, client, 0);
+        });
+    }
+}
+
+#[test]
+fn a_read_since_a_time_leaves_nothing_out_after_clocks_have_been_set_right_one_by_one() {
+    for order in [[A, B, C], [C, B, A]] {
+        unjudged(3, |world, client| {
+            for node in order {
+                world.step_clock(node, 300_000);
+                world.run_for(seconds(2));
+            }
+            let since = Start::Since((EPOCH + world.now()).as_millis() as u64 + 299_000);
+            world.sent(client);
+            world.run_for(seconds(610));
+            let read = world.call(client, &chat(), None, |it| Operation::Read(it, since, 9));
+            assert!(matches!(world.outcome(read), Ok(Reply::Page(page)) if page.messages.len() == 1));
+        });
+    }
+}
+
+#[test]
+fn a_holder_s_span_keeps_its_length_under_an_operator_s_time_when_a_leap_ahead_is_followed() {
+    for (span, until) in [(30, 15), (15, 30)] {
+        unjudged(3, |world, client| {
+            step_clocks(world, &ALL, DAY_MS);
+            world.run_for(seconds(590));
+            let (hold, began) = (world.attached(client), world.now());
+            suspend(world, client, &chat(), Suspension::Until(EPOCH + began + seconds(86_400 + until)));
+            let suspend = world.call_hold(hold, HoldOperation::Suspend(Suspension::For(seconds(span))));
+            world.outcome(suspend).unwrap();
+            assert_comes_at(world, began + seconds(30), |world| {
+                world.inspect(client, &chat()).unwrap().groups[0].paused.unwrap_or_default().suspended_until
+                    == 0
+            });
+        });
+    }
+}
+
+#[test]
 fn spans_keep_their_lengths_when_a_leap_ahead_is_followed() {
     for (nodes, leaping) in [(1, &ALL[..1]), (3, &ALL[1..]), (3, &ALL[..])] {
         unjudged(nodes, |world, client| {

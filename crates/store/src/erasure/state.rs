@@ -187,6 +187,10 @@ impl CheckpointEffects {
         if self.is_first && self.changed_topics.is_empty() && state.resets == 0 {
             (state.erased_before, state.cutoff) = (cutoff, cutoff);
         }
+        if order.voids_cutoffs {
+            state.set_back_to(0);
+            (state.partial_cutoff, state.passed_cutoff) = (0, 0);
+        }
         // A replica that was empty at the cutoff may have been given old entries since.
         if let Some(time) = self.oldest {
             state.set_back_to(time);

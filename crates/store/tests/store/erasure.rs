@@ -18,7 +18,8 @@ const SECRET: &str = "secret-diagnosis";
 fn try_to_erase(rig: &mut Rig) -> Result<ErasureReport, Error> {
     rig.wait(1);
     let cutoff = rig.shard.summary.time;
-    rig.erasure = ErasureOrder { cutoff, is_reached: true, is_partial: false, pace: ErasurePace::Full };
+    rig.erasure =
+        ErasureOrder { cutoff, is_reached: true, pace: ErasurePace::Full, ..ErasureOrder::default() };
     let mut report = ErasureReport::default();
     for _ in 0..8 {
         rig.buffer.leave_segment(report.log_end);
