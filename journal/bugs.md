@@ -830,3 +830,6 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3156](3156-a-step-of-the-bounds-went-unnoted.md) A step of the bounds went unnoted, and a correction's dates were dropped.
 - [3157](3157-an-operator-s-time-hid-a-holder-s-span.md) An operator's time of day hid a holder's span from a leap.
 - [3158](3158-a-future-cutoff-passed-for-an-erase.md) A cutoff in the future passed for an erase.
+- [3259](3259-a-stop-hid-a-finished-parallel-call.md) A stop hid a parallel call that had finished.
+- [3260](3260-a-disabled-tool-failed-a-replay.md) A tool that had been turned off failed a later attempt.
+- [3261](3261-the-guide-s-tool-skipped-a-call.md) The guide's tool skipped an approved call if a model reused an id.

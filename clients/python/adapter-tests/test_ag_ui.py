@@ -746,3 +746,19 @@ async def test_a_page_applies_each_change_of_state_once(way: str, turns: Turns, 
             page.start(resume=[{"interruptId": id, "status": "resolved", "payload": True} for id in ids])
             result = await page.gets("result")
     assert result["state"] == {"cart": ["book", "pen"]}
+
+
+async def test_the_documented_agent_runs_two_calls_with_one_id(
+    turns: Turns, model: StandIn, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("MODEL", "openai:stand-in")
+    exec(AG_UI_AGENT, names := dict[str, Any]())
+    model.script = [[call("0", "cancel", order=1)], [call("0", "cancel", order=2)], ["Done."]]
+    async with answering(turns, names["answer"]):
+        id = await turns.send("c", "Cancel both")
+        for _ in range(2):
+            wait = (await latest(turns, status="waiting"))["wait"]
+            assert wait
+            await turns.reply("c", id, {"approved": True}, name=wait["name"])
+        await latest(turns, status="completed")
+    assert "Order 2 is cancelled." in json.dumps(model.requests[-1])

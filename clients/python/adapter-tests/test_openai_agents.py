@@ -14,6 +14,7 @@ from agents import (
     LocalShellTool,
     OpenAIChatCompletionsModel,
     RunConfig,
+    RunHooks,
     ToolOutputImage,
     function_tool,
     handoff,
@@ -321,3 +322,76 @@ async def test_a_later_turn_has_each_image_of_calls_with_one_id(turns: Turns, mo
     assert [it["arguments"] for it in calls] == [f'{{"screen": {n}}}' for n in range(3)]
     assert [it["call_id"] for it in calls] == [it["call_id"] for it in outputs]
     assert [it["output"][0]["image_url"][-1] for it in outputs] == ["0", "1", "2"]
+
+
+async def test_a_stop_leaves_a_finished_parallel_call_in_the_history(turns: Turns, model: StandIn) -> None:
+    class Hooks(RunHooks[Any]):
+        count = 0
+
+        async def on_tool_start(self, *_: Any) -> None:
+            self.count += 1
+
+        on_tool_end = on_tool_start
+
+    async def answer(turn: Turn) -> AsyncIterator[Any]:
+        async for part in run(Shop().agent, turn, hooks=hooks):
+            yield part
+
+    async def see_result(events: AsyncIterator[Any]) -> None:
+        while "tool_result" not in str(await anext(events)):
+            pass
+
+    hooks = Hooks()
+    model.script = [[call("1", "refund", order=7), call("2", "refund", order=-1)], ["Yes."]]
+    async with answering(turns, answer), contextlib.aclosing(turns.watch("c")) as events:
+        await turns.send("c", "Refund them")
+        await asyncio.wait_for(see_result(events), PATIENCE)
+        await until(lambda: hooks.count == 3)
+        await latest(turns, id=await turns.send("c", "Done?", when_busy="interrupt"), status="completed")
+    made, output = (item for item in model.requests[1]["input"] if "call_id" in item)
+    assert made["arguments"] == '{"order": 7}' and "receipt" in output["output"]
+
+
+@pytest.mark.parametrize("way", ["tool", "approved tool", "handoff"])
+async def test_what_has_been_turned_off_since_its_use_fails_no_turn(
+    way: str, turns: Turns, model: StandIn
+) -> None:
+    def is_enabled(*_: Any) -> bool:
+        return not verified
+
+    @function_tool(is_enabled=is_enabled, needs_approval=way == "approved tool")
+    async def verify() -> None:
+        verified.append(True)
+
+    verified: list[bool] = []
+    shop = Shop(needs_approval=True)
+    agent = shop.agent.clone(tools=[*shop.agent.tools, verify])
+    if way == "handoff":
+        to_shop = handoff(
+            shop.agent, "verify", on_handoff=lambda _: verified.append(True), is_enabled=is_enabled
+        )
+        agent = Agent(name="door", handoffs=[to_shop])
+    model.script = [[call("1", "verify")], [call("2", "refund", order=7)], ["Done."]]
+    async with answering(turns, partial(run, agent)):
+        await turns.send("c", "Refund it")
+        if way == "approved tool":
+            await decide(turns, None, True)
+        await decide(turns, 7, True)
+        await latest(turns, status="completed", text="Done.")
+    assert shop.refunds == [7] and (way == "handoff" or verified == [True])
+    assert [tool["name"] for tool in model.requests[-1]["tools"]] == ["refund"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stored call's tool is not found")
+async def test_a_deploy_that_drops_a_used_tool_fails_no_turn(turns: Turns, model: StandIn) -> None:
+    @function_tool
+    async def verify() -> None:
+        pass
+
+    shop = Shop(needs_approval=True)
+    earlier = shop.agent.clone(tools=[*shop.agent.tools, verify])
+    model.script = [[call("1", "verify")], [call("2", "refund", order=7)], ["Done."]]
+    async with answering(turns, lambda turn: run(shop.agent if turn.replies else earlier, turn)):
+        await turns.send("c", "Refund it")
+        await decide(turns, 7, True)
+        await latest(turns, status="completed", text="Done.")

@@ -11,6 +11,7 @@ import asyncio
 import contextvars
 import copy
 import hashlib
+import inspect
 from collections.abc import AsyncGenerator, Iterator
 from typing import Any
 
@@ -50,6 +51,7 @@ from ..turns import Part, Turn
 from ..turns._attempt import DEFAULT_WAIT
 from ..turns._states import decode
 from . import _parts
+from ._early_results import EarlyResults
 from ._records import digest
 from ._runs import Run
 
@@ -127,11 +129,13 @@ async def run(
     async with Run(turn, "model", name) as own:
         steps = _Steps(turn, own)
         agent, config = steps.agent(agent), steps.config(run_config or RunConfig())
+        results = EarlyResults(hooks)
         while True:
-            result = Runner.run_streamed(agent, start, context, max_turns, hooks, config)
+            result = Runner.run_streamed(agent, start, context, max_turns, results.hooks, config)
+            results.stream = result
             try:
                 async for event in result.stream_events():
-                    if chunk := _chunk_of(event):
+                    if (chunk := _chunk_of(event)) and results.is_new(chunk):
                         yield chunk if show_results or isinstance(chunk, str) else await own.conceal(chunk)
             except BaseException:
                 result.cancel()
@@ -180,6 +184,8 @@ class _Steps:
     def __init__(self, turn: Turn, run: Run) -> None:
         self._turn, self._run, self._mark = turn, run, run.mark()
         self._responses = 0
+        # After an approval, the SDK first asks for the tools of the last response again.
+        self._is_resuming = False
         # By the originals' and the copies' ids, since handoffs may form a cycle. Each pair keeps both alive.
         self._agents: dict[int, tuple[Agent[Any], Agent[Any]]] = {}
         # The ids of the calls in the stored responses.
@@ -193,6 +199,18 @@ class _Steps:
         """Some providers' ids are longer than a name may be."""
         return f"{kind}-{self._run.prefix}{hashlib.sha256(call_id.encode()).hexdigest()[:24]}"
 
+    def _stored_calls(self, number: int) -> list[dict[str, Any]]:
+        """The calls of functions in a response, if that is stored."""
+        output = self._turn._steps.get(self._run.step_name(number), {}).get("output", [])
+        return [item for item in output if item["type"] == "function_call"]
+
+    def _used_tools(self, number: int) -> set[str]:
+        """The names of the tools that a stored response has called, unless a call has yet to run."""
+        steps, calls = self._turn._steps, self._stored_calls(number)
+        has_gone_on = self._run.step_name(number + 1) in steps
+        due = [it for it in calls if not has_gone_on and self._name_for("tool", it["call_id"]) not in steps]
+        return {call["name"] for call in calls} - {call["name"] for call in due}
+
     def config(self, config: RunConfig) -> RunConfig:
         provider: ModelProvider = config.model_provider
         stepped = _with(provider, get_model=lambda name: self._model(provider.get_model(name)))
@@ -201,7 +219,16 @@ class _Steps:
 
     def agent(self, agent: Agent[Any]) -> Agent[Any]:
         async def get_all_tools(context: RunContextWrapper[Any]) -> list[Tool]:
-            return [*map(self._tool, await type(agent).get_all_tools(stepped, context))]
+            tools = await type(agent).get_all_tools(stepped, context)
+            # A stored response may have used a tool that has been turned off since.
+            number, self._is_resuming = self._responses + (0 if self._is_resuming else 1), False
+            used = self._used_tools(number) - {tool.name for tool in tools}
+            former = [
+                _with(it, is_enabled=True)
+                for it in stepped.tools
+                if isinstance(it, FunctionTool) and it.name in used
+            ]
+            return [*map(self._tool, [*tools, *former])]
 
         if id(agent) not in self._agents:
             stepped = agent.clone()
@@ -216,6 +243,7 @@ class _Steps:
         if request.call_id is None or request.call_id not in self._calls:
             # The next attempt would ask the model again, and might run another call than the approved one.
             raise RuntimeError(f"{request.name} needs approval inside an agent that is a tool; use a handoff")
+        self._is_resuming = True
         prompt = _parts.tool_call(request.call_id, request.name or "", request.arguments or "")
         reply = await self._run.wait(self._name_for("approval", request.call_id), prompt, timeout)
         return (reply.get("approved") if isinstance(reply, dict) else reply) is True
@@ -224,7 +252,15 @@ class _Steps:
         async def invoke(context: RunContextWrapper[Any], arguments: str) -> Agent[Any]:
             return self.agent(await target.on_invoke_handoff(context, arguments))
 
-        return _with(target, on_invoke_handoff=invoke) if isinstance(target, Handoff) else self.agent(target)
+        async def is_enabled(*arguments: Any) -> bool:
+            if any(call["name"] == target.tool_name for call in self._stored_calls(self._responses + 1)):
+                return True
+            verdict = target.is_enabled(*arguments) if callable(target.is_enabled) else target.is_enabled
+            return bool(await verdict if inspect.isawaitable(verdict) else verdict)
+
+        if not isinstance(target, Handoff):
+            return self.agent(target)
+        return _with(target, on_invoke_handoff=invoke, is_enabled=is_enabled)
 
     def _tool(self, tool: Tool) -> Any:
         if isinstance(tool, _LOCAL_TOOLS) or (isinstance(tool, ShellTool) and tool.executor):
