@@ -833,3 +833,5 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3259](3259-a-stop-hid-a-finished-parallel-call.md) A stop hid a parallel call that had finished.
 - [3260](3260-a-disabled-tool-failed-a-replay.md) A tool that had been turned off failed a later attempt.
 - [3261](3261-the-guide-s-tool-skipped-a-call.md) The guide's tool skipped an approved call if a model reused an id.
+- [3002](3002-a-restored-cluster-erased-without-its-archive.md) A cluster that an earlier release had restored erased without its archive.
+- [3003](3003-a-restore-drops-a-running-turn-s-text.md) A restore of an earlier backup drops a running turn's text.

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use runnel_client::wire::ErasureStatus;
 use runnel_client::wire::erasure_status::{Obstacle, Stage};
+use runnel_client::wire::{Cluster, ErasureStatus};
 use runnel_client::{Client, Member, Report, Survey};
+use runnel_cluster::control::salvage::GENERATION;
 use serde_json::{Value, json};
 
 use super::connection::Connection;
@@ -41,6 +42,19 @@ pub struct Args {
     ignore_backups: bool,
 }
 
+/// Fails if the cluster has backups, or may have.
+fn require_no_backups(cluster: &Cluster) -> Result<()> {
+    let doubt = match cluster.backed_up_at {
+        0 if cluster.version < GENERATION => return Ok(()),
+        0 => "a salvage or a restore may have lost the note that ",
+        _ => "",
+    };
+    bail!(
+        "{doubt}the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
+         with --archive, or add --ignore-backups"
+    )
+}
+
 pub async fn erase(
     Args { timeout, archive, key, ignore_backups }: Args,
     connection: &Connection,
@@ -55,16 +69,7 @@ pub async fn erase(
         if !archive.is_empty() || ignore_backups {
             return Ok(());
         }
-        let cluster = client.describe().await?;
-        let doubt = match (cluster.backed_up_at, cluster.epoch) {
-            (0, 0) => return Ok(()),
-            (0, _) => "a salvage may have lost the note that ",
-            _ => "",
-        };
-        bail!(
-            "{doubt}the cluster has backups, from which a restore would bring back what is erased now. Name their archive \
-             with --archive, or add --ignore-backups"
-        )
+        require_no_backups(&*client.describe().await?)
     };
     let request = async |client: &Client| {
         check_for_backups(client).await?;
@@ -165,4 +170,21 @@ pub fn to_json(erasure: &ErasureStatus) -> Value {
         "total": erasure.total,
         "obstacle": erasure.obstacle().as_str_name(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use runnel_cluster::control::salvage::first_version;
+
+    use super::*;
+
+    #[test]
+    fn a_restored_cluster_asks_for_its_archive_although_it_has_no_note_of_a_backup() {
+        let founded = Cluster { version: 1_000, ..Cluster::default() };
+        assert!(require_no_backups(&founded).is_ok());
+        for now in [0, 1_800_000_000_000] {
+            let restored = Cluster { version: first_version(&founded, now), ..Cluster::default() };
+            assert!(require_no_backups(&restored).is_err());
+        }
+    }
 }
