@@ -6,8 +6,8 @@ import { afterAll, vi } from "vitest";
 import { Cluster } from "./cluster.js";
 
 // The suite's property tests make hundreds of synced appends in a row, and Vitest's 5 s would judge the disk's speed.
-// A test that judges a time has its own limit.
-vi.setConfig({ testTimeout: 60_000, hookTimeout: 60_000 });
+// This limit still catches a long-poll that waits in vain, which takes 15 s.
+vi.setConfig({ testTimeout: 14_000, hookTimeout: 60_000 });
 
 const cluster = await Cluster.start();
 afterAll(() => cluster.stop());

@@ -6,6 +6,6 @@ Vitest's default limit of 5 s. In a full CI run the slowest of them took 3.1 s, 
 **Cause.** Each makes hundreds of synced appends, one after another. None of them injects a fault or is about a time.
 The suite names a limit for some of its tests, and leaves that of the others to whoever runs it.
 
-**Fix.** That file has the 60 s of the other tests' patience. No assertion has changed. The tests that judge a time,
-such as those of expiry and of a long-poll on a closed stream, do so with their own figures. The default did not even
-catch a long-poll that waited in vain, which ends after 3 s.
+**Fix.** That file's limit is 14 s, and no assertion has changed. The tests that judge a time, such as those of expiry,
+do so with their own figures. A first try had 60 s, which was less strict: a long-poll that waits in vain for its 15 s
+and then answers rightly would have passed.
