@@ -835,3 +835,7 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3261](3261-the-guide-s-tool-skipped-a-call.md) The guide's tool skipped an approved call if a model reused an id.
 - [3002](3002-a-restored-cluster-erased-without-its-archive.md) A cluster that an earlier release had restored erased without its archive.
 - [3003](3003-a-restore-drops-a-running-turn-s-text.md) A restore of an earlier backup drops a running turn's text.
+- [3262](3262-a-stop-dropped-usage.md) A stop dropped the usage that a handler added while it cleaned up.
+- [3263](3263-a-large-step-parked-its-conversation.md) A step that was too large for a quota ran three times.
+- [3264](3264-a-folder-s-deletion-unlisted-a-newcomer.md) A folder's deletion unlisted a conversation that began meanwhile.
+- [3265](3265-a-deleted-session-kept-a-subagent.md) A deleted Claude session kept its next subagent.

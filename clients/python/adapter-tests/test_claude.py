@@ -817,3 +817,20 @@ async def test_a_fork_that_shows_no_sign_of_being_one_is_stored(client: runnel.C
     await other.append(KEY | {"session_id": "original"}, [message("1"), *fork])
     await store.append(KEY, fork)
     assert await other.load(KEY) == fork
+
+
+@pytest.mark.parametrize("is_deleted_here", [False, True])
+async def test_a_deleted_session_begins_no_subagent(is_deleted_here: bool, client: runnel.Client) -> None:
+    prefix, subagent = uuid.uuid4().hex, KEY | {"subpath": "subagents/agent-1"}
+    store, other = (RunnelSessionStore(client, prefix=prefix) for _ in range(2))
+    await store.append(KEY, [message("1")])
+    await (store if is_deleted_here else other).delete(KEY)
+    for first in ({"type": "agent_metadata"}, message("secret")):
+        with pytest.raises(runnel.Refused, match="has expired or been deleted"):
+            await store.append(subagent, [first])
+    assert await other.list_subkeys(KEY) == []
+
+    assert await store.load(KEY) is None
+    await store.append(KEY, [message("new")])
+    await store.append(subagent, [message("task")])
+    assert await other.load(subagent) == [message("task")]

@@ -310,6 +310,24 @@ async def test_a_step_that_a_quota_keeps_out_ends_by_its_deadline(guarded: Clust
         await asyncio.wait_for(is_refused.wait(), 7)
 
 
+async def test_a_step_that_is_too_large_for_a_quota_raises(guarded: Cluster, clean_loop: None) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        with pytest.raises(runnel.Refused, match="MESSAGE_TOO_LARGE"):
+            await turn.step("tool", lambda: "x" * 600_000)
+        yield await turn.step("tool", lambda: "less")
+
+    async with (
+        client_of_turns(guarded, "ops --admin") as ops,
+        client_of_turns(guarded, "agent --send --consume --quota-bytes-per-second 8KiB") as agent,
+        background() as spawn,
+    ):
+        await (turns := await Turns.open(ops)).send("c", "?")
+        await agent.admin.describe()
+        spawn((await Turns.open(agent)).serve(answer, deadline=PATIENCE))
+        await completed(turns, "c")
+        assert [(it["attempt"], it["text"]) for it in await turns.read("c")] == [(1, "less")]
+
+
 async def test_a_record_that_is_too_large_for_a_quota_is_split(guarded: Cluster, clean_loop: None) -> None:
     async def answer(_: Turn) -> AsyncIterator[str]:
         yield "x" * 300_000

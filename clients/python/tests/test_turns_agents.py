@@ -442,3 +442,22 @@ async def test_stops_that_end_no_turn_keep_to_the_limit_on_what_is_unread(
     await turns.stop("c", key="first")
     await turns.stop("c")
     assert (await client.inspect("c", topic=topic)).groups["default"].unread == 2
+
+
+async def test_a_stopped_handler_adds_its_usage_while_it_cleans_up(
+    turns: Turns, spawn: Spawn, device: Device
+) -> None:
+    async def answer(turn: Turn) -> AsyncIterator[str]:
+        turn.add_usage(tokens=1)
+        try:
+            yield "word"
+            await asyncio.Event().wait()
+        finally:
+            turn.add_usage(tokens=20)
+
+    spawn(turns.serve(answer))
+    await turns.send("c", "?", id="a")
+    await device.sees("a", text="word")
+    await turns.stop("c", "a")
+    await device.sees("a", status="stopped")
+    assert (await turns.read("c"))[0]["usage"] == {"tokens": 21}

@@ -596,3 +596,17 @@ async def test_keep_makes_room_in_a_full_conversation(
                 await small.send("c", "new", id="new")
                 break
     assert await ids(turns) == ["new"]
+
+
+async def test_a_conversation_that_begins_during_its_folder_s_deletion_is_listed(
+    turns: Turns, gate: Gate
+) -> None:
+    async def begin() -> None:
+        await turns.send("ada/new", "new")
+        await turns.reindex("ada/")
+
+    await turns.send("ada/old", "old")
+    await turns.reindex("ada/")
+    gate.before(rb"\.conversations", begin)
+    assert await gate.turns.delete_all("ada/") == 1
+    assert await titles(turns) == [("ada/new", "new")]

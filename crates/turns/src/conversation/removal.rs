@@ -54,6 +54,9 @@ pub async fn delete_all(topic: Topic, folder: String) -> Outcome<usize> {
     delete_listed(&topic, &topic.name, &conversations).await?;
     delete_listed(&topic, &topic.outputs, &outputs).await?;
     delete_listed(&topic, &topic.name, &indexes).await?;
+    // A conversation that has begun meanwhile has just lost its entry.
+    unless(&[Code::Forbidden, Code::DiskFull], index::rebuild(topic, folder).await)
+        .map_err(|failure| Failure::Unknown(failure.error().clone()))?;
     Ok(conversations.len())
 }
 

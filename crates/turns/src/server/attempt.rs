@@ -21,7 +21,7 @@ use crate::patience::Patience;
 use crate::transcript::Turn;
 use crate::watched::{Watched, lock};
 
-/// How long the next turn waits for a cancelled handler to clean up.
+/// How long an attempt's `end`, and so the next turn, waits for a cancelled handler to clean up.
 const CLEANUP: Duration = Duration::from_secs(1);
 
 /// A handler that the host is running. Dropping this cancels it.
@@ -30,6 +30,7 @@ pub(super) struct Handler<'a> {
     attempt: u64,
     draft: Watched<Draft>,
     is_cancelled: bool,
+    is_wound_up: bool,
 }
 
 impl Handler<'_> {
@@ -45,7 +46,10 @@ impl Handler<'_> {
         }
     }
 
-    pub async fn wind_up(mut self) {
+    pub async fn wind_up(&mut self) {
+        if std::mem::replace(&mut self.is_wound_up, true) {
+            return;
+        }
         self.cancel();
         self.server
             .topic
@@ -78,7 +82,8 @@ impl Worker<'_> {
         let described = self.describe(turn).await?;
         let (attempt, draft) = (io.new_number(), Watched::new(Draft::new(turn, self.max_record_bytes)));
         lock(&server.topic.registry).drafts.insert(attempt, draft.clone());
-        self.handler = Some(Handler { server, attempt, draft: draft.clone(), is_cancelled: false });
+        self.handler =
+            Some(Handler { server, attempt, draft: draft.clone(), is_cancelled: false, is_wound_up: false });
         server.topic.with_metrics(|metrics| metrics.running += 1);
         io.emit(Event::AttemptBegun { call: server.call, attempt, turn: described });
 
@@ -87,6 +92,9 @@ impl Worker<'_> {
         let writing = write_output(server, attempt, &draft, server.topic.output(&name, token), asked_at);
         let (last, ending) = try_join(writing, self.attend(&draft)).await?;
         self.outputs.insert(token, last);
+        if let Some(handler) = &mut self.handler {
+            handler.wind_up().await;
+        }
         server.topic.with_metrics(|metrics| metrics.count_attempt(ending.status));
         let (answer, kept, usage, resumed, problem) = draft.with(|it| {
             (
@@ -155,10 +163,18 @@ impl Worker<'_> {
             let records = self.loan.news_after(self.conversation.transcript.position);
             match race(own.map(Ok), records.map(|news| news.map(|()| News::Records))).await? {
                 News::Records => self.catch_up_patiently().await?,
-                News::Step((record, done)) => {
-                    self.take_step(record, draft).await?;
+                News::Step((step, done)) => {
+                    let (name, record) = step.unzip();
+                    let outcome = match (self.take_step(record, draft).await, name) {
+                        // A quota of bytes bounds a record's size too, and another attempt would not help.
+                        (Err(failure), Some(name)) if failure.code() == Code::MessageTooLarge => {
+                            draft.with(|draft| draft.results.remove(&name));
+                            Err(failure)
+                        }
+                        (outcome, _) => Ok(outcome?),
+                    };
                     if !self.heed_halt(draft) {
-                        _ = done.send(());
+                        _ = done.send(outcome);
                     }
                 }
                 News::Death(cause) => return Err(refused(Code::BadRequest, cause)),

@@ -89,8 +89,8 @@ impl Ending {
     }
 }
 
-/// The record to store, or none to check the loan.
-pub type Step = (Option<Object>, oneshot::Sender<()>);
+/// A step's name and the record to store, or none to check the loan.
+pub type Step = (Option<(String, Object)>, oneshot::Sender<Outcome<()>>);
 
 pub struct Draft {
     id: String,
@@ -109,7 +109,7 @@ pub struct Draft {
     is_usage_unsent: bool,
     pub steps: VecDeque<Step>,
     /// The results that are stored, or on their way, by their steps' names.
-    results: BTreeMap<String, Json>,
+    pub results: BTreeMap<String, Json>,
     /// How the attempt ends, once that is known. No chunk is accepted afterwards.
     pub ending: Option<Ending>,
     /// What was wrong with a chunk.
@@ -145,7 +145,7 @@ pub fn take_note(draft: Option<Watched<Draft>>, note: Note) -> impl Future<Outpu
     let taken = draft.map_or_else(attempt_over, |draft| draft.update(|draft| draft.take_note(note)));
     async move {
         match taken? {
-            Some(stored) => stored.await.or_else(|_| attempt_over()),
+            Some(stored) => stored.await.unwrap_or_else(|_| attempt_over()),
             None => Ok(()),
         }
     }
@@ -187,7 +187,7 @@ impl Draft {
 
     fn fail(&mut self, problem: &Error) {
         let code = if problem.code() == Code::MessageTooLarge { "too_large" } else { "bad_chunk" };
-        self.ending = Some(Ending {
+        self.ending.get_or_insert(Ending {
             error: Some(Reason::new(code, &problem.message)),
             ..Ending::halted(Status::Failed)
         });
@@ -220,12 +220,13 @@ impl Draft {
         }
     }
 
-    fn take_note(&mut self, note: Note) -> Outcome<Option<oneshot::Receiver<()>>> {
+    fn take_note(&mut self, note: Note) -> Outcome<Option<oneshot::Receiver<Outcome<()>>>> {
         self.is_handler_done |= matches!(note, Note::Done(_) | Note::Died(_));
         match note {
+            // A cancelled handler may add to it while it cleans up.
+            Note::Usage(more) => self.add_usage(more)?,
             _ if self.ending.is_some() => return attempt_over(),
             Note::Resume => self.wants_to_resume = true,
-            Note::Usage(more) => self.add_usage(more)?,
             Note::BeginStep(name) if self.results.contains_key(&name) => {
                 return Err(refused(Code::BadRequest, format!("the step {name:?} has a result already")));
             }
@@ -248,8 +249,8 @@ impl Draft {
                 // The step never runs again, so its usage waits for the output's next record only if it does not fit.
                 let with_usage = (self.usage_version > 0).then(|| self.with_usage(record.clone()));
                 let record = with_usage.filter(|it| it.bytes() <= self.max_record_bytes).unwrap_or(record);
-                self.results.insert(name, result);
-                return Ok(Some(self.add_step(Some(record))));
+                self.results.insert(name.clone(), result);
+                return Ok(Some(self.add_step(Some((name, record)))));
             }
             Note::Wait { wait, until } => {
                 check_label("a wait's name", &wait.name)?;
@@ -278,7 +279,7 @@ impl Draft {
         Ok(None)
     }
 
-    fn add_step(&mut self, record: Option<Object>) -> oneshot::Receiver<()> {
+    fn add_step(&mut self, record: Option<(String, Object)>) -> oneshot::Receiver<Outcome<()>> {
         let (done, stored) = oneshot::channel();
         self.steps.push_back((record, done));
         stored

@@ -214,7 +214,7 @@ impl Worker<'_> {
     }
 
     async fn wind_up(&mut self) {
-        if let Some(handler) = self.handler.take() {
+        if let Some(mut handler) = self.handler.take() {
             handler.wind_up().await;
         }
     }

@@ -213,6 +213,7 @@ class RunnelSessionStore(SessionStore):
             if (
                 life not in (None, end.life)
                 or (not has_message and await self._lacks_start(key, parent))
+                or (not has_message and await self._has_lost_its_session(key))
                 or await self._is_from_lost_session(log, parent)
             ):
                 if parent is not None and log.channel in self._lives:
@@ -376,6 +377,18 @@ class RunnelSessionStore(SessionStore):
         if parent is None or key.get("subpath") is None:
             return parent is not None
         return parent not in _uuids_of(_entries_in(await self._log(self._main_channel(key)).replay()))
+
+    async def _has_lost_its_session(self, key: SessionKey) -> bool:
+        """Whether a subagent's main transcript has gone since this store knew it."""
+        main = self._main_channel(key)
+        if key.get("subpath") is None or (self._lives.get(main) is None and main not in self._successors):
+            return False
+        last, end = await self._log(main).last()
+        if (life := self._lives.get(main)) is not None:
+            return life != end.life
+        return not _has_message(last) and not any(
+            _begins_session(it.entries) for it in self._failed.get(main, [])
+        )
 
     def _begins_fork(
         self, channel: str, first: SessionStoreEntry | None, entries: list[SessionStoreEntry]
