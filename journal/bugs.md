@@ -839,3 +839,4 @@ Each of these entries says how one bug showed, what caused it, how it was fixed 
 - [3263](3263-a-large-step-parked-its-conversation.md) A step that was too large for a quota ran three times.
 - [3264](3264-a-folder-s-deletion-unlisted-a-newcomer.md) A folder's deletion unlisted a conversation that began meanwhile.
 - [3265](3265-a-deleted-session-kept-a-subagent.md) A deleted Claude session kept its next subagent.
+- [3004](3004-a-split-called-a-topic-full.md) A split called a topic full that was not.

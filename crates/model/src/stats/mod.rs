@@ -279,8 +279,9 @@ impl Stats {
         let deaths = self.deaths(now);
         self.restart(recount);
         let is_even = recount != 0 && self.unfound_channels >= EVENLY_DIVIDED;
+        // One channel may have most of the bytes, and to guess half of them for the other shard would refuse sends wrongly.
         (self.unfound_channels, self.unfound_bytes) =
-            if is_even { (self.unfound_channels / 2, self.unfound_bytes / 2) } else { (0, 0) };
+            (if is_even { self.unfound_channels / 2 } else { 0 }, 0);
         self.forget_holds();
         self.deaths = deaths;
         Stats { deaths: 0, ..self.clone() }

@@ -3,6 +3,7 @@
 use runnel_proto::Token;
 use runnel_proto::wire::{Group, Topic};
 
+use super::{Entry, EntryKind, Stats};
 use crate::channel::{Eras, Record, Terms};
 use crate::ids::GroupId;
 
@@ -27,4 +28,41 @@ fn a_lease_that_outlasts_its_channel_is_counted_once_until_it_lapses() {
     let renew = |record: &mut Record| assert!(record.renew(GroupId(1), Token(1), 20_000, 0));
     assert_eq!(write(20_000, &renew), [(1, 1), (1, 1), (0, 1)]);
     assert_eq!(write(21_000, &|record| record.cursors[0].release()), [(0, 1); 3]);
+}
+
+const BACKLOG: u64 = 1 << 30;
+
+/// The unread bytes of both halves after a split, of which the lower has just counted the one large backlog or not.
+fn bytes_after_a_split(is_backlog_found: bool) -> u64 {
+    let unread = |unread_bytes| Entry {
+        kind: EntryKind::Unread,
+        time: 1,
+        unread_bytes,
+        borrowed_bytes: 0,
+        suspended_until: 0,
+        leased_until: 0,
+        is_parked: false,
+    };
+    let mut lower = Stats::default();
+    for bytes in [0; 2_000].into_iter().chain([BACKLOG]) {
+        lower.replace(None, Some(unread(bytes)), 1);
+    }
+    let upper = lower.halve(1, 1);
+    if is_backlog_found {
+        lower.find(BACKLOG);
+        lower.replace(None, Some(unread(BACKLOG)), 1);
+    }
+    lower.usage(1).1 + upper.usage(1).1
+}
+
+#[test]
+fn a_split_counts_no_backlog_twice() {
+    assert_eq!(bytes_after_a_split(true), BACKLOG);
+}
+
+/// This bug is open, and is among the known issues.
+#[test]
+#[should_panic(expected = "the backlog is not counted")]
+fn a_backlog_counts_from_the_moment_of_a_split() {
+    assert_eq!(bytes_after_a_split(false), BACKLOG, "the backlog is not counted");
 }
