@@ -8,6 +8,8 @@ async def run(servers, *pids):
     from claude_agent_sdk import get_subagent_messages_from_store, project_key_for_directory
     from runnel.adapters.claude import RunnelSessionStore
 
+    # The batch must still be kept when the second server comes, as if the first were cut off for longer.
+    runnel.adapters.claude.RETRY_PAUSE = 3600
     main = {"project_key": project_key_for_directory("/"), "session_id": str(uuid.uuid4())}
     subagent = main | {"subpath": "subagents/agent-1"}
 

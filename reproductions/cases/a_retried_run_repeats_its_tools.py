@@ -3,7 +3,7 @@
 T33: "only a call that was cut short is made again, with the same key". So the finished tool must not run again, and the approval must count.
 """
 
-# CONTROL=1 leaves the 503 out. NAME=x gives every try that name. Run `clients/python/test-adapters` first, or name a
+# CONTROL=1 leaves the 503 out. A retry needs its run's name. Run `clients/python/test-adapters` first, or name a
 # site-packages folder with its requirements in ADAPTERS_PATH.
 import asyncio
 import glob
@@ -70,12 +70,11 @@ async def main():
             "stand-in", AsyncOpenAI(base_url=url, api_key="none", max_retries=0)
         )
         agent = Agent("support", model=model, tools=[send_voucher, refund])
-        options = {"name": os.environ["NAME"]} if os.environ.get("NAME") else {}
 
         async def answer(turn):
             for _ in range(3):
                 try:
-                    async for chunk in openai_agents.run(agent, turn, **options):
+                    async for chunk in openai_agents.run(agent, turn, name="support"):
                         yield chunk
                     return
                 except APIError:

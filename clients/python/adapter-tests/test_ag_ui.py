@@ -762,3 +762,25 @@ async def test_the_documented_agent_runs_two_calls_with_one_id(
             await turns.reply("c", id, {"approved": True}, name=wait["name"])
         await latest(turns, status="completed")
     assert "Order 2 is cancelled." in json.dumps(model.requests[-1])
+
+
+@pytest.mark.parametrize("names", [(None, None), ("plan", None), ("plan", "draft")])
+async def test_a_wait_repeats_no_run_that_needs_a_name(
+    names: tuple[str | None, ...], turns: Turns, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def agent(_: core.RunAgentInput) -> AsyncIterator[core.BaseEvent]:
+        yield core.TextMessageChunkEvent(message_id="m", delta=str(next(drafts)))
+        yield core.RunFinishedEvent(thread_id="c", run_id="r")
+
+    async def answer(turn: Turn) -> AsyncIterator[Part]:
+        for number, name in enumerate(names):
+            await turn.step(str(number), list)
+            async for part in ag_ui.run(agent, turn, name=name):
+                yield part
+        await turn.wait("approval", {"reason": "publish"})
+
+    drafts = itertools.count(1)
+    async with answering(turns, answer):
+        turn = await approve_all(turns)
+    assert (turn["status"], turn["text"]) == ("completed" if all(names) else "failed", "12")
+    assert all(names) or "give each a `name`" in caplog.text

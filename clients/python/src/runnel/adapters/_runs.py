@@ -107,8 +107,11 @@ class Run:
 
     async def before_wait(self, name: str) -> None:
         """After a wait of the handler's own, even a run that it has left unfinished may be skipped."""
-        store, self._unstored = self._unstored, None
-        if store and not any(run._needs_name for run in self._turn._runs):
+        if store := self._unstored:
+            # Going on without it would repeat the run after the reply, with another answer.
+            for run in self._turn._runs:
+                run.mark()
+            self._unstored = None
             await store()
         if not any(name in run._waits for run in self._turn._runs):
             await self._store_end()
